@@ -128,6 +128,24 @@ async def the_generating_worker_cannot_be_asked(stage):
     assert retry.exchange.generated, "It waited."
 
 
+@script(Plant(Adoption._collect, "2 * timing.PING", "0"), "again")
+async def the_generating_worker_has_only_just_joined(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=5)
+    await client.snapshot()
+    view = stage.program(stage.workers[1]).process.view
+    adopt = (orphans := stage.program(stage.workers[1]).session.orphans).adopt
+
+    def before_the_news(*arguments):
+        roster = {worker: n for worker, n in view.run.roster.items() if worker != first.exchange.worker}
+        asyncio.get_running_loop().call_later(timing.PING, view.learn, view.run)
+        view.run = replace(view.run, roster=roster, serial=view.run.serial - 1)
+        return adopt(*arguments)
+
+    orphans.adopt = before_the_news
+    client.send()
+    assert await client.generations() == 1, "It was generated again."
+
+
 @script(Plant(Adoption._collect, "max(transfer_s, reply.transfer_s)", "transfer_s"), "never ended")
 async def a_large_row_is_given_time(stage):
     first = await (client := Client(stage)).reaches_model(generate_s=2)

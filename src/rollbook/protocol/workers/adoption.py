@@ -30,6 +30,8 @@ class Adoption:
     async def _collect(self, call: str, gave_up_before: int) -> Draft | None:
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
         heard, transfer_s = now(), _TRANSFER_S
+        # The news that it has joined may be on its way.
+        await process.view.changed.until(lambda: worker in process.view.run.roster, 2 * timing.PING)
         while worker in process.view.run.roster and now() - heard < timing.ADOPTION_SILENCE:
             wait_s = timing.ADOPTION_POLL if self._granted else 0
             asked = Adopt(source, call, gave_up_before, wait_s, transfer_s)
