@@ -4,10 +4,11 @@ import asyncio
 from functools import partial
 
 from rollbook.core.shard.rules import Decision
-from rollbook.sim.history import NEVER, Listing
+from rollbook.sim.history import NEVER, Listing, Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_rolling import with_a_held_reply
+from tests.sim.test_storage_scripts import checkpoint
 
 
 async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
@@ -58,3 +59,42 @@ def test_a_reply_that_outlasts_the_trainers_word_in_a_hold_is_noticed():
         Decision._declare, "self._evict(call, cause)", "book.is_held(rollout) or self._evict(call, cause)"
     )
     assert run(spared).check == "abandoned"
+
+
+async def a_reply_waits_for_room_while_an_equal_one_is_taken(stage):
+    slow = stage.send(stage.workers[0])
+    slow.generate_s, slow.stalls_s = 0.05, 0.12
+    quick = stage.send(stage.workers[1], slow.exchange.prompt)
+    quick.generate_s = 0.1
+    await slow.over
+    await quick.over
+    await stage.requests.read_checkpoint(pause := await checkpoint(stage, "c"))
+    (found,) = pause.samples.values()
+    assert [each.call for each in found.left_out] == [quick.exchange.call]
+
+
+def test_a_reply_that_found_no_room_dates_from_when_it_was_taken():
+    script = a_reply_waits_for_room_while_an_equal_one_is_taken
+    assert perform(script, 1, latency_s=0.0002, sync_s=0.001, lag_s=0) is None
+
+
+async def a_reply_is_owed_through_two_restores_beside_an_unconfirmed_one(stage):
+    requests, history = stage.requests, stage.world.history
+    unsure = stage.send(stage.workers[0])
+    held = stage.send(stage.workers[1], prompt := unsure.exchange.prompt)
+    unsure._hear_ack, unsure.generate_s, held.generate_s = lambda left: None, 0.05, 6
+    await stage.until(lambda: unsure.exchange.settled_at < NEVER)
+    epoch = (await requests.prepare("held", 0, 28, "refuse")).epoch
+    await stage.until(lambda: held.exchange.ready_at < NEVER)
+    await requests.commit("held", epoch)
+    await requests.read_checkpoint(base := history.pauses[epoch])
+    history.starts[await requests.restore("held")] = Start(base, stage.world.now)
+    await requests.read_checkpoint(base := await checkpoint(stage, "owed"))
+    history.starts[await requests.restore("owed")] = Start(base, stage.world.now)
+    await stage.fleet.send(prompt, 3, stage.workers[0], marked=False, pinned=False).over
+    await requests.read_checkpoint(last := await checkpoint(stage, "last"))
+    assert list(last.unconfirmed) == [unsure.exchange.call]
+
+
+def test_the_repeat_of_an_owed_request_discards_no_unconfirmed_call():
+    assert perform(a_reply_is_owed_through_two_restores_beside_an_unconfirmed_one, 1) is None

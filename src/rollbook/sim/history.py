@@ -61,6 +61,8 @@ class Exchange:
     written_at: float = NEVER
     withheld: bool = False
     """A rolling checkpoint may have kept its reply back."""
+    lacked_room: bool = False
+    """Its worker saw that the client's end had no room for the rest."""
     taken_at: float = NEVER
     """When the client's end of the connection had the whole reply."""
     read: bool = False

@@ -27,6 +27,8 @@ class Purge:
         self._requests = requests
         self._fleet = fleet
         self._numbered: dict[int, int] = {}
+        self._compacted: set[tuple[str, int]] = set()
+        """The copies that have been down to their limit. The padding takes each above it again, in turn."""
 
     async def run(self) -> None:
         world, requests, history = self._world, self._requests, self._world.history
@@ -113,6 +115,8 @@ class Purge:
             graves, size = book.shelf.graves("", 10**9), book.summary.grave_bytes
             if book.summary.blocks or book.summary.live_bytes > size or len(file.index) > 1 + len(graves):
                 return f"the copy of shard {shard} on {host} still counts or indexes rollouts"
-            if len(file.segments) > _SEGMENTS_LEFT + _LOG_PER_GRAVE * size / janitor.SEGMENT_BYTES:
+            if len(file.segments) <= _SEGMENTS_LEFT + _LOG_PER_GRAVE * size / janitor.SEGMENT_BYTES:
+                self._compacted.add((host, shard))
+            elif (host, shard) not in self._compacted:
                 return f"the copy of shard {shard} on {host} has {len(file.segments)} segments"
         return None

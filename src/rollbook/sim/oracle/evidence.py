@@ -209,12 +209,18 @@ class Evidence:
         )
 
     def maybe_unanswered(self, timeline: int, rollout: str) -> Iterator[Exchange]:
-        """The requests that may have been waiting for a reply in a checkpoint that the timeline came from."""
+        """The requests that may have been waiting for a reply in a checkpoint that the timeline came from.
+
+        That includes one whose reply was still owed, which a checkpoint leaves out.
+        """
         if start := self.history.starts.get(timeline):
             base = start.base
             for each in self.by_rollout[base.timeline, rollout]:
                 if each.arrived_at < base.ended_at and each.call not in (base.rows or {}):
                     yield each
+            for row in (self.inherited(base.timeline) or {}).values():
+                if row.rollout == rollout and row.held and row.id not in (base.rows or {}):
+                    yield from (each for each in self.sends[row.id] if each.arrived_at < base.ended_at)
             yield from self.maybe_unanswered(base.timeline, rollout)
 
     def _may_be_taken_up(self, call: str, timeline: int) -> bool:

@@ -12,7 +12,7 @@ from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
 
 _PROMPT_S = 0.2
-"""A send that is acknowledged within this long counts as delivered when it began."""
+"""A send that is acknowledged within this long, and had room, counts as delivered when it began."""
 
 
 class Testimony:
@@ -231,6 +231,7 @@ class Testimony:
 
     def _delivered_by(self, send: Exchange) -> float:
         prompt = send.seen == "taken" and send.settled_at < send.written_at + _PROMPT_S
+        prompt &= not send.lacked_room
         return send.written_at if prompt and not self._evidence.unsure(send, NEVER) else NEVER
 
     def closed(self) -> Bounds:
