@@ -187,7 +187,7 @@ def test_a_block_commits_its_own_attempt_with_its_final_metadata(worker):
         ),
         (
             "/v1/checkpoints/step/commit",
-            {"epoch": 7, "timeline": 3, "metadata": {"step": 1, "snapshot": "s"}},
+            {"epoch": 7, "timeline": 3, "metadata": {"step": 1, "snapshot": "s"}, "request_id": ANY},
         ),
     ]
 
@@ -254,7 +254,7 @@ def test_a_block_whose_metadata_is_set_to_none_commits_null(worker):
     only = worker(checkpoint("prepared"), checkpoint("committed"))
     with Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
         attempt.metadata = None
-    assert only.requests[-1][1] == {"epoch": 7, "timeline": 3, "metadata": None}
+    assert only.requests[-1][1] == {"epoch": 7, "timeline": 3, "metadata": None, "request_id": ANY}
 
 
 def test_numpy_values_are_sent_as_numbers(worker):
@@ -305,7 +305,8 @@ def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
     assert book.restore("step") == 4
     book.commit("step")
     restore = {"timeline": 3, "request_id": only.requests[0][1]["request_id"]}
-    assert [body for _, body in only.requests if body] == [restore, restore, {"epoch": 7, "timeline": 4}]
+    commit = {"epoch": 7, "timeline": 4, "request_id": ANY}
+    assert [body for _, body in only.requests if body] == [restore, restore, commit]
     assert only.glances == 1
 
 
@@ -579,7 +580,7 @@ def test_the_command_starts_without_loading_the_client():
     [
         (
             "checkpoint commit step --epoch 7 --without a --without -",
-            {"epoch": 7, "metadata": {}, "without": ["a", "b", "c"]},
+            {"epoch": 7, "metadata": {}, "without": ["a", "b", "c"], "request_id": ANY},
         ),
         ("rollout cancel r --last-call c1", {"last_call": "c1", "timeline": 3}),
         (
@@ -663,6 +664,8 @@ def test_a_commit_that_is_asked_again_keeps_what_its_first_try_had(worker):
     book.commit("step", epoch=7)
     book.commit("step", epoch=8)
     bodies = [body for _, body in only.requests[-2:]]
+    again, other = (body.pop("request_id") for body in bodies)
+    assert only.requests[0][1]["request_id"] == again != other
     assert bodies == [{"epoch": 7, "metadata": {"step": 1}, "without": ["r"]}, {"epoch": 8}]
 
 
@@ -686,4 +689,4 @@ def test_a_commit_that_is_asked_again_can_take_back_its_without(worker):
     only._answers = [checkpoint("committed")]
     book._async._transport._timeout_s = 60
     book.commit("step", epoch=7, without=[])
-    assert only.requests[-1][1] == {"epoch": 7, "metadata": {"step": 1}}
+    assert only.requests[-1][1] == {"epoch": 7, "metadata": {"step": 1}, "request_id": ANY}

@@ -213,11 +213,14 @@ class AsyncRollbook(ClientBase):
             body, epoch = earlier | body, earlier.get("epoch", epoch)
         if not body.get("without"):
             body.pop("without", None)
+
+        async def ask() -> Checkpoint:
+            with self._request_id(f"{_checkpoint(name)}/commit") as request_id:
+                return await self._step(name, "commit", body | {"request_id": request_id})
+
         try:
             body |= await self._attempt(name, epoch)
-            committed = await _afresh(
-                lambda: self._step(name, "commit", body | {"request_id": uuid.uuid4().hex})
-            )
+            committed = await _afresh(ask)
         except asyncio.CancelledError:
             self._unanswered_commits[name] = body
             raise
@@ -242,11 +245,11 @@ class AsyncRollbook(ClientBase):
         path = f"{_checkpoint(name)}/restore"
 
         async def ask() -> Any:
-            if from_timeline is not None:
-                body = {"from_timeline": from_timeline, "request_id": uuid.uuid4().hex}
-                return (await self._transport.request("POST", path, body))[1]
             with self._request_id(path) as request_id:
-                return await self._take_up(self._transport, path, {"request_id": request_id})
+                if from_timeline is None:
+                    return await self._take_up(self._transport, path, {"request_id": request_id})
+                body = {"from_timeline": from_timeline, "request_id": request_id}
+                return (await self._transport.request("POST", path, body))[1]
 
         timeline = parse(Restored, await _afresh(ask)).timeline
         self.enter_timeline(timeline)
