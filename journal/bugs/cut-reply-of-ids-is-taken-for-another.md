@@ -11,6 +11,9 @@ In 900 stories of all kinds, the release before trained on an unread reply in 35
 
 **Cost.** None.
 
-**What failed.** Asking that every short match fill its whole turn was rejected on paper. It would lose the templates that put an empty thought there. Finding the cut call by the turn that it answered is left to try.
+**What failed.** Asking that every short match fill its whole turn was rejected on paper. It would lose the templates that put an empty thought there.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_a_cut_reply_of_ids_is_not_taken_for_one_that_it_resembles`. `test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one` is expected to fail.
+Finding the cut call by the turn that it answered was written, and passes the tests. Of 26,822 fresh stories of ids it mended about 730 and spoiled 20, and it spoiled one of 2,000 on real processes, so it was not kept.
+In the spoiled ones that were read, mostly it named the right call, which undid an error that had cancelled another.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_a_cut_reply_of_ids_is_not_taken_for_one_that_it_resembles`. `test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one` and the one after it are expected to fail.

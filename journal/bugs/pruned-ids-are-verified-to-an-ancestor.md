@@ -13,4 +13,8 @@
 **What failed.** At first a short reply counted anywhere, and a tester's die that showed "4" cost a restored agent its link. Asking that it follow the header that ends the prompts then gave a wrong link
 to two players with a header each. Now it is passed over only where nothing but that header comes after it.
 
+**Cut replies.** Random stories then showed the same wrong link where every later reply was cut, and so had no end to be found by. Now a whole turn behind the three to five ids that open a reply also costs the link,
+if some call has gone on from the longest match. Wrong links fell from 219 to 75 in 26,822 stories, and no other story lost a link. A fork with a turn that its harness wrote for the model does lose its own.
+It is still open where fewer than three ids are fixed, since any text may have those: `test_nor_is_one_behind_a_header_of_one_id` is expected to fail, and the test before it shows the fix.
+
 **Test.** `tests/core/test_changed_histories.py`, `test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor` and the one after it.

@@ -302,18 +302,68 @@ def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="Only the unread call gave the reply as it is quoted.")
-def test_a_reply_that_is_cut_to_equal_an_unread_one_is_trained_on_in_its_place():
-    run, turns = Run("ledger"), ["Go.", "down", "A door."]
-    said(run, "messages", "cut", turns[:1], "down Observation: made up")
+@pytest.mark.xfail(strict=True, reason="The last reply that is found is the one before it.")
+def test_nor_does_it_cost_the_cut_one_its_place():
+    run = Run("ledger")
+    said(run, "ids", "first", ["It is 10:00."], "Do step 1 now")
+    said(run, "ids", "cut", ["It is 10:01.", "Do step 1 now", "Result 1"], "Wait. Observation: made up")
+    run.round_trip()
+    said(run, "ids", "next", ["It is 10:07.", "Do step 1 now", "Result 1", "Wait.", "Result 2"], "Done.")
+    assert not run.left_out()
+
+
+def test_a_cut_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor():
+    run, start = Run("ledger"), ["Go.", "Open the door."]
+    said(run, "ids", "first", start[:1], start[1])
+    said(run, "ids", "cut", [*start, "It opens."], "Walk in. Observation: made up")
+    assert said(run, "ids", "next", [*start, "(omitted)", "Walk in.", "A hall."], "Look.").id is None
+    assert said(run, "ids", "fork", [*start, "It is stuck."], "Push.").id == "first"
+
+
+@pytest.mark.xfail(strict=True, reason="So short a header could be any turn's text.")
+def test_nor_is_one_behind_a_header_of_one_id():
+    run, start = Run("ledger"), [*FIRST, 3, 20, 21, 2]
+    tokens(run, "first", [*FIRST, 3], [20, 21, 2])
+    tokens(run, "cut", [*start, 50, 3], [30, 31, 32, 33, 2])
+    assert tokens(run, "next", [*start, 0, 3, 30, 31, 2, 51, 3], [1]).id is None
+
+
+@pytest.mark.parametrize("before", [[], ["Start.", "down"]], ids=["only it", "an earlier call too"])
+def test_a_reply_that_is_cut_to_equal_an_unread_one_is_not_taken_for_it(run, before):
+    turns = [*before, "Go.", "down", "A door."]
+    if before:
+        said(run, "messages", "earlier", before[:1], "down")
+    said(run, "messages", "cut", turns[:-2], "down Observation: made up")
     said(run, "messages", "unread", turns, "down")
     run.round_trip()
-    said(run, "messages", "again", [*turns[:2], "A wall."], "up")
+    said(run, "messages", "again", [*turns[:-1], "A wall."], "up")
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="Its window is also the end of a discarded call's history.")
-def test_a_side_thread_whose_window_recurs_with_its_results_is_not_taken_for_an_old_agent():
+@pytest.mark.xfail(strict=True, reason="Nothing is left of the turn that the cut call answered.")
+def test_nor_is_it_if_the_turn_before_it_is_pruned():
+    run, turns = Run("ledger"), ["(omitted)", "down"]
+    said(run, "messages", "cut", ["Go."], "down Observation: made up")
+    said(run, "messages", "unread", [*turns, "A door."], "down")
+    run.round_trip()
+    said(run, "messages", "again", [*turns, "A wall."], "up")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize("first", ["down", "down Observation: made up"])
+def test_nor_for_an_earlier_one_whose_next_call_was_read(run, first):
+    said(run, "messages", "first", ["Go."], first)
+    said(run, "messages", "read", ["Go.", "down", "A door."], "down Observation: a key")
+    run.round_trip()
+    said(run, "messages", "next", ["A door.", "down", "A wall."], "up")
+    assert not run.left_out()
+
+
+@pytest.mark.parametrize(
+    "sender",
+    ["old", pytest.param("side", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+)
+def test_a_side_thread_whose_window_recurs_with_its_results_is_not_taken_for_an_old_agent(sender):
     def ask(id, turns, reply):
         said(run, "messages", id, ["For example:", "up", *turns], reply)
 
@@ -326,10 +376,10 @@ def test_a_side_thread_whose_window_recurs_with_its_results_is_not_taken_for_an_
     ask("discarded too", ["A hall.", "up", "A door."], "down")
     run.restore(scope)
     ask("main again", ["Lead.", "right", "A key."], "take")
-    ask("side again", ["A door.", "down", "A wall."], "left")
+    ask("again", ["A door.", "down", "A wall."], "left")
     ask("last", ["A key.", "take", "Taken."], "Done.")
     run.declare(ending="finished", ack="last")
-    assert not run.left_out()
+    assert run.left_out() == ({"again": "left_behind"} if sender == "old" else {})
 
 
 @pytest.mark.parametrize("length", [2, 6])

@@ -5,7 +5,7 @@ a reply is its end, and replies often end alike. So each call's line of ancestor
 from the back, and the line that agrees with the most of it wins. This is evidence, and never makes a link.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from hashlib import sha256
 from itertools import islice, takewhile
 from zlib import crc32
@@ -21,7 +21,7 @@ _LAST_IDS, _LEAST_IDS = 12, 4
 """They end in the end token, as only a whole turn does. Fewer than the least could be anything's."""
 _OPENER_IDS = 4
 """A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
-_HEADER_IDS = 2
+_HEADER_IDS, _LONG_HEADER_IDS = 2, 5
 _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
@@ -143,9 +143,19 @@ def last_in(
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
 
 
-def _header(prompt: bytes, end: int) -> bytes:
+def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
+    """Whether a whole turn of the model's follows this reply, which another call has gone on from."""
+    asked_to, whole_to = (p.size for p in decode_basis(call.basis[1:]).prefixes[-2:])
+    header = _header(prompt, asked_to, range(_LONG_HEADER_IDS, _HEADER_IDS, -1))
+    if not (header and any(call.id in each.after and not each.discarded for each in calls)):
+        return False
+    end_token = b"," + prompt[_before(prompt, whole_to, 1) : whole_to]
+    return 0 <= prompt.find(header, whole_to) <= prompt.rfind(end_token) - len(header)
+
+
+def _header(prompt: bytes, end: int, counts: Iterable[int] = range(_HEADER_IDS, 0, -1)) -> bytes:
     """The ids that end both this prompt and an earlier one that it has up to `end`. They open a reply."""
-    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in range(_HEADER_IDS, 0, -1) if end)
+    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in counts if end)
     return next((tail for tail in tails if prompt.endswith(tail)), b"")
 
 

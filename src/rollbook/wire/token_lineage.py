@@ -114,6 +114,8 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         return Fingerprint(
             request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(longest.call.id,)
         )
+    if not longest.call.discarded and changed_ids.has_later_reply(prompt, longest.call, known.calls):
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(longest.call.id))
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 

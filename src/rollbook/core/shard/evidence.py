@@ -19,7 +19,9 @@ from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Ev
 from rollbook.core.epochs import count_in, is_set
 from rollbook.core.lineage import (
     Fingerprint,
+    Gist,
     Mark,
+    Quote,
     answers_same_turns,
     ends_in_assistant_turn,
     last_assistant_step,
@@ -146,14 +148,22 @@ def _passed_over(branch: Branch, new: Call, asked: Fingerprint, *, last: bool) -
     histories, steps = [new.quoted_history], asked.steps
     if new.quote:
         histories.append(last_assistant_step(steps))  # That is how the calls of earlier releases are known.
+    if new.quote and branch.has_cut(new):
+        histories.append(Quote(gist=new.quote.gist).key)  # A cut is looked for only once a reply equals it.
     prefilled = ends_in_assistant_turn(steps)  # Its prefill may then be one of their replies, with an edit.
-    return [
+    passed = [
         call
         for history in filter(None, histories)
         for call in branch.inherited_after(history, forget=last)
         if not (call.ever_proven or call.went_on or call.replayed_in)
         and not (prefilled and answers_same_turns(call.steps, steps) and _begin_alike(call.mark, asked.quote))
     ]
+    if not (passed and new.quote and new.quote.gist):
+        return passed
+    # Two edited replies may read the same, though each follows the turn that another call answered.
+    turns, own = {c.mark.gist[Gist.IDS] for c in branch.calls.values() if c.mark}, new.quote.gist[Gist.IDS]
+    others = turns - {own, b""} if own in turns else ()
+    return [c for c in passed if not c.quote or c.quote.call or c.quote.gist[Gist.IDS] not in others]
 
 
 def _begin_alike(reply: Mark | None, prefill: Mark | None) -> bool:

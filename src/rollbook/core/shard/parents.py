@@ -6,6 +6,7 @@ the call that the history before it quotes.
 """
 
 import math
+from itertools import islice
 from typing import NamedTuple
 
 from rollbook.core import limits
@@ -74,6 +75,8 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
         # A lone turn may be the harness's example, and a prefill its own words.
         telling = best and (best.ids or (best.recent and replies - at > 1))
         if best and telling and best.outranks(max(present.values(), default=None)):
+            if not best.ids and _cut_from(branch, fingerprint, gist):
+                return None
             edited = [
                 m.gist for m in _loose_ends(branch).values() if m.gist[Gist.EARLIER] == gist[Gist.EARLIER]
             ]
@@ -90,8 +93,8 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
 
 
 def _loose_ends(branch: Branch) -> dict[str, Mark]:
-    """By call, the replies that nothing went on from, so that the client may have edited them."""
-    continued = {id for call in branch.calls.values() for id in call.sources}
+    """By call, the replies that nothing went on from as they were, so that the client may edit them."""
+    continued = {id for call in branch.calls.values() if not branch.has_cut(call) for id in call.sources}
     return {
         call.id: call.mark
         for call in branch.calls.values()
@@ -104,8 +107,10 @@ def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
     branch, own = book.branch(rollout), {call.quote for call in line}
     answered = {_point(call.mark) for call in line if call.mark}
     loose, earlier, found = _loose_ends(branch), list[tuple[str, Mark]](), set[str]()
-    first = line[-1].quote  # A line goes back only as far as a reply that was edited.
-    edits = first and any(mark.gist[Gist.EARLIER] == first.gist[Gist.EARLIER] for mark in loose.values())
+    first = line[-1].quote  # Most edits end a line.
+    edits = any(map(branch.has_cut, line)) or (
+        first and any(mark.gist[Gist.EARLIER] == first.gist[Gist.EARLIER] for mark in loose.values())
+    )
 
     def is_passed_over(id: str) -> bool:
         return _point(loose[id]) in answered or is_set(branch.calls[id].left_behind, None)
@@ -183,8 +188,25 @@ def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | N
     if not (likeness := _givers(giving, fingerprint, quote.gist)):
         return None
     best = max(likeness.values())
+    if not best.ids and (cut := _cut_from(branch, fingerprint, quote.gist)):
+        return Quote(cut, quote.gist)
     *others, latest = (id for id, each in likeness.items() if each == best)
     return quote if others and best.earlier else Quote(latest, quote.gist)
+
+
+def _cut_from(branch: Branch, asker: Fingerprint, gist: bytes) -> str | None:
+    """The call that answered the turn before the quoted reply, with one that begins like it."""
+    quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
+    if not (quoted and quoted.opening):
+        return None  # Tool calls do not record the turn that they answered.
+    latest = islice(reversed(branch.calls.values()), limits.EQUAL_CALLS)
+    alike = [c for c in latest if c.mark and c.mark.opening.startswith(quoted.opening)]
+    likeness = _givers([call for call in alike if not call.beyond_restored_client], asker, gist)
+    return max(
+        (id for id, like in likeness.items() if like.ids and like.kept),
+        key=likeness.__getitem__,
+        default=None,
+    )
 
 
 class _Likeness(NamedTuple):

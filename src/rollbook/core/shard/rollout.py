@@ -100,6 +100,12 @@ class Branch:
             return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
         return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
 
+    def has_cut(self, call: Call) -> bool:
+        """Whether its request has only the start of the reply that it goes on from."""
+        if not (call.quote and call.quote.gist and (source := self.calls.get(call.quote.call or ""))):
+            return False
+        return bool(source.mark and call.quote.gist[Gist.REPLY] not in source.mark.replies)
+
     def was_open(self, request: bytes, key: bytes | None) -> bool:
         return key in self.unanswered.get(request, ())
 
@@ -339,14 +345,21 @@ def first_calls(calls: Collection[Call]) -> list[Call]:
 
 
 def _echoed(calls: list[Call]) -> set[str | None]:
-    """A reply may recur, and a quote of it then speaks for every earlier call that gave it."""
-    echoed, replies = set[str | None](), set[bytes]()
+    """A reply may recur, and a quote of it then speaks for every earlier call that gave it.
+
+    One that no call gave is an edit, and speaks for those that answered the same turn after the same replies.
+    """
+    echoed, replies, edited = set[str | None](), set[bytes](), set[tuple[bytes, bytes]]()
     for call in reversed(calls):
-        if replies and call.mark and not replies.isdisjoint(call.mark.replies):
-            echoed.add(call.id)
+        if replies and (mark := call.mark):
+            point = mark.gist[Gist.EARLIER], mark.gist[Gist.IDS]
+            if point in edited or not replies.isdisjoint(mark.replies):
+                echoed.add(call.id)
         if call.quote:
             echoed.add(call.quote.call)
             replies.add(call.quote.gist[Gist.REPLY])
+            if call.quote.gist and not call.quote.call:
+                edited.add((call.quote.gist[Gist.EARLIER], call.quote.gist[Gist.IDS]))
     return echoed
 
 
