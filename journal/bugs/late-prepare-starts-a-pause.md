@@ -8,7 +8,7 @@
 **Cause** The id was kept only in the name's latest record.
 
 **Fix** The run's record keeps digests of the timeline's last 64 ids, and a known one is refused as `request_spent`. An id joins only its own attempt. One
-that was only turned away from another's attempt of the same name has made none, and may be used again.
+that was only turned away from another's attempt of the same name has made none, and [may be used again](late-copy-of-a-busy-prepare.md).
 
 **Cost** Up to 640 bytes in the run's record.
 
