@@ -264,6 +264,25 @@ async def a_snapshot_drops_a_connection_and_outlasts_a_holds_time(stage):
     await retry.over
 
 
+@script(Plant(Waiters.withhold, "last, now() - left_s", "last, max(left, now() - left_s)"), "cut short")
+async def word_of_a_client_that_left_is_slow_to_arrive(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    await asyncio.sleep(12)
+    hold, prompt = (
+        stage.program(stage.workers[0]).session.attempts[first.exchange.call]._hold,
+        first.exchange.prompt,
+    )
+    first.leave("close")
+    await asyncio.sleep(7)
+    late = commands.FindHold(prompt.rollout, waited=commands.Waited(hold._token, 13, 1))
+    await stage.start(stage.workers[0], hold._ask(late))
+    await asyncio.sleep(5)
+    other = stage.send(stage.workers[1], prompt._replace(digest=b"other"))
+    await asyncio.sleep(20)
+    assert not other.over.done(), "The hold was cut short."
+    await other.over
+
+
 async def a_host_is_lost_in_a_hold(stage, first):
     kept_since = stage.world.now
     await asyncio.sleep(20)

@@ -21,8 +21,8 @@ class Waiters:
         self._log = log
         self._replies: dict[str, dict[str, str]] = {}
         """For each held rollout, the worker of each request whose reply waits."""
-        self._kept: dict[str, tuple[float, float]] = {}
-        """For the same, when the first and the latest asked, with no break longer than a retry takes."""
+        self._kept: dict[str, tuple[float, float, float]] = {}
+        """For the same, with no break longer than a retry takes: the first ask, the latest, and a leaving."""
         self._sends: dict[str, Signal] = {}
         """For each call that a hold waits for."""
         self.waiting = False
@@ -40,12 +40,13 @@ class Waiters:
         elif not told:
             return
         self.waiting = True
-        first, last = self._kept.get(rollout, (0.0, -math.inf))
-        if now() >= last + timing.ADOPTION:
+        first, last, left = self._kept.get(rollout, (0.0, -math.inf, -math.inf))
+        if now() >= max(last, left) + timing.ADOPTION:
             first = self._log.kept.since(roll, rollout)
         kept_s, left_s = (told.kept_s, told.left_s) if told else (0.0, 0.0)
         first = min(first, now() - kept_s)
-        self._kept[rollout] = first, max(last, now() - left_s)
+        # Word that an outage has delayed dates a leaving too late, so the next word replaces it.
+        self._kept[rollout] = (first, now(), left) if command.attempt else (first, last, now() - left_s)
         answer.kept_s = now() - first
 
     def note(self, added: list[facts.Fact]) -> None:
