@@ -291,7 +291,6 @@ def test_but_a_window_that_keeps_the_task_has_its_last_reply_there(thought):
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="All that is left of the cut reply ends like the unread one.")
 def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     run, turns = Run("ledger"), ["Do step 1 now", "Result 1"]
     said(run, "ids", "first", ["It is 10:00."], turns[0])
@@ -302,13 +301,23 @@ def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="The last reply that is found is the one before it.")
 def test_nor_does_it_cost_the_cut_one_its_place():
     run = Run("ledger")
     said(run, "ids", "first", ["It is 10:00."], "Do step 1 now")
     said(run, "ids", "cut", ["It is 10:01.", "Do step 1 now", "Result 1"], "Wait. Observation: made up")
     run.round_trip()
     said(run, "ids", "next", ["It is 10:07.", "Do step 1 now", "Result 1", "Wait.", "Result 2"], "Done.")
+    assert not run.left_out()
+
+
+@pytest.mark.xfail(strict=True, reason="The turn before the short reply fits an earlier call better.")
+def test_a_window_of_ids_whose_result_recurs_loses_no_short_reply():
+    run, start, door = Run("ledger"), ["Play.", "I am ready to play."], "A door is near."
+    said(run, "ids", "first", [*start, "Go."], "Hmm, where to?\nI look for a way.")
+    said(run, "ids", "second", [*start, "Go.", "I look for a way.", door], "Hmm, who is in?\nI knock twice!")
+    said(run, "ids", "read", [*start, door, "I knock twice!", door], "Hmm, nobody.\nup")
+    run.round_trip()
+    said(run, "ids", "next", [*start, door, "up", "A wall."], "Done.")
     assert not run.left_out()
 
 
