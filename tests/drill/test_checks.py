@@ -78,6 +78,11 @@ class Run:
         gone = replace(attempt, call=None, stub=None, taken=False, status=None, left="close", latency_s=0)
         self.record.attempts.append(replace(gone, **changes))
 
+    def unseen_behind_a_proxy(self, attempt, **changes):
+        """Add such a client and give its row, in a rollout where no real client that left excuses it."""
+        self.depart_behind_a_proxy(attempt, rollout="alone", request="another", **changes)
+        return replace(self.row(attempt), id="unseen", rollout="alone")
+
     def add_stale_try(self, retry, /, *, listed_first=False, at_the_model_s=1, **changes):
         """Before `retry`, add a request that was given up and yet got a call of its own."""
         self.record.faults.clear()
@@ -166,16 +171,13 @@ def keeps_an_early_call_from_the_model_until_the_reopening(run):
 
 @lie("Exact", "phantom")
 def keeps_a_call_made_after_the_close_behind_a_proxy(run):
-    held = run.of_kind("held")
-    run.depart_behind_a_proxy(held, sent=run.pause.prepared + 0.001)
-    run.add_to_checkpoint(replace(run.row(held), id="unseen"), "held")
+    row = run.unseen_behind_a_proxy(run.of_kind("held"), sent=run.pause.prepared + 0.001)
+    run.add_to_checkpoint(row, "held")
 
 
 @lie("Exact", "phantom")
 def delivers_a_call_whose_client_got_an_error_behind_a_proxy(run):
-    attempt = run.after_the_pause()
-    run.depart_behind_a_proxy(attempt, status=503)
-    run.listing("audit", 1).rows.append(replace(run.row(attempt), id="unseen"))
+    run.listing("audit", 1).rows.append(run.unseen_behind_a_proxy(run.after_the_pause(), status=503))
 
 
 @lie("Exact", "late")
@@ -524,9 +526,8 @@ def test_a_call_that_finished_while_its_worker_was_frozen_is_not_missing(real_ru
 
 def test_a_proxy_excuses_one_row_for_a_client_that_left(real_run):
     run = Run(records.load(real_run))
-    held = run.of_kind("held")
-    run.depart_behind_a_proxy(held, sent=run.pause.began, request="another")
-    run.add_to_checkpoint(replace(run.row(held), id="unseen"), "held")
+    run.add_to_checkpoint(run.unseen_behind_a_proxy(run.of_kind("held"), sent=run.pause.began), "held")
+    run.listing("audit", 1).rows.append(run.unseen_behind_a_proxy(run.after_the_pause()))
     assert "phantom" not in run.violations()
 
 
