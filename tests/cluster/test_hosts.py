@@ -266,6 +266,13 @@ def test_one_host_cannot_grow(tmp_path):
         assert not (cluster.dir / "h1").exists()
 
 
+def settled_health(worker):
+    """Its answer once that is "healthy" or "lacks a copy". None while its host is still starting."""
+    with suppress(OSError):
+        answer = fetch("GET", f"{worker}/healthz").json
+        return answer if "lacks a copy" in answer.get("problem", "lacks a copy") else None
+
+
 @pytest.mark.timeout(300)
 def test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy(tmp_path):
     with running_cluster(tmp_path / "c", workers=1) as cluster:
@@ -280,7 +287,7 @@ def test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy(tmp_path):
             cluster.logs,
         )
         cluster.get("/v1/weights", at=worker).ok()
-        assert "lacks a copy" in fetch("GET", f"{worker}/healthz").json.get("problem", "")
+        assert "lacks a copy" in until(lambda: settled_health(worker), cluster.logs).get("problem", "")
         assert all(map(health, cluster.workers))
         operate(cluster, "drain", "h0", "--no-wait")
         until(lambda: health(worker), cluster.logs)
@@ -292,23 +299,17 @@ def test_a_host_that_restarts_while_it_is_filled_is_not_healthy_until_every_shar
     def copies():
         return [each["copies"] for each in cluster.get("/v1/status", at=worker).ok()["shards"]]
 
-    def settled_health():
-        """None while the host is still starting."""
-        with suppress(OSError):
-            answer = fetch("GET", f"{worker}/healthz").json
-            return answer if "lacks a copy" in answer.get("problem", "lacks a copy") else None
-
     with running_cluster(tmp_path / "c", hosts=4, workers=1) as cluster:
         lost = cluster.hosts[0]
         lost.kill()
         until(lambda: all("h0" not in each["copies"] for each in cluster.status()["shards"]), cluster.logs)
         operate(cluster, "add", "h4", "--no-wait")
         [worker] = described(cluster, "h4").workers
-        pid = until(settled_health, cluster.logs)["pid"]
+        pid = until(lambda: settled_health(worker), cluster.logs)["pid"]
         operate(cluster, "drain", "h1", "--no-wait")  # Those of its shards that are whole can move.
         until(lambda: any("h4" in each for each in copies()), cluster.logs)
         os.kill(pid, signal.SIGKILL)
-        answer = until(lambda: (found := settled_health()) and found["pid"] != pid and found, cluster.logs)
+        answer = until(lambda: (now := settled_health(worker)) and now["pid"] != pid and now, cluster.logs)
         assert any(len(each) < 3 for each in copies())
         assert "problem" in answer
         operate(cluster, "drain", "h0", "--no-wait")
