@@ -10,4 +10,7 @@
 
 **Cost.** One worker does all readings. While its host cannot use the archive, results are again kept apart.
 
-**Test.** `tests/archives/test_custody.py`, `test_a_slow_reading_serves_a_later_request_at_any_worker`.
+**What failed.** At first its "still reading" was final. A model hung that worker's reads, and no worker deleted anything. Now one that has waited 15 s for a single part says so
+at the next request, and the asker or another host reads.
+
+**Test.** `tests/archives/test_custody.py`, `test_a_slow_reading_serves_a_later_request_at_any_worker` and `test_a_reading_that_hangs_in_one_worker_is_left_to_another`.

@@ -6,10 +6,11 @@
 
 **Cause.** The newest checkpoint in the archive stands in for a pruned one. There was a newer one at every request, whose reading had only just begun.
 
-**Fix.** A stand-in whose reading has begun is tried first. And a prune's note names the checkpoint that the prune has just read, with a digest of its files. If the deletion's own reading
-takes too long, that counts for an hour, provided that this very manifest and its files are still there and no reading has since failed.
+**Fix.** A stand-in whose reading has begun is tried first. That is enough if the prune keeps two, or comes after `keep_last`.
 
-**Cost.** Two fields in a note, in format 4 of the archives. `keep_last` still waits its 20 s first. A `--drop` that leaves one checkpoint now reads it, since
-the reading of a stand-in that has gone must not count.
+**What failed.** A prune's note named the checkpoint that it had just read, and that counted for an hour. It [lost a checkpoint](old-reading-overrules-damage.md), and was undone.
 
-**Test.** `tests/archives/test_custody.py`, `test_a_prunes_reading_counts_where_a_deletions_takes_too_long` and `test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one`.
+**What is left.** The case above is open: the one copy that has been read is gone by the next request. The reading of a stand-in that has gone must not count. Keeping results by part would
+put day-old readings under every new checkpoint, and a `keep_last` that waited would hold up training.
+
+**Test.** `tests/archives/test_custody.py`, `test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one`. `test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one` is expected to fail.

@@ -4,11 +4,11 @@ import asyncio
 import fcntl
 import json
 import os
+import shutil
 import signal
 import subprocess
-import time
 from contextlib import contextmanager
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -18,6 +18,7 @@ from rollbook.archive.parts import FindSaved
 from rollbook.archive.readback import read_back
 from rollbook.client import AsyncRollbook
 from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Refused
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from tests.archives.support import files, rollbook, rot, save
@@ -154,20 +155,42 @@ class SlowArchive:
         return "saved"
 
 
-async def test_a_prunes_reading_counts_where_a_deletions_takes_too_long(new_scene, tmp_path, monkeypatch):
+@pytest.mark.parametrize("how", ["keep", "drop"])
+async def test_a_prunes_reading_does_not_stand_for_a_deletions(new_scene, tmp_path, monkeypatch, how):
     archive = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
-    await archive.prune("--keep", 1)
-    assert await archive.verdict() == "saved"
-    archive.take()
-    await archive.prune("--keep", 1)
-    assert await archive.verdict() == "saved"
-    with monkeypatch.context() as patch:
-        patch.setattr(custody, "time", Mock(time=lambda: time.time() + 86_400))
-        assert await archive.verdict() == "archive_unread"
+    drops = "--drop", archive.taken[0], "--drop", archive.taken[1]
+    await archive.prune(*(("--keep", 1) if how == "keep" else drops))
     for pack in files(archive.location, "data/*.pack"):
         rot(pack)
+    assert await archive.verdict() == "archive_unread"
     await archive.finish()
     assert [await archive.verdict() for _ in range(2)] == ["archive_damaged", "archive_unread"]
+
+
+@pytest.mark.xfail(strict=True, reason="Each prune drops the only copy that has been read.")
+async def test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one(new_scene, tmp_path, monkeypatch):
+    archive, verdicts = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch), []
+    for _ in range(3):
+        archive.take()
+        await archive.prune("--keep", 1)
+        verdicts.append(await archive.verdict())
+        await archive.finish()
+    assert "saved" in verdicts
+
+
+async def test_damage_voids_an_earlier_reading_of_the_same_files(new_scene, tmp_path, monkeypatch):
+    slow = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
+    await slow.prune("--drop", slow.taken[0])
+    assert await slow.verdict() == "archive_unread"
+    await slow.finish()
+    assert await slow.verdict() == "saved"
+    for pack in files(slow.location, "data/*.pack"):
+        rot(pack)
+    slow.go.set()
+    archive = Archive(str(slow.location))
+    with pytest.raises(ApiError, match="damaged row"):
+        await read_back(archive, await archive.manifest(slow.taken[1]), now(), now() + 60)
+    assert await slow.verdict() != "saved"
 
 
 async def test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one(new_scene, tmp_path, monkeypatch):
@@ -181,15 +204,27 @@ async def test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one(new_sc
     assert await archive.verdict() == "archive_unread", f"Nobody has read {newest}."
 
 
+def asking(slow, monkeypatch, first):
+    """This process as a worker that is not the first, which answers `first`."""
+    run = Run(slow.oldest.writer, ("h0",), 2, autosaved=99, autosaved_to=str(slow.location))
+    (worker := Mock()).process.view.run = run
+    monkeypatch.setattr(custody.Custody, "_ask_first", AsyncMock(return_value=first))
+    return custody.Custody(worker, str(slow.location)).why_unsaved(run, slow.oldest.checkpoint)
+
+
 @pytest.mark.parametrize("sound", [True, False])
-async def test_a_drop_that_leaves_one_checkpoint_vouches_for_it_if_it_is_sound(
+async def test_damage_that_another_worker_found_is_overruled_only_by_a_new_reading(
     new_scene, tmp_path, monkeypatch, sound
 ):
-    archive = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
-    for pack in () if sound else files(archive.location, "data/*.pack"):
+    slow = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
+    await slow.prune("--drop", slow.taken[0])
+    assert await slow.verdict() == "archive_unread"
+    await slow.finish()
+    for pack in () if sound else files(slow.location, "data/*.pack"):
         rot(pack)
-    await archive.prune("--drop", archive.taken[0], "--drop", archive.taken[1])
-    assert await archive.verdict() == ("saved" if sound else "archive_unread")
+    slow.go.set()
+    why = await asking(slow, monkeypatch, Refused(409, "archive_damaged", "It has rotted."))
+    assert why == ("" if sound else "It has rotted.")
 
 
 @contextmanager
@@ -218,6 +253,23 @@ def test_a_slow_reading_serves_a_later_request_at_any_worker(new_scene, tmp_path
     with unopenable(metadata):  # A reading begins with this, so no new one could end.
         for worker in first, *others:
             dry_run(worker).ok()
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("asked", [0, -1])
+def test_a_reading_that_hangs_in_one_worker_is_left_to_another(new_scene, tmp_path, asked):
+    location = tmp_path / "archive"
+    checkpoint = saved(scene := new_scene(hosts=3, options=["--archive", location]), location)
+    [index], worker = files(location, "data/*.index"), scene.cluster.workers[asked]
+    copy = shutil.copy(index, tmp_path / "copy")
+
+    def deletion():
+        return scene.cluster.request("DELETE", checkpoint.path, {}, at=worker)
+
+    with unopenable(index):
+        assert deletion().error == (409, "archive_unread")
+        os.replace(copy, index)  # Only whoever has begun to open it goes on waiting.
+        deletion().ok()
 
 
 @pytest.mark.timeout(300)

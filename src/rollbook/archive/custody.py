@@ -1,7 +1,6 @@
 """Whether the cluster's archive can stand in for a checkpoint that is about to be deleted."""
 
 import asyncio
-import time
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import DAMAGE, Archive, Manifest, manifest_file
 from rollbook.archive.parts import FindSaved, Moved
-from rollbook.archive.readback import UNREAD, has_begun, has_failed, read_back
+from rollbook.archive.readback import UNREAD, has_begun, is_stuck, read_back
 from rollbook.archive.upkeep import survey
 from rollbook.core import commands
 from rollbook.core.cluster import retention
@@ -23,9 +22,7 @@ from rollbook.protocol.workers.worker import Worker
 _LOOK_S = 3
 _REQUEST_S, _ERRAND_S = 20, 8
 """How long a request, and another host that helps it, wait for readings. A client waits 35 s."""
-_PRUNE_S = 3600
-"""How long a prune's reading counts, where ours takes too long."""
-_OUTAGE, _DAMAGED = "archive_unavailable", "archive_damaged"
+_OUTAGE, _DAMAGED, _STUCK = "archive_unavailable", "archive_damaged", "reading_stuck"
 
 
 class Custody:
@@ -45,34 +42,35 @@ class Custody:
         """It looks in the archive, which may have been lost since the run's record was written.
 
         This host may lack the mount, so the word of any other that finds the checkpoint counts.
+        But once one has found damage, only a reading that begins in this request does.
         """
         if checkpoint.rest:  # It has not all left the archive that it came from.
             return ""
         job, error = FindSaved(self._location, (), slim(checkpoint)), self._outage
         if isinstance(first := await self._ask_first(run, job), Ran):
             return ""
+        heard = [first.error()] if first else []
         if first and first.code == UNREAD:
             error = first.error()
         if not error:
             try:
-                await find_saved(run, job, self._began)
+                await find_saved(run, _doubting(job, heard), self._began)
                 return ""
             except ApiError as failure:
                 error = failure
                 self._outage = error if error.code == _OUTAGE else None
+        heard.append(error)
         if not self._others_fail and error.code != UNREAD and now() < self._began + _REQUEST_S:
-            replies = (await self._errands.ask_others(job)).values()
+            replies = (await self._errands.ask_others(_doubting(job, heard))).values()
             if any(isinstance(reply, Ran) for reply in replies):
                 return ""
             if any(not isinstance(each, commands.Refused) or each.code == _OUTAGE for each in replies):
                 self._others_fail = True
-            refusals = (each for each in replies if isinstance(each, commands.Refused))
-            error = next((each.error() for each in refusals if each.code == UNREAD), error)
-        if error.code == UNREAD and first and first.code == _DAMAGED:
-            error = first.error()
-        if error.code == UNREAD:
+            heard += [each.error() for each in replies if isinstance(each, commands.Refused)]
+        error = next((e for code in (_DAMAGED, UNREAD, _STUCK) for e in heard if e.code == code), error)
+        if error.code in (UNREAD, _STUCK):
             self.unread.add(checkpoint.name)
-        if error.code in ("not_saved", _DAMAGED, UNREAD):
+        if error.code in ("not_saved", _DAMAGED, UNREAD, _STUCK):
             return error.message
         return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {error.message}"
 
@@ -90,6 +88,10 @@ class Custody:
         return None
 
 
+def _doubting(job: FindSaved, heard: list[ApiError]) -> FindSaved:
+    return replace(job, doubted=any(each.code == _DAMAGED for each in heard))
+
+
 async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Moved:
     """Raises the reason why it does not count as saved. `began` is when this host got the request."""
     archive, errors = Archive(job.location), list[ApiError]()
@@ -101,33 +103,21 @@ async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Mo
     except TimeoutError as error:
         raise ApiError(424, _OUTAGE, f"It has not answered in {_LOOK_S} s.") from error
     manifests = await _stand_ins(run, job.checkpoint, archive)
+    if was_stuck := is_stuck(archive):  # The rest of the request's time is for another host.
+        wait_s = _LOOK_S
     # There may be a newer one at every request, whose reading would never be in time.
     for manifest in sorted(manifests, key=lambda each: not has_begun(archive, each)):
         try:
-            await read_back(archive, manifest, since, since + wait_s)
+            await read_back(archive, manifest, since, since + wait_s, afresh=job.doubted)
             return Moved()
         except DAMAGE as error:
             errors.append(error)
         except ApiError as error:
-            if error.code != UNREAD or not await _a_prune_has_read(archive, manifests, job.checkpoint.name):
-                raise
-            return Moved()
+            if error.code == UNREAD and was_stuck and is_stuck(archive):
+                raise ApiError(409, _STUCK, error.message) from error
+            raise
     what = f"Checkpoint {job.checkpoint.name} cannot be found whole in the cluster's archive."
     raise ApiError(409, _DAMAGED, f"{what} {errors[0].message} Save it again.")
-
-
-async def _a_prune_has_read(archive: Archive, stand_ins: list[Manifest], name: str) -> bool:
-    """Whether the checkpoint made way, perhaps through others, for one of these, which was lately sound."""
-    sound = {each.contents: each for each in stand_ins if not has_failed(archive, each)}
-    seen = {each.checkpoint.name for each in stand_ins}
-    while name not in seen and (note := await archive.note(name)) and note.heir:
-        if note.heir in sound and abs(time.time() - note.pruned_at) < _PRUNE_S:
-            with suppress(*DAMAGE):
-                await archive.require_files(sound[note.heir])
-                return True
-        seen.add(name)
-        name = note.heir[0]
-    return False
 
 
 async def _stand_ins(run: Run, checkpoint: Checkpoint, archive: Archive) -> list[Manifest]:

@@ -83,11 +83,6 @@ class Manifest(Struct, frozen=True):
         """What tells this list of parts from another of the same checkpoint."""
         return digest_of(" ".join(part.index for part in self.parts).encode())
 
-    @property
-    def contents(self) -> tuple[str, str]:
-        """Its name, and what tells all of its files from those of any other manifest."""
-        return self.checkpoint.name, f"{self.division} {self.metadata}"
-
     def describes(self, checkpoint: Checkpoint, holder: str) -> bool:
         """Whether this is the checkpoint of which the cluster `holder` has that record.
 
@@ -106,12 +101,6 @@ class Manifest(Struct, frozen=True):
     def files(self) -> dict[str, int]:
         found = {name: size for part in self.parts for name, size in part.files.items()}
         return found | dict([self.metadata]) if self.metadata else found
-
-
-class Note(Manifest, frozen=True):
-    heir: tuple[str, str] | None = None
-    """The `contents` of the newest checkpoint that the prune kept, if it read that first."""
-    pruned_at: float = 0
 
 
 class Damaged(ApiError):
@@ -254,14 +243,11 @@ class Archive:
 
     async def was_pruned(self, checkpoint: Checkpoint, holder: str) -> bool:
         """Only its note says so. An archive that was lost, and has newer checkpoints since, lacks it too."""
-        note = await self.note(checkpoint.name)
-        return bool(note and note.describes(checkpoint, holder))
-
-    async def note(self, name: str) -> Note | None:
+        file = note_file(checkpoint.name)
         with suppress(*DAMAGE):
-            if data := await self.store.read(file := note_file(name)):
-                return self.decode(file, data, Note)
-        return None
+            if data := await self.store.read(file):
+                return self.decode(file, data, Manifest).describes(checkpoint, holder)
+        return False
 
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
         """The oldest first."""

@@ -102,6 +102,8 @@ class FindSaved(Job):
     checkpoint: Checkpoint
     waited_s: float | None = None
     """How old the request is, if this worker may take all of its time."""
+    doubted: bool = False
+    """Another worker has found damage, so no reading from before this request counts."""
 
 
 Whole = SaveWhole | Load | FinishLoad | FindSaved

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Awaitable, Set
+from typing import NamedTuple
 
-from rollbook.archive.files import Archive, Manifest
+from rollbook.archive.files import DAMAGE, Archive, Manifest
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 
@@ -13,64 +15,93 @@ logger = logging.getLogger(__name__)
 UNREAD = "archive_unread"
 _KEPT_S = 86_400
 """How long a reading that outlasted its request counts. It is more than the time between two checkpoints."""
+_STUCK_S = 15
+
+
+class _Reading(NamedTuple):
+    manifest: Manifest
+    task: asyncio.Task[None]
+
+    @property
+    def is_sound(self) -> bool:
+        return self.task.done() and not self.task.cancelled() and not self.task.exception()
 
 
 class _Reader:
     """Of one archive, in this process. It takes checkpoints one at a time, since they share most parts."""
 
     def __init__(self) -> None:
-        self.readings: dict[tuple[str, str], asyncio.Task[None]] = {}
-        self.faulty: set[tuple[str, str]] = set()
-        """Those whose latest reading failed."""
+        self.readings: dict[tuple[str, str], _Reading] = {}
+        self.waiting_since: float | None = None
         self._turn = asyncio.Lock()
         self._read_at: dict[str, float] = {}
         """By its index, when each part was last found sound."""
 
     async def read(self, archive: Archive, manifest: Manifest, since: float) -> None:
-        try:
-            await self._read(archive, manifest, since)
-        except ApiError:
-            self.faulty.add(manifest.contents)
-            raise
-        self.faulty.discard(manifest.contents)
-
-    async def _read(self, archive: Archive, manifest: Manifest, since: float) -> None:
         async with self._turn:
             self._read_at = {index: at for index, at in self._read_at.items() if at >= since}
-            await archive.checkpoint(manifest)
+            metadata = {manifest.metadata[0]} if manifest.metadata else set()
+            await self._step(archive.checkpoint(manifest), metadata)
             for part in manifest.parts:
                 if part.index not in self._read_at:
                     began = now()
-                    await archive.check(part)
+                    await self._step(archive.check(part), part.files.keys())
                     self._read_at[part.index] = began
+
+    async def _step(self, step: Awaitable[object], files: Set[str]) -> None:
+        """Damage in these files voids what earlier readings said of them."""
+        self.waiting_since = now()
+        try:
+            await step
+        except DAMAGE:
+            self._read_at.clear()
+            for key, each in list(self.readings.items()):
+                if each.is_sound and not files.isdisjoint(each.manifest.files):
+                    del self.readings[key]
+            raise
+        finally:
+            self.waiting_since = None
 
 
 _readers: dict[str, _Reader] = defaultdict(_Reader)
 
 
+def _key(manifest: Manifest) -> tuple[str, str]:
+    return manifest.checkpoint.name, f"{manifest.division} {manifest.metadata}"
+
+
 def has_begun(archive: Archive, manifest: Manifest) -> bool:
     """Whether a reading of it is under way, or its result is kept."""
-    return manifest.contents in _readers[archive.location].readings
+    return _key(manifest) in _readers[archive.location].readings
 
 
-def has_failed(archive: Archive, manifest: Manifest) -> bool:
-    return manifest.contents in _readers[archive.location].faulty
+def is_stuck(archive: Archive) -> bool:
+    """Whether this process has long been waiting for one part, which holds up all of its readings."""
+    since = _readers[archive.location].waiting_since
+    return since is not None and now() - since > _STUCK_S
 
 
-async def read_back(archive: Archive, manifest: Manifest, since: float, deadline: float) -> None:
+async def read_back(
+    archive: Archive, manifest: Manifest, since: float, deadline: float, *, afresh: bool = False
+) -> None:
     """Raises what a load would. A part that has been read after `since` is not read again.
 
-    At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result.
+    At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result,
+    unless that one asks `afresh`.
     """
     await archive.require_files(manifest)
-    reader, name = _readers[archive.location], manifest.checkpoint.name
-    key = manifest.contents
+    reader, name, key = _readers[archive.location], manifest.checkpoint.name, _key(manifest)
+    unread = ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
+    if afresh and key in reader.readings:
+        if not reader.readings[key].task.done():
+            raise unread
+        del reader.readings[key]
     if own := key not in reader.readings:
-        reader.readings[key] = asyncio.create_task(reader.read(archive, manifest, since))
-    reading = reader.readings[key]
+        reader.readings[key] = _Reading(manifest, asyncio.create_task(reader.read(archive, manifest, since)))
+    reading = reader.readings[key].task
 
     def forget() -> None:
-        if reader.readings.get(key) is reading:
+        if key in reader.readings and reader.readings[key].task is reading:
             del reader.readings[key]
 
     def keep(done: asyncio.Task[None]) -> None:
@@ -84,7 +115,7 @@ async def read_back(archive: Archive, manifest: Manifest, since: float, deadline
         if own and not reading.done():
             reading.add_done_callback(keep)
     if not reading.done():
-        raise ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
+        raise unread
     if own or reading.exception():
         forget()
     reading.result()

@@ -2,11 +2,12 @@
 
 import asyncio
 import re
-import time
 import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from rollbook.archive.doomed import LIST_SUFFIX, dooming
 from rollbook.archive.files import (
@@ -17,7 +18,6 @@ from rollbook.archive.files import (
     NOTES,
     Archive,
     Manifest,
-    Note,
     encode,
     manifest_file,
     note_file,
@@ -73,7 +73,7 @@ async def damage_left_by_prunes(archive: Archive) -> list[str]:
 
     kinds: list[tuple[str, str, type, str]] = [
         (DOOMED, LIST_SUFFIX, list[str], "Delete it once you know that no prune is running or suspended."),
-        (NOTES, NOTE_SUFFIX, Note, "Delete it. A cluster that has that checkpoint saves it again."),
+        (NOTES, NOTE_SUFFIX, Manifest, "Delete it. A cluster that has that checkpoint saves it again."),
     ]
     found = []
     for folder, suffix, kind, advice in kinds:
@@ -100,16 +100,12 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     spare = _unneeded(ours, kept)
     if dry_run:
         return Pruned(dropped, spare)
-    notes, heir = {}, kept[-1].contents if old else None
-    if dropped and not old and len(kept) == 1:  # A cluster's reading of it could be outrun by the next prune.
-        with suppress(ApiError):
-            await verify(archive, *kept)
-            heir = kept[-1].contents
+    notes = {}
     for name in dropped:
         with suppress(ApiError):  # A prune must get past a damaged manifest.
             whole = await archive.manifest(name)
-            note = Note(slim(whole.checkpoint), whole.writer, whole.saved_at, [], None, heir, time.time())
-            notes[note_file(name)] = encode(note)
+            bare = replace(whole, checkpoint=slim(whole.checkpoint), parts=[], metadata=None)
+            notes[note_file(name)] = encode(bare)
     await _leave_notes(archive, notes)
     unsure = [name for name in dropped if not await archive.store.delete(manifest_file(name))]
     await _leave_notes(archive, notes)
