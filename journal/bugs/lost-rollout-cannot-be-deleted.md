@@ -15,6 +15,7 @@ An earlier release's card says nothing. Then the leader counts all other rollout
 A recount reads every record that an earlier release wrote in that shard.
 
 **What failed.** At first a card had one total, for one timeline. A model found that restoring even the checkpoint in which the rollout had ended made it useless.
+Another found that [a second deletion spoiled checkpoints](lost-rollout-deleted-twice.md).
 
 **What is left.** A recount gives only the sum of the lost ones, so several must be deleted in one request. To delete one alone would take a guess at its digest, and the
 checkpoints from then on would fail theirs if the segment were put back.

@@ -216,7 +216,7 @@ def test_a_lost_rollout_that_a_restore_has_cut_short_can_be_deleted():
     assert perform(delete_it, 1, churns=True, small_buffers=True) is None
 
 
-async def grown_and_lost(stage):
+async def grown_and_lost(stage, before_the_loss=None):
     """Two rollouts that are lost, and a checkpoint before each of their two calls and after their endings."""
     pauses = [await checkpoint(stage, "empty")]
     exchanges = [(await some_calls(stage, 1))[0] for _ in range(2)]
@@ -227,6 +227,7 @@ async def grown_and_lost(stage):
         await stage.requests.declare("finish", rollout)
     await stage.until(lambda: all((card := shelf.card(id)) and card.places for id in ids))
     pauses.append(await checkpoint(stage, "ended"))
+    pauses += [await before_the_loss(stage, ids)] if before_the_loss else []
     records = [shelf.card(id).record for id in ids]
     await rot(stage, max(records))
     for drive in stage.cluster.drives.values():
@@ -272,6 +273,45 @@ def test_lost_rollouts_are_deleted_after_any_restore_and_the_digests_stay_right(
         await asyncio.sleep(1)
 
     assert perform(delete_them, 1, churns=True, small_buffers=True) is None
+
+
+def with_lost_rollouts(cards, story, before_the_loss=None):
+    async def play(stage):
+        with patch.object(janitor, "WASTE", 1):
+            with patch.object(shares, "pasts_of", lambda *_: None) if cards == "earlier" else nullcontext():
+                await shelved(stage)
+                await story(stage, *await grown_and_lost(stage, before_the_loss))
+            check_books(stage.world, stage.cluster)
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    assert perform(play, 1, churns=True, small_buffers=True) is None
+
+
+@pytest.mark.parametrize("cards", ["present", "earlier"])
+def test_deletions_of_a_lost_rollout_that_overlap_count_once(cards):
+    async def story(stage, ids, _):
+        assert await asyncio.gather(*(delete(stage, ids) for _ in range(3))) == [None] * 3
+        found = await calls_in(stage, (await checkpoint(stage, "later")).committed.scope)
+        assert isinstance(found, set) and found and found.isdisjoint(ids), found
+        restore_disks(stage)
+
+    with_lost_rollouts(cards, story)
+
+
+@pytest.mark.parametrize("cards", ["present", "earlier"])
+def test_deleting_a_lost_rollout_again_changes_no_checkpoint(cards):
+    async def delete_one(stage, ids):
+        assert not await delete(stage, ids[:1])
+        return await checkpoint(stage, "between")
+
+    async def story(stage, ids, pauses):
+        assert not await delete(stage, ids)
+        assert all(log_on(stage, stage.leader).book.shelf.card(id).remains for id in ids)
+        restore_disks(stage)
+        assert await calls_in(stage, pauses[-1].committed.scope) & set(ids) == {ids[1]}
+
+    with_lost_rollouts(cards, story, delete_one)
 
 
 @pytest.mark.xfail(strict=True, raises=ApiError, reason="Only the sum of their digests is known.")

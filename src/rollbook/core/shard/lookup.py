@@ -149,7 +149,8 @@ class Lookup:
             rollout.changed_in, rollout.resting = card.changed_in, True
         for timeline, gone in graves.exhumed(card.remains).branches.items() if card.remains else ():
             branch = self._branch(rollout, timeline)
-            branch.ended, branch.deleted_in = branch.ended or gone.ended, gone.deleted_in
+            branch.ended = branch.ended or gone.ended
+            branch.deleted_in = branch.deleted_in or gone.deleted_in  # It may have been deleted before.
             rollout.changed_in, rollout.resting = card.changed_in, True
         return rollout
 

@@ -30,6 +30,8 @@ def delete(
     given_up = _given_up(book, id)
     if not (card := given_up or book.card(id)) or not (given_up or card.record in lost):
         return None
+    if not given_up and upkeep.is_expunged(book, card):  # While this command was looking for the record.
+        return commands.Declared("deleted")
     if share := shares.share_of(book, card):
         epoch = share.deleted_in if share.deleted_in and not given_up else max(epoch, share.since)
     if epoch > command.decided:
