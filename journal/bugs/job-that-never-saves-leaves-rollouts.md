@@ -6,7 +6,7 @@
 
 **Cause.** Only a save or a restore removed them. slime's adapter does neither, nor do TRL's and verl's when the job takes no checkpoints.
 
-**Fix.** Such a job calls `Runner.sweep` as it starts, which lists the live rollouts through a roll that it aborts, and ends and deletes those of its directory. Releasing a task deletes its failed tries.
+**Fix.** Such a job calls `Runner.sweep` as it starts, which lists the live rollouts through a roll that it aborts, and ends and deletes those of its directory, [unless they were kept](later-job-deletes-kept-rollouts.md). Releasing a task deletes its failed tries.
 
 **Cost.** A few requests at the start. Two such jobs that share a cluster and a directory now end each other's rollouts, as two that save always did.
 

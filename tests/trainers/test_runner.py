@@ -376,3 +376,48 @@ def test_a_slow_clean_up_holds_up_no_other_release_and_no_save(either, book, tmp
             each.result(PATIENCE_S)
     assert len(cleaned) == 2 and not saved(tmp_path / "1")["tasks"]
     assert not any(known(book, rollout) for rollout in cleaned)
+
+
+@pytest.mark.parametrize("saves", [False, True])
+def test_a_later_job_deletes_nothing_that_an_earlier_one_kept(launch, book, tmp_path, saves):
+    with launch(old := Chatter(stuck=["stopped", "live"]), keep_rollouts=True) as runner:
+        get_stuck(runner, old, "stopped", "live")
+        run(runner, "done")
+        runner.release(["done", "stopped"])
+    kept = [old.episodes[name][0].rollout for name in ("done", "stopped", "live")]
+
+    runner = launch(Chatter())
+    runner.save(tmp_path / "1", 1) if saves else runner.sweep()
+    assert [known(book, each) for each in kept] == [True, True, True]
+    states = {each.rollout: each.state for each in book().endings()}
+    assert [states[each] for each in kept] == ["finished", "cancelled", "cancelled"]
+
+
+def test_a_sweep_that_is_refused_is_tried_again_and_spares_the_jobs_own_rollouts(launch, book):
+    with launch(old := Chatter(stuck=["left"])) as runner:
+        get_stuck(runner, old, "left")
+    left = old.episodes["left"][0].rollout
+
+    runner = launch(new := Chatter(stuck=["own"]))
+    other = book().open("an-operators")
+    try:
+        runner.sweep()
+        get_stuck(runner, new, "own")
+        assert known(book, left)
+    finally:
+        book().abort(other.name, epoch=other.epoch)
+    until(lambda: not known(book, left), "the next sweep")
+    new.stuck.clear()
+    assert run(runner, "own").rollout == new.episodes["own"][0].rollout
+
+
+def test_rollouts_that_a_job_resumed_in_order_to_keep_them_are_kept(launch, book, tmp_path):
+    with launch(old := Chatter(stuck=["slow"])) as runner:
+        get_stuck(runner, old, "slow")
+        runner.save(tmp_path / "1", 1)
+    with launch(Chatter(), keep_rollouts=True) as runner:
+        runner.restore(tmp_path / "1", 1)
+        kept = run(runner, "slow").rollout
+    assert kept == old.episodes["slow"][0].rollout
+    launch(Chatter()).sweep()
+    assert known(book, kept)

@@ -110,7 +110,10 @@ class Runner:
             self.save(folder, 0)
 
     def sweep(self) -> None:
-        """End and delete what killed jobs in this directory have left. A save or a restore does so too."""
+        """End and delete what killed jobs in this directory have left, but for what they were to keep.
+
+        If the cluster refuses, it is tried again in the background. A save or a restore does the same work.
+        """
         self._submit(self._saver.sweep()).result()
 
     def close(self) -> None:
@@ -143,7 +146,7 @@ class Runner:
             log.warning("The key %r was saved with another task, so that rollout is dropped.", key)
             task = None
         if task is None:
-            task = self._tasks[key] = Task(self._job, Progress(digest, self._job.new_name()))
+            task = self._tasks[key] = Task(self._job, Progress(digest, self._job.new_rollout()))
         if task.running is None:
             self._unfinished += 1
             task.running = asyncio.create_task(task.run(data, sampling))

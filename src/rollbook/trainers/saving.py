@@ -16,7 +16,7 @@ from rollbook.client.records import CheckpointRollout
 from rollbook.client.threads import run_apart
 from rollbook.trainers import cuts, saved
 from rollbook.trainers.saved import Saved
-from rollbook.trainers.tasks import Job, Task
+from rollbook.trainers.tasks import DISPOSABLE, Job, Task
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +65,7 @@ class Saver:
         """Since then."""
         self._restored: dict[str, CheckpointRollout] = {}
         """Each rollout's calls as its restored snapshot knows them."""
+        self._sweep_owed = False
 
     def hurry(self) -> None:
         self._due.set()
@@ -120,6 +121,8 @@ class Saver:
                     await self._due.wait()
             async with self.lock:
                 self._due.clear()
+                if self._sweep_owed:
+                    await self._sweep()
                 whole = True
                 if (target := self._target) and not target.outdated and self._tasks:
                     try:
@@ -129,7 +132,7 @@ class Saver:
                         whole, known = False, isinstance(error, OSError | RollbookError)
                         message = "The rollouts' latest progress is not in %s. %s"
                         log.warning(message, target.folder, error, exc_info=not known)
-            if whole:
+            if whole and not self._sweep_owed:
                 wait_s, retry_s = self._every_s, FIRST_RETRY_S
             else:
                 wait_s = min(retry_s, self._every_s)
@@ -187,19 +190,27 @@ class Saver:
             return True
 
     async def sweep(self) -> None:
-        book, name = self._job.book, self._job.new_name()
         async with self.lock:
+            self._sweep_owed = True
+            await self._sweep()
+            if self._sweep_owed:
+                self.hurry()
+
+    async def _sweep(self) -> None:
+        book, name = self._job.book, self._job.new_name()
+        try:
+            await self._abort_open_checkpoints()
+            epoch = (await book.open(name)).epoch  # A roll lists the live rollouts, and stops none.
             try:
-                await self._abort_open_checkpoints()
-                epoch = (await book.open(name)).epoch  # A roll lists the live rollouts, and stops none.
-                try:
-                    live = [each.rollout for each in await book.uncut(name, epoch=epoch)]
-                finally:
-                    await book.abort(name, epoch=epoch)
-            except RollbookError as error:
-                log.warning("The rollouts of earlier jobs are left as they are. %s", error)
-            else:
-                await self._tidy(live)
+                live = [each.rollout for each in await book.uncut(name, epoch=epoch)]
+            finally:
+                await book.abort(name, epoch=epoch)
+        except TimelineEnded:  # The directory's rollouts are now another job's.
+            self._sweep_owed = False
+        except RollbookError as error:
+            log.warning("The rollouts of earlier jobs are left until the next try. %s", error)
+        else:
+            await self._tidy(live)
 
     async def _abort_open_checkpoints(self) -> None:
         """A killed job may have left one, and the next would be refused until that reached its limit."""
@@ -237,7 +248,10 @@ class Saver:
             ended = {each.rollout for each in await book.endings()}
             wanted = {task.progress.rollout for task in self._tasks.values()}
             strays = {each for each in {*live, *ended} - wanted if each.startswith(prefix)}
-            await self._job.discard(strays - ended, strays & ended)
+            kept = await asyncio.to_thread(saved.kept, self._directory)
+            kept.update(each for each in strays if not each.endswith(DISPOSABLE))
+            await self._job.discard(strays - ended, strays & ended, kept)
+            self._sweep_owed = False
 
             in_use = await asyncio.to_thread(saved.checkpoints_in_use, self._directory)
             if self._last:
@@ -257,6 +271,9 @@ class Saver:
             if found is None:
                 log.warning("%s has no %s, so unfinished tasks start again.", folder, saved.FILE)
                 return set()
+            begun = [each.rollout for each in found.tasks.values() if each.rollout.endswith(DISPOSABLE)]
+            if begun and self._job.keep_rollouts:
+                await asyncio.to_thread(saved.keep, self._directory, begun)
             try:
                 await self._job.book.restore(found.checkpoint)
             except RequestRejected as error:

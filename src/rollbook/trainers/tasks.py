@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from copy import copy
 from dataclasses import dataclass, field
 from typing import Any
@@ -27,6 +27,7 @@ SNAPSHOT_TRIES = 3
 SNAPSHOT_RETRY_S = 0.5
 AT_ONCE_S = 0.1
 """A function that gives an awaitable within this counts as async, as a lambda may."""
+DISPOSABLE = ".tmp"
 
 
 @dataclass
@@ -45,14 +46,18 @@ class Job:
     def new_name(self) -> str:
         return f"{self.prefix}{uuid4().hex[:16]}"
 
-    async def discard(self, live: set[str], ended: set[str]) -> None:
+    def new_rollout(self) -> str:
+        """Its name tells later jobs whether they may delete it."""
+        return self.new_name() + ("" if self.keep_rollouts else DISPOSABLE)
+
+    async def discard(self, live: set[str], ended: set[str], kept: Iterable[str] = ()) -> None:
         async def cancel(rollout: str) -> None:
             async with self.requests:
                 await self.book.cancel(rollout)
 
         await asyncio.gather(*map(cancel, live))
-        if not self.keep_rollouts and (live or ended):
-            await self.book.delete_rollouts(live | ended)
+        if not self.keep_rollouts and (unwanted := (live | ended).difference(kept)):
+            await self.book.delete_rollouts(unwanted)
 
 
 @dataclass
@@ -103,7 +108,7 @@ class Task:
             except _FailedTry as failure:
                 failures += 1
                 error, failed, ended = failure.__cause__, self.progress.rollout, self.ended
-                self.progress, self.ended = Progress(self.progress.digest, job.new_name()), False
+                self.progress, self.ended = Progress(self.progress.digest, job.new_rollout()), False
             if not ended:
                 async with job.requests:
                     await job.book.cancel(failed)
