@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from rollbook.core import commands
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import evidence
@@ -10,11 +12,13 @@ from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.kept import Kept
+from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
+from tests.sim.test_known_bugs import KnownBug, play
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
@@ -331,3 +335,44 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
         assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
     failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+async def retried_after_a_crash(stage, first, *keepers, restart):
+    kept_since = stage.world.now
+    await asyncio.sleep(20)
+    start_again = stage.faults.crash(first.exchange.worker, *keepers)
+    if restart:
+        start_again()
+    await asyncio.sleep(5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read
+    if stage.world.now >= kept_since + 30:
+        stage.world.fail("started_again", f"The reply came after {stage.world.now - kept_since:.0f} s.")
+
+
+async def its_worker_restarts_with_every_keeper(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    await retried_after_a_crash(stage, first, *map(keeper_name, stage.cluster.store.run.hosts), restart=True)
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The log has no dates, and no process remembers.")
+def test_a_holds_time_outlasts_its_replys_worker_and_a_restart_of_the_next_leader():
+    play(its_worker_restarts_with_every_keeper, "started_again")
+
+
+async def a_reply_is_recorded_in_a_pause_and_then_held(stage):
+    """Its sandbox is frozen from the pause until the hold has begun."""
+    first, _ = await held_in_a_pause(stage)
+    presence, first.presence = first.presence, lambda: Presence.SILENT
+    await asyncio.sleep(0.5)
+    await stage.requests.abort("c", stage.cluster.store.run.epoch)
+    assert await state_of_hold(await opened(stage), first.exchange.prompt.rollout) == "held"
+    first.presence = presence
+    await stage.until(lambda: stage.program(first.exchange.worker).session.gate.withheld)
+    await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="A copy dates only the rows that come in a hold.")
+def test_a_holds_time_outlasts_a_host_if_its_reply_was_recorded_before_it():
+    play(a_reply_is_recorded_in_a_pause_and_then_held, "started_again")
