@@ -1,9 +1,11 @@
 """Under `parallel_tool_calls: false`, no call is recorded that vLLM took out of the message."""
 
 import json
+from functools import partial
 
 import pytest
 
+from rollbook.adapters import engine_questions
 from rollbook.stub import markup
 from rollbook.wire.first_call import end_of_first_call
 from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
@@ -42,9 +44,6 @@ NOTATIONS = {
     "mistral": ("", lambda name, given: f"[TOOL_CALLS]{name}[ARGS]{json.dumps(given)}", "", ""),
 }
 """What comes before the calls, how one is written, and what comes between them and after."""
-OFFERED = [
-    {"type": "function", "function": {"name": each}} for each in ("bash", "read", "read_all", "function")
-]
 ARGUMENTS = [
     {},
     {"command": "ls"},
@@ -61,29 +60,77 @@ def test_the_first_call_ends_before_the_second_begins(notation, arguments, thoug
     first = (f"<think>{thought}</think>{content}" if thought else "") + opening + write("bash", arguments)
     message = assistant(content, call("a", "bash")) | {"reasoning": thought}
     message["tool_calls"][0]["function"]["arguments"] = json.dumps(arguments)
-    assert end_of_first_call(f"{first}{closing}<end>", message, OFFERED) is None
+    assert end_of_first_call(f"{first}{closing}<end>", message) is None
     for later in [("bash", arguments)], [("read_all", {})], [("made_up", {"a": "b"}), ("bash", {})]:
         text = between.join([first, *(write(*each) for each in later)]) + closing + "<end>"
-        assert text[: end_of_first_call(text, message, OFFERED)] == first
+        assert text[: end_of_first_call(text, message)] == first
 
 
 def test_text_that_a_parser_left_out_is_no_call():
     message, written = assistant(None, call("a", "bash")), as_json("bash", {"command": "ls"})
     message["tool_calls"][0]["function"]["arguments"] = '{"command": "ls"}'
     for text in f"Use bash. {written}", f'{{"name": "bash"? {written}', f"{written} I ran bash.":
-        assert end_of_first_call(text, message, OFFERED) is None
+        assert end_of_first_call(text, message) is None
+
+
+def served(name, arguments, thought=None, content=None):
+    message = assistant(content, call("a", name)) | {"reasoning": thought}
+    message["tool_calls"][0]["function"]["arguments"] = json.dumps(arguments)
+    return message
+
+
+@pytest.mark.parametrize("notation", NOTATIONS)
+@pytest.mark.parametrize("name", ["think", "name", "function", "tool_call", "submit"])
+@pytest.mark.parametrize("arguments", [{}, {"thought": "It passes."}, {"name": "name"}])
+def test_a_replys_only_call_is_never_cut(notation, name, arguments):
+    opening, write, between, closing = NOTATIONS[notation]
+    only = opening + write(name, arguments) + closing
+    prose = f'I will use "{name}" now, as {name}(), with thought: It passes. '
+    for thought in "My thought: It passes.", prose, only + between + only:
+        text = f"<think>\n{thought}\n</think>\n\n{only}<end>"
+        assert end_of_first_call(text, served(name, arguments, thought)) is None
+    for text in prose + only, f"{only}\n{prose}", prose + only + prose:  # A parser may drop prose.
+        assert end_of_first_call(text, served(name, arguments)) is None
+    assert end_of_first_call(only + between + only, served(name, arguments, content=only)) is None
+
+
+def test_a_broken_call_that_the_parser_skipped_is_not_the_one_that_was_served():
+    whole = NOTATIONS["tags"][1]("bash", {"command": "ls"})
+    assert end_of_first_call(whole.replace("}}", "}") + whole, served("bash", {"command": "ls"})) is None
+
+
+@pytest.mark.xfail(strict=True, reason="Only vLLM's parser knows every notation")
+def test_a_second_call_is_cut_off_in_any_notation():
+    first = '<|tool_call>call:bash{command:<|"|>ls<|"|>}<tool_call|>'
+    assert end_of_first_call(first + first.replace("ls", "id"), served("bash", {"command": "ls"})) == len(
+        first
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="The worker has no tokenizer in chat mode")
+async def test_a_second_call_is_cut_off_behind_a_gateway_that_does_not_detokenise(monkeypatch):
+    async def no_text(*_):
+        return None
+
+    monkeypatch.setattr(engine_questions, "text_of", no_text)
+    monkeypatch.setattr(markup, "parse", partial(with_one_call, markup.parse))
+    engine = Reciter("vllm", "<call>sh{ }</call><call>sh{}</call>")
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
+    assert made.token_ids == engine.tokens[:9]
+
+
+def with_one_call(parse, text):
+    message = parse(text)
+    return message | ({"tool_calls": message["tool_calls"][:1]} if "tool_calls" in message else {})
 
 
 @pytest.mark.parametrize("aborts", [[], [3], [14]])
 async def test_a_reply_is_recorded_as_if_it_had_stopped_after_the_call_that_was_served(monkeypatch, aborts):
-    first, parse = '<call>sh{"a":"é"}</call>', markup.parse
+    first = '<call>sh{"a":"é"}</call>'
     first += " " * (len(first.encode()) % 2)  # So that a token ends there.
 
-    def filtered(text):
-        message = parse(text)
-        return message | ({"tool_calls": message["tool_calls"][:1]} if "tool_calls" in message else {})
-
-    monkeypatch.setattr(markup, "parse", filtered)
+    monkeypatch.setattr(markup, "parse", partial(with_one_call, markup.parse))
     engine, fields = (
         Reciter("vllm", first + "<call>sh{}</call>"),
         {"tools": TOOLS, "parallel_tool_calls": False},

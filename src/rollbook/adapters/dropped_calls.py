@@ -25,15 +25,14 @@ def may_have_dropped(body: bytes, made: Generation) -> bool:
 
 async def without_dropped(server: Server, body: bytes, made: Generation) -> Generation:
     """As if the engine had stopped at the end of the call that its message has."""
-    asked = {key: value for key, value in loads(body).items() if key in ("model", "tools")}
-    choice = made.completion["choices"][0]
+    model, choice = loads(body).get("model"), made.completion["choices"][0]
 
     async def text_to(count: int) -> str | None:
-        return await questions.text_of(server, made.token_ids[:count], asked.get("model"), False)
+        return await questions.text_of(server, made.token_ids[:count], model, False)
 
     short, enough = 0, len(made.token_ids)
-    text, tools = await text_to(enough), asked.get("tools") or []
-    if not text or not (end := await asyncio.to_thread(end_of_first_call, text, choice["message"], tools)):
+    text = await text_to(enough)
+    if not text or not (end := await asyncio.to_thread(end_of_first_call, text, choice["message"])):
         return made
     while enough - short > 1:
         if (begun := await text_to(count := (short + enough) // 2)) is None:

@@ -1,66 +1,100 @@
 """Where the one tool call of a message ends in its reply's text, if the reply went on to another.
 
-Models write calls in many notations, but each has the tool's name and then its arguments, and begins a
-second call much as it began the first.
+A false cut would take the served call out of its sample. So the text must have that very call, whole and in
+a known notation, and then the start of another in the same notation.
 """
 
+import json
 import re
-from collections.abc import Iterator
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import islice
-from os.path import commonprefix
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 from rollbook.wire.fields import Json, mapping
-from rollbook.wire.jsontext import loads
 
-_WORD_START = r"(?:(?<!\w)|(?<=\\[bfnrt])|(?<=\\u[0-9a-fA-F]{4}))"
-"""So that a word is found in a string just if it is found in that string's JSON."""
-_WORD = re.compile(r"\w+", re.ASCII)
-_NAME = r"[A-Za-z_][\w.-]{0,63}"
-_OPENING = 10
-"""So many characters before a name are the notation's own."""
-_BETWEEN = ",; \t\r\n"
+_NAME = r"(?P<name>[\w.-]{1,128})"
+_JSON_HEAD = rf'\{{\s*"name"\s*:\s*"{_NAME}"\s*,\s*"(?:arguments|parameters)"\s*:\s*'
+_TAG = r"<(?P<tag>\w{0,32}call)>\s*"
+_BETWEEN = r"[,;\s]*"
+_PYTHON = re.compile(r"""('''|\"\"\"|'|")(?:\\.|(?!\1)[^\\])*+(?:\1|\Z)|[()]""", re.DOTALL)
 
 
-def end_of_first_call(text: str, message: Json, tools: list[Any]) -> int | None:
-    """None unless `text` has a later call, and all of the message's before it."""
-    function = mapping(message["tool_calls"][0], "function")
-    name, arguments = str(function.get("name")), function.get("arguments")
-    with suppress(ValueError, RecursionError):
-        arguments = loads(str(arguments).encode())
-    given = "\n".join(_strings(arguments))
-    said = _strings([message.get("reasoning") or message.get("reasoning_content"), message.get("content")])
-    mentions = len(_any_word({name}).findall("\n".join(said)))
-    if not (first := next(islice(_any_word({name}).finditer(text), mentions, None), None)):
-        return None
+def _json_end(text: str, start: int, arguments: Json) -> int | None:
+    written, end = json.JSONDecoder(strict=False).raw_decode(text, start)
+    return end if written == arguments else None
 
-    lead, rest = text[: first.start()], text[first.end() :]
-    alike = rf"\b({_NAME})\(" if rest.startswith("(") else rf"(?<!/){re.escape(lead[-_OPENING:])}({_NAME})"
-    offered = (str(mapping(tool, "function").get("name")) for tool in tools)
-    named = _any_word({name, *offered, *re.findall(alike, rest, re.ASCII)})  # A model may make one up.
-    for later in islice(named.finditer(rest), len(named.findall(given)), None):
-        before = rest[: later.start()]
-        opening = commonprefix([lead[::-1], before[::-1]])  # noqa: RUF071
-        call = before[: len(before) - len(opening)].rstrip(_BETWEEN)
-        marks = {rest[:1], rest[later.end() : later.end() + 1]}
-        ends_alike = len(marks) == 1 or marks == {"<", "\n"}  # A call with no arguments may have a tag there.
-        if len(call) < len(before) and ends_alike and all(word in call for word in set(_WORD.findall(given))):
-            return first.end() + len(call)
+
+def _python_end(text: str, start: int, arguments: Json) -> int | None:
+    depth = 1
+    for mark in _PYTHON.finditer(text, start):
+        if not (depth := depth + (mark[0] == "(") - (mark[0] == ")")):
+            return mark.end() if all(key in text[start : mark.end()] for key in arguments) else None
     return None
 
 
-def _any_word(words: set[str]) -> re.Pattern[str]:
-    choices = "|".join(map(re.escape, sorted(words, key=len, reverse=True)))
-    return re.compile(rf"{_WORD_START}(?:{choices})(?!\w)", re.ASCII)
+def _tagged_end(pattern: str, text: str, start: int, arguments: Json) -> int | None:
+    """A value that is no string is not compared, since each parser converts those in its own way."""
+    written, pair = {}, re.compile(pattern, re.DOTALL)
+    while found := pair.match(text, start):
+        written[found[1]], start = found[2].strip(), found.end()
+    strings = {key: value.strip() for key, value in arguments.items() if isinstance(value, str)}
+    return start if written.keys() == arguments.keys() and strings.items() <= written.items() else None
 
 
-def _strings(value: Any) -> Iterator[str]:
-    waiting = [value]
-    while waiting:
-        if isinstance(value := waiting.pop(), str):
-            yield value
-        elif isinstance(value, dict):
-            waiting += [*value, *value.values()]
-        elif isinstance(value, list):
-            waiting += value
+class _Notation(NamedTuple):
+    head: str
+    """Up to the arguments."""
+    end_of: Callable[[str, int, Json], int | None]
+    """Where they end, if they are the given ones."""
+    tail: str = ""
+    follower: str = ""
+    """What must come straight after a call, if a head alone could be prose."""
+
+
+_NOTATIONS = (
+    _Notation(_TAG + _JSON_HEAD, _json_end, r"\s*\}\s*</TAG>"),
+    _Notation(rf"{_TAG}{_NAME}\s*(?=\{{)", _json_end, r"\s*</TAG>"),
+    _Notation(
+        rf"{_TAG}<function={_NAME}>",
+        partial(_tagged_end, r"\s*<parameter=([^>]*)>(.*?)</parameter>"),
+        r"\s*</function>\s*</TAG>",
+    ),
+    _Notation(
+        rf"{_TAG}{_NAME}(?=\s*<)",
+        partial(_tagged_end, r"\s*<arg_key>([^<]*)</arg_key>\s*<arg_value>(.*?)</arg_value>"),
+        r"\s*</TAG>",
+    ),
+    _Notation(rf"\[TOOL_CALLS\]{_NAME}(?:\[ARGS\])?(?=\{{)", _json_end),
+    _Notation(_JSON_HEAD, _json_end, r"\s*\}", _BETWEEN + _JSON_HEAD),
+    _Notation(rf"(?:\[|<function_calls>)\s*{_NAME}\(", _python_end, "", rf"{_BETWEEN}{_NAME}\("),
+)
+
+
+def end_of_first_call(text: str, message: Json) -> int | None:
+    """None unless `text` surely has the message's call and then another."""
+    thought = str(message.get("reasoning") or message.get("reasoning_content") or "").strip()
+    if (start := text.find(thought)) < 0:
+        return None
+    function = mapping(message["tool_calls"][0], "function")
+    for notation in _NOTATIONS:
+        head = re.compile(notation.head)
+        if head.search(str(message.get("content"))):  # The parser took that for no call.
+            continue
+        if (first := head.search(text, start + len(thought))) and (end := _end(notation, first, function)):
+            follows = re.compile(notation.follower).match if notation.follower else head.search
+            return end if follows(text, end) else None
+    return None
+
+
+def _end(notation: _Notation, head: re.Match[str], function: Json) -> int | None:
+    """None unless the call that begins with `head` is whole, and is `function`."""
+    with suppress(ValueError, RecursionError):
+        arguments: Any = json.loads(str(function.get("arguments")))
+        if head["name"] != function.get("name") or not isinstance(arguments, dict):
+            return None
+        tail = re.compile(notation.tail.replace("TAG", head.groupdict().get("tag", "")))
+        end = notation.end_of(head.string, head.end(), arguments)
+        if end and (closed := tail.match(head.string, end)):
+            return closed.end()
+    return None
