@@ -10,7 +10,9 @@
 A request for one token gives that prompt's ids. The worker takes the number's ids out, checks that no trace is left, and sends the rest as `input_ids` (SGLang) or in `kv_transfer_params` (vLLM).
 On vLLM 0.32 with Qwen3's template, a result that spelled six tokens added none, read as it was written, and gave the same ids after an abort. SGLang 0.5.15 and 1.0.1 were read, and a mock was run.
 
-Still open: beside an image, vLLM ignores the ids and SGLang would lose the image. A server that ignores the ids answers as before.
+Still open: beside an image, vLLM ignores the ids and SGLang would lose the image. A server that ignores the ids answers as before. So does one with [no room for the numbers](the-probe-for-control-tokens-fails-calls.md), if its `/tokenize` renders the request otherwise.
+
+At first, a `thinking` part in a message passed for an image, and the patterns missed Gemma 4's `<|"|>`. A model testing the fix found both, and both are fixed.
 
 **Cost.** Searching a request of 258 KB took 0.5 to 1.0 ms of CPU on a busy machine. Each call whose history has such text takes a request for one token, which waits in the server's queue and fills its prefix cache a second time, and three small questions.
 A worker that sees any tag asks four questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.

@@ -76,14 +76,19 @@ async def sampling_defaults(server: Server) -> Any:
 
 async def text_of(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
     """Only SGLang's route skips special tokens, which it does unless it is told not to."""
-    asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}
     for _ in range(_TRIES):
         with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            body = {key: value for key, value in asked.items() if value is not None}
-            match await look_up(server, b"/detokenize", body, root=True):
-                case {"prompt": str(text)} | {"text": str(text)}:
-                    return text
-            break
+            return await detokenised(server, tokens, model, skip_special)
+    return None
+
+
+async def detokenised(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
+    """One try of `text_of`, which raises as `ask` does."""
+    asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}
+    body = {key: value for key, value in asked.items() if value is not None}
+    match await look_up(server, b"/detokenize", body, root=True):
+        case {"prompt": str(text)} | {"text": str(text)}:
+            return text
     return None
 
 

@@ -7,7 +7,7 @@ take images, and a grammar that waits for the end of a thought. Each answer is N
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters.engine_questions import Server
 from rollbook.wire.fields import Json, mapping
-from rollbook.wire.origins import has_media, text_of
+from rollbook.wire.origins import has_media, is_medium
 from rollbook.wire.partial import ends_within, may_be_json
 
 GENERATE = b"/inference/v1/generate"
@@ -51,7 +51,7 @@ def media_of(request: Json) -> list[Json] | None:
     if request.get("mm_processor_kwargs") or request.get("media_io_kwargs"):
         return None
     parts = [part for each in filter(has_media, request["messages"]) for part in each["content"]]
-    media = [part for part in parts if text_of(part) is None and part.get("type") != "thinking"]
+    media = [*filter(is_medium, parts)]
     if any(part.get("type") not in _MEDIA for part in media):
         return None
     return [

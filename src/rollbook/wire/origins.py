@@ -60,7 +60,7 @@ def _media(messages: list[dict[str, Any]]) -> tuple[tuple[Medium, ...], int]:
         turns += replying and message["role"] != "assistant"
         replying = message["role"] == "assistant"
         if isinstance(content := message.get("content"), list):
-            parts = (part for part in content if text_of(part) is None and part.get("type") != "thinking")
+            parts = filter(is_medium, content)
             media += [Medium(turns, dumps_for_tokenizer(part)[1]) for part in parts]
     return tuple(media), turns + bool(messages)
 
@@ -68,6 +68,10 @@ def _media(messages: list[dict[str, Any]]) -> tuple[tuple[Medium, ...], int]:
 def has_media(message: dict[str, Any]) -> bool:
     content = message.get("content")
     return isinstance(content, list) and any(text_of(part) is None for part in content)
+
+
+def is_medium(part: Any) -> bool:
+    return text_of(part) is None and part.get("type") != "thinking"
 
 
 def text_of(part: Any) -> str | None:
