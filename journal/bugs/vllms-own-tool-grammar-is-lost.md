@@ -13,7 +13,7 @@ In chat mode, vLLM drops later calls from the message alone if its parser has no
 
 Still open: a notation that the worker cannot read, such as Gemma's, prose between two calls that have no tags, and a gateway without `/detokenize`. The later calls are then trained on.
 
-**Cost.** In chat mode, an abort inside such a call now starts the reply again. The later calls are generated in vain, and a cut reply has no end token to train on.
+**Cost.** In chat mode, an abort inside such a call now starts the reply again. The later calls are generated in vain, and a cut reply has no end token to train on, nor any prose that followed the second call.
 In chat mode on vLLM, each reply with a call under that field takes a request to `/detokenize`, and a cut takes about ten more.
 
 **What failed.** On paper. In token-in mode, sending those requests to the chat endpoint would split the samples of every harness that sets the field.

@@ -94,6 +94,12 @@ def test_a_replys_only_call_is_never_cut(notation, name, arguments):
     assert end_of_first_call(only + between + only, served(name, arguments, content=only)) is None
 
 
+def test_prose_before_the_second_call_is_kept_since_the_agent_gets_it():
+    whole = NOTATIONS["tags"][1]("bash", {})
+    kept = f"{whole}\nAnd again."
+    assert end_of_first_call(f"{kept}\n{whole}", served("bash", {}, content="And again.")) == len(kept)
+
+
 def test_a_broken_call_that_the_parser_skipped_is_not_the_one_that_was_served():
     whole = NOTATIONS["tags"][1]("bash", {"command": "ls"})
     assert end_of_first_call(whole.replace("}}", "}") + whole, served("bash", {"command": "ls"})) is None

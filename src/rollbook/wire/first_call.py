@@ -83,7 +83,8 @@ def end_of_first_call(text: str, message: Json) -> int | None:
             continue
         if (first := head.search(text, start + len(thought))) and (end := _end(notation, first, function)):
             follows = re.compile(notation.follower).match if notation.follower else head.search
-            return end if follows(text, end) else None
+            second = follows(text, end)
+            return len(text[: second.start()].rstrip()) if second else None
     return None
 
 
