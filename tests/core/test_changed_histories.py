@@ -310,6 +310,52 @@ def test_nor_does_it_cost_the_cut_one_its_place():
     assert not run.left_out()
 
 
+def framed(run, id, turns, reply, opener=()):
+    """Each role's header ends in the same two ids. A turn that starts with `>` is the model's."""
+    ids = [id for turn in turns for id in (1, 5 if turn[0] == ">" else 4, 2, 3, *turn.encode(), 0)]
+    return tokens(run, id, [*ids, 1, 5, 2, 3, *opener], [*reply.encode(), 0])
+
+
+def test_a_turn_that_a_restored_agent_adds_does_not_pass_for_a_cut_reply():
+    run, turns = Run("ledger"), ["Fix it.", ">I list the folder.", "It has a parser and its tests."]
+    framed(run, "first", ["It is 10:00.", turns[0]], turns[1])
+    framed(run, "unread", ["It is 10:01.", *turns], ">I read the parser.")
+    run.round_trip()
+    framed(run, "again", ["It is 10:07.", *turns, "You were interrupted."], ">Done.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.xfail(strict=True, reason="The prompt less its opener ends before the role.")
+def test_nor_for_a_reply_behind_an_opener():
+    run, turns = Run("ledger"), ["Fix it.", ">I list the folder.", "It has a parser and its tests."]
+    framed(run, "first", turns[:1], f"Hmm.{turns[1]}", [7])
+    framed(run, "unread", turns, "Hmm.>I read the parser.", [7])
+    run.round_trip()
+    framed(run, "again", [*turns, "You were interrupted."], ">Done.", [7])
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+def test_nor_does_a_turn_that_the_harness_wrote_behind_the_same_reminder():
+    run, reminder = Run("ledger"), " Answer with just one action."
+    turns = ["Fix it.", "I edit the parser.", f"It is saved.{reminder}", "Running the linter."]
+    said(run, "ids", "first", turns[:1], turns[1])
+    said(run, "ids", "unread", [*turns, f"It passed in 3 s.{reminder}"], "I run the tests.")
+    run.round_trip()
+    said(run, "ids", "again", [*turns, f"It passed in 4 s.{reminder}"], "Done.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize(
+    "result",
+    ["It passed.", pytest.param("It failed.", marks=pytest.mark.xfail(strict=True, reason="It may be cut."))],
+)
+def test_a_turn_that_the_harness_wrote_costs_a_second_call_no_link(result):
+    run, turns = Run("ledger"), ["Fix it.", "I edit the parser.", "It is saved.", "Running the linter."]
+    said(run, "ids", "first", turns[:1], turns[1])
+    assert said(run, "ids", "one", [*turns, "It passed."], "I run the tests.").id == "first"
+    assert said(run, "ids", "another", [*turns, result], "Done.").id == "first"
+
+
 @pytest.mark.xfail(strict=True, reason="The turn before the short reply fits an earlier call better.")
 def test_a_window_of_ids_whose_result_recurs_loses_no_short_reply():
     run, start, door = Run("ledger"), ["Play.", "I am ready to play."], "A door is near."

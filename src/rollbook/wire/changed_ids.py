@@ -174,8 +174,7 @@ def or_cut(prompt: bytes, start: int, calls: list[SentReply], found: SentReply |
     cut, turn = kept[-1], _after(prompt, end, _OPENER_IDS)
     if cut.inherited and not any(cut.id in call.after for call in calls if not call.discarded):
         # It may be unread. The request may be an old agent's, or have another turn where the reply would be.
-        opened = header in prompt[_before(prompt, end, _HEADER_IDS) - 1 : turn]
-        if len(present) < len(fitting) or (not opened and prompt.find(header, 0, tail) >= 0):
+        if len(present) < len(fitting) or not _is_answered(prompt, end, depth, tail):
             return found
     own_end, own_depth = place(found) if found else (0, 0)
     if found and own_end and (found.discarded or (own_end == end and depth - own_depth < _TURN_BLOCKS)):
@@ -184,6 +183,22 @@ def or_cut(prompt: bytes, start: int, calls: list[SentReply], found: SentReply |
         return cut
     elsewhere = last - turn > rows.reply_size(cut.basis) or prompt.find(header, turn, last) >= 0
     return found if elsewhere or not found.mark.asked else cut
+
+
+def _is_answered(prompt: bytes, end: int, depth: int, tail: int) -> bool:
+    """Whether the model's turn opens at `end`, and those blocks reach back to the one before it.
+
+    A user's turn may open with the same last ids, and many turns may end in the same reminder.
+    """
+    headers = (_own_header(prompt, count) for count in range(_OPENER_IDS, _HEADER_IDS - 1, -1))
+    if not (header := next((each for each in headers if prompt.find(each, 0, tail) >= 0), b"")):
+        return True
+    start = _before(prompt, end, _HEADER_IDS) - 1
+    if header not in prompt[start : _after(prompt, end, _OPENER_IDS)]:
+        return False
+    earlier = prompt.rfind(header, 0, start)
+    size = min(end - earlier - len(header), _ASKED_BYTES) if earlier >= 0 else 0
+    return depth >= len(list(_blocks(prompt, end, size))) - 1
 
 
 def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
@@ -196,8 +211,8 @@ def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> b
     return 0 <= prompt.find(header, whole_to) <= prompt.rfind(end_token) - len(header)
 
 
-def _own_header(prompt: bytes) -> bytes:
-    return b"," + prompt[_before(prompt, len(prompt), _HEADER_IDS) :]
+def _own_header(prompt: bytes, count: int = _HEADER_IDS) -> bytes:
+    return b"," + prompt[_before(prompt, len(prompt), count) :]
 
 
 def _header(prompt: bytes, end: int, counts: Iterable[int] = range(_HEADER_IDS, 0, -1)) -> bytes:

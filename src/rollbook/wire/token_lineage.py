@@ -95,7 +95,8 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
     except changed_ids.TooMany:
         return Fingerprint(request, None, unresolved=_NO_MATCH)
     passed = longest.call if longest and not longest.call.discarded else None
-    passed = passed if passed and changed_ids.has_later_reply(prompt, passed, known.calls) else None
+    others = [call for call, (start, _) in zip(known.calls, found, strict=True) if start < len(prompt)]
+    passed = passed if passed and changed_ids.has_later_reply(prompt, passed, others) else None
     if later or begun or passed or not longest:
         later = changed_ids.or_cut(prompt, compared, known.calls, later)
     if later and later.discarded:
