@@ -14,7 +14,7 @@
 to two players with a header each. Now it is passed over only where nothing but that header comes after it.
 
 **Cut replies.** Random stories then showed the same wrong link where every later reply was cut, and so had no end to be found by. Now a whole turn behind the three to five ids that open a reply also costs the link,
-if some call has gone on from the longest match. Wrong links fell from 219 to 75 in 26,822 stories, and no other story lost a link. A fork with a turn that its harness wrote for the model does lose its own.
+if some call has gone on from the longest match. Wrong links fell from 219 to 75 in 26,822 stories, and no other story lost a link. A loop whose harness writes turns for the model [can lose one](harness-turn-costs-a-prompt-of-ids-its-link.md).
 It is still open where fewer than three ids are fixed, since any text may have those: `test_nor_is_one_behind_a_header_of_one_id` is expected to fail, and the test before it shows the fix.
 
 **Test.** `tests/core/test_changed_histories.py`, `test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor` and the one after it.
