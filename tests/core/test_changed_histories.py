@@ -325,6 +325,22 @@ def test_a_turn_that_a_restored_agent_adds_does_not_pass_for_a_cut_reply():
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.parametrize("opener", [[], [7, 8]])
+def test_nor_does_it_where_no_header_names_the_model(opener):
+    def ask(id, minute, turns, reply):
+        ids = [
+            id for turn in turns for id in ([*turn.encode(), 0] if turn[0] == ">" else [4, *turn.encode(), 5])
+        ]
+        tokens(run, id, [minute, *ids, *opener], [*reply.encode(), 0])
+
+    run, turns = Run("ledger"), ["Fix it.", ">I list the folder.", "It has a parser and its tests."]
+    ask("first", 200, turns[:1], turns[1])
+    ask("unread", 201, turns, ">I read the parser.")
+    run.round_trip()
+    ask("again", 207, [*turns, "You were interrupted."], ">Done.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 @pytest.mark.xfail(strict=True, reason="The prompt less its opener ends before the role.")
 def test_nor_for_a_reply_behind_an_opener():
     run, turns = Run("ledger"), ["Fix it.", ">I list the folder.", "It has a parser and its tests."]

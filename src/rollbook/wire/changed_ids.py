@@ -172,10 +172,10 @@ def or_cut(prompt: bytes, start: int, calls: list[SentReply], found: SentReply |
     if not kept or len({call.after for call in present}) > 1:
         return found
     cut, turn = kept[-1], _after(prompt, end, _OPENER_IDS)
-    if cut.inherited and not any(cut.id in call.after for call in calls if not call.discarded):
-        # It may be unread. The request may be an old agent's, or have another turn where the reply would be.
-        if len(present) < len(fitting) or not _is_answered(prompt, end, depth, tail):
-            return found
+    unsure = cut.inherited and not any(cut.id in call.after for call in calls if not call.discarded)
+    # It may be unread. The request may be an old agent's, or have another turn where the reply would be.
+    if unsure and (len(present) < len(fitting) or not _is_answered(prompt, cut, end, depth, tail)):
+        return found
     own_end, own_depth = place(found) if found else (0, 0)
     if found and own_end and (found.discarded or (own_end == end and depth - own_depth < _TURN_BLOCKS)):
         return found
@@ -185,16 +185,18 @@ def or_cut(prompt: bytes, start: int, calls: list[SentReply], found: SentReply |
     return found if elsewhere or not found.mark.asked else cut
 
 
-def _is_answered(prompt: bytes, end: int, depth: int, tail: int) -> bool:
-    """Whether the model's turn opens at `end`, and those blocks reach back to the one before it.
+def _is_answered(prompt: bytes, call: SentReply, end: int, depth: int, tail: int) -> bool:
+    """Whether a whole turn of the model's opens at `end`, and those blocks reach back to the one before it.
 
     A user's turn may open with the same last ids, and many turns may end in the same reminder.
     """
     headers = (_own_header(prompt, count) for count in range(_OPENER_IDS, _HEADER_IDS - 1, -1))
-    if not (header := next((each for each in headers if prompt.find(each, 0, tail) >= 0), b"")):
-        return True
+    header = next((each for each in headers if prompt.find(each, 0, tail) >= 0), b"")
     start = _before(prompt, end, _HEADER_IDS) - 1
-    if header not in prompt[start : _after(prompt, end, _OPENER_IDS)]:
+    if not header or header not in prompt[start : _after(prompt, end, _OPENER_IDS)]:
+        return False
+    ids = call.mark.last_ids
+    if prompt.find(b"," + ids[_before(ids, len(ids), 1) :], _after(prompt, end, _OPENER_IDS) - 1) < 0:
         return False
     earlier = prompt.rfind(header, 0, start)
     size = min(end - earlier - len(header), _ASKED_BYTES) if earlier >= 0 else 0
