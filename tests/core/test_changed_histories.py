@@ -291,6 +291,7 @@ def test_but_a_window_that_keeps_the_task_has_its_last_reply_there(thought):
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="All that is left of the cut reply ends like the unread one.")
 def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     run, turns = Run("ledger"), ["Do step 1 now", "Result 1"]
     said(run, "ids", "first", ["It is 10:00."], turns[0])
@@ -301,6 +302,7 @@ def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="The last reply that is found is the one before it.")
 def test_nor_does_it_cost_the_cut_one_its_place():
     run = Run("ledger")
     said(run, "ids", "first", ["It is 10:00."], "Do step 1 now")
@@ -372,7 +374,6 @@ def test_a_turn_that_the_harness_wrote_costs_a_second_call_no_link(result):
     assert said(run, "ids", "another", [*turns, result], "Done.").id == "first"
 
 
-@pytest.mark.xfail(strict=True, reason="The turn before the short reply fits an earlier call better.")
 def test_a_window_of_ids_whose_result_recurs_loses_no_short_reply():
     run, start, door = Run("ledger"), ["Play.", "I am ready to play."], "A door is near."
     said(run, "ids", "first", [*start, "Go."], "Hmm, where to?\nI look for a way.")

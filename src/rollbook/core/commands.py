@@ -466,8 +466,6 @@ class SentReply(Struct, frozen=True, array_like=True, gc=False):
     after: tuple[str, ...] = ()
     """The calls that it may go on from, whether or not its link is verified."""
     inherited: bool = False
-    behind: bool = False
-    """It is left behind."""
 
 
 class Replies(Message):

@@ -26,8 +26,6 @@ _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
 """Two replies that read the same can differ by fewer, if only one had reasoning."""
-_TURN_BLOCKS = 3
-"""By how many the turn before a cut reply must fit better than that of a reply which is there."""
 _FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
 
 
@@ -75,12 +73,6 @@ def _before(text: bytes, stop: int, count: int) -> int:
     """Where the last `count` ids before `stop` begin."""
     ids = text[max(0, stop - _ID_BYTES * count) : stop].split(b",")[-count - 1 : -1]
     return stop - len(ids) - sum(map(len, ids))
-
-
-def _after(text: bytes, start: int, count: int) -> int:
-    """Where the first `count` ids from `start` end."""
-    ids = text[start : start + _ID_BYTES * count].split(b",")[:-1][:count]
-    return start + len(ids) + sum(map(len, ids))
 
 
 def with_stem_of(prompt: bytes, calls: list[SentReply]) -> tuple[SentReply | None, int]:
@@ -151,58 +143,6 @@ def last_in(
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
 
 
-def or_cut(prompt: bytes, start: int, calls: list[SentReply], found: SentReply | None) -> SentReply | None:
-    """A reply that has lost its end is known by the turn that it answered, if `found` fits that no better."""
-    tail, header = _before(prompt, len(prompt), _OPENER_IDS + _LEAST_IDS), _own_header(prompt)
-
-    def place(call: SentReply) -> tuple[int, int]:
-        """Where that turn last ends after `start`, and how much of the call's prompt agrees before that."""
-        asked = call.mark.asked
-        if not asked or (at := prompt.rfind(asked, max(0, start + 1 - len(asked)), tail)) < 0:
-            return 0, 0
-        end = at + len(asked)
-        return end, _agreeing(call.mark.asked_sketch, _blocks(prompt, end, min(end, _ASKED_BYTES)))
-
-    lost = [call for call in calls if call.discarded][-SOUGHT_REPLIES:]
-    places = [(place(call), call) for call in (*lost, *_latest(calls))]
-    end, depth = best = max((each for each, _ in places), default=(0, 0))
-    fitting = [call for each, call in places if end and each == best]
-    present = [call for call in fitting if not call.discarded]
-    kept = [call for call in present if not call.behind]
-    if not kept or len({call.after for call in present}) > 1:
-        return found
-    cut, turn = kept[-1], _after(prompt, end, _OPENER_IDS)
-    unsure = cut.inherited and not any(cut.id in call.after for call in calls if not call.discarded)
-    # It may be unread. The request may be an old agent's, or have another turn where the reply would be.
-    if unsure and (len(present) < len(fitting) or not _is_answered(prompt, cut, end, depth, tail)):
-        return found
-    own_end, own_depth = place(found) if found else (0, 0)
-    if found and own_end and (found.discarded or (own_end == end and depth - own_depth < _TURN_BLOCKS)):
-        return found
-    if not found or (last := _Layout(prompt, calls).end_of(found, start + 1, len(prompt))) <= end:
-        return cut
-    elsewhere = last - turn > rows.reply_size(cut.basis) or prompt.find(header, turn, last) >= 0
-    return found if elsewhere or not found.mark.asked else cut
-
-
-def _is_answered(prompt: bytes, call: SentReply, end: int, depth: int, tail: int) -> bool:
-    """Whether a whole turn of the model's opens at `end`, and those blocks reach back to the one before it.
-
-    A user's turn may open with the same last ids, and many turns may end in the same reminder.
-    """
-    headers = (_own_header(prompt, count) for count in range(_OPENER_IDS, _HEADER_IDS - 1, -1))
-    header = next((each for each in headers if prompt.find(each, 0, tail) >= 0), b"")
-    start = _before(prompt, end, _HEADER_IDS) - 1
-    if not header or header not in prompt[start : _after(prompt, end, _OPENER_IDS)]:
-        return False
-    ids = call.mark.last_ids
-    if prompt.find(b"," + ids[_before(ids, len(ids), 1) :], _after(prompt, end, _OPENER_IDS) - 1) < 0:
-        return False
-    earlier = prompt.rfind(header, 0, start)
-    size = min(end - earlier - len(header), _ASKED_BYTES) if earlier >= 0 else 0
-    return depth >= len(list(_blocks(prompt, end, size))) - 1
-
-
 def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
     """Whether a whole turn of the model's follows this reply, which another call has gone on from."""
     asked_to, whole_to = (p.size for p in decode_basis(call.basis[1:]).prefixes[-2:])
@@ -211,10 +151,6 @@ def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> b
         return False
     end_token = b"," + prompt[_before(prompt, whole_to, 1) : whole_to]
     return 0 <= prompt.find(header, whole_to) <= prompt.rfind(end_token) - len(header)
-
-
-def _own_header(prompt: bytes, count: int = _HEADER_IDS) -> bytes:
-    return b"," + prompt[_before(prompt, len(prompt), count) :]
 
 
 def _header(prompt: bytes, end: int, counts: Iterable[int] = range(_HEADER_IDS, 0, -1)) -> bytes:
@@ -227,7 +163,8 @@ def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:
     """Whether only first prompts have been answered, and this one goes on from the end of none of them."""
     tail = _before(prompt, len(prompt), _OPENER_IDS + _LEAST_IDS)
     present = (call for call in calls if not call.discarded)
-    return prompt.find(_own_header(prompt), 0, tail) < 0 and all(
+    header = b"," + prompt[_before(prompt, len(prompt), _HEADER_IDS) :]
+    return prompt.find(header, 0, tail) < 0 and all(
         call.root and call.mark.asked and prompt.find(call.mark.asked, 0, tail) < 0 for call in present
     )
 

@@ -94,18 +94,13 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         later = changed_ids.last_in(prompt, compared, known.calls, longest and longest.call, asked)
     except changed_ids.TooMany:
         return Fingerprint(request, None, unresolved=_NO_MATCH)
-    passed = longest.call if longest and not longest.call.discarded else None
-    others = [call for call, (start, _) in zip(known.calls, found, strict=True) if start < len(prompt)]
-    passed = passed if passed and changed_ids.has_later_reply(prompt, passed, others) else None
-    if later or begun or passed or not longest:
-        later = changed_ids.or_cut(prompt, compared, known.calls, later)
     if later and later.discarded:
         if longest and changed_ids.surely_has(prompt, later, known.calls):
             return Fingerprint(request, later.mark, follows=later.id)
         before = begun or (longest and longest.call)
         quote = Quote(before.id) if before else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(later.id,))
-    if later := later or begun or passed:
+    if later := later or begun:
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
@@ -119,6 +114,9 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         return Fingerprint(
             request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(longest.call.id,)
         )
+    others = [call for call, (start, _) in zip(known.calls, found, strict=True) if start < len(prompt)]
+    if not longest.call.discarded and changed_ids.has_later_reply(prompt, longest.call, others):
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(longest.call.id))
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 

@@ -11,7 +11,6 @@ from rollbook.core import limits
 from rollbook.core.basis import DIGEST_BYTES, decode_basis
 from rollbook.core.call import DISCARDED, Call
 from rollbook.core.commands import ListReplies, Refused, Replies, SentReply, rollout_ended
-from rollbook.core.epochs import is_set
 from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.rollout import Branch
 
@@ -40,14 +39,7 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
 def _reply(call: Call, discarded: bool, after: tuple[str, ...]) -> SentReply:
     assert call.mark
     return SentReply(
-        call.id,
-        call.mark,
-        call.basis,
-        call.parent.link == "root",
-        discarded,
-        after,
-        call.inherited,
-        is_set(call.left_behind, None),
+        call.id, call.mark, call.basis, call.parent.link == "root", discarded, after, call.inherited
     )
 
 
