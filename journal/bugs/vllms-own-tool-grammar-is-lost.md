@@ -25,4 +25,4 @@ At first the next prompt lacked the token that ends a turn of calls, which split
 
 **Test.** In `tests/engines/`: `test_a_grammar_that_vllm_adds_by_itself_counts_too`, `test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_first` and
 `test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other`. For chat mode, `test_dropped_calls.py` and `test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks`.
-Expected to fail: `test_a_second_call_is_cut_off_in_any_notation` and `test_a_second_call_is_cut_off_behind_a_gateway_that_does_not_detokenise`.
+Expected to fail: `test_prose_after_the_second_call_is_kept_too`, `test_a_second_call_is_cut_off_in_any_notation` and `test_a_second_call_is_cut_off_behind_a_gateway_that_does_not_detokenise`.

@@ -100,6 +100,12 @@ def test_prose_before_the_second_call_is_kept_since_the_agent_gets_it():
     assert end_of_first_call(f"{kept}\n{whole}", served("bash", {}, content="And again.")) == len(kept)
 
 
+@pytest.mark.xfail(strict=True, reason="A reply's tokens can only be cut at one place")
+def test_prose_after_the_second_call_is_kept_too():
+    text = NOTATIONS["tags"][1]("bash", {}) * 2 + "Done."
+    assert "Done." in text[: end_of_first_call(text, served("bash", {}, content="Done."))]
+
+
 def test_a_broken_call_that_the_parser_skipped_is_not_the_one_that_was_served():
     whole = NOTATIONS["tags"][1]("bash", {"command": "ls"})
     assert end_of_first_call(whole.replace("}}", "}") + whole, served("bash", {"command": "ls"})) is None
