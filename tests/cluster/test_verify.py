@@ -131,15 +131,23 @@ def test_a_copy_that_differs_under_sound_checksums_is_outvoted(ledger):
 
 
 def test_every_copy_of_an_index_is_made_again_in_turn(ledger):
+    ledger.cluster.hosts[0].kill()  # A running keeper would miss its root, and need no `verify`.
     forgetful = Database(ledger.index(0))  # Its digests stay sound.
     forgetful.write({forgetful.scan(b"n", b"o", 1)[0][0]: None})
+    del forgetful
+    ledger.cluster.hosts[0].restart()
+    ledger.cluster.wait_until_healthy()
+    until(lambda: not ledger.book.status().problems(), "a whole cluster")
     with closing(sqlite3.connect(ledger.index(1))) as database, database:
         key, card = database.execute("SELECT key, value FROM items_3 WHERE key >= x'72'").fetchone()
         database.execute(
             "UPDATE items_3 SET value = ? WHERE key = ?", [card[:-1] + bytes([card[-1] ^ 1]), key]
         )
     ledger.index(2).unlink()
-    assert brief(ledger.findings(0)) == [(f"h{n}", "index", "repaired") for n in range(3)]
+    found, every = brief(ledger.findings(0)), [(f"h{n}", "index", "repaired") for n in range(3)]
+    # Any read meets the flipped bit, so its keeper may have stopped for it before `verify` looked.
+    by_itself = "index is unusable" in (ledger.cluster.hosts[1].dir / "node.log").read_text()
+    assert found == every or (by_itself and found == every[::2])
     ledger.assert_sound()
 
 
