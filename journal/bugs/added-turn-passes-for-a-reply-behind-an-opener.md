@@ -8,4 +8,4 @@
 
 **Fix.** None was tried, for lack of time to test one. The id after that part could be required to be the role that ends the new prompt, for a call from a checkpoint that has no child.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_nor_for_a_reply_behind_an_opener`, is expected to fail.
+**Test.** `tests/core/test_changed_histories.py`, `test_nor_for_a_reply_behind_an_opener`, is expected to fail. So is `test_nor_for_a_first_reply_under_a_clock`: with no opener, the same happens to a first reply if the start of the prompt has changed.

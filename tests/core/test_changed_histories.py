@@ -353,6 +353,15 @@ def test_nor_for_a_reply_behind_an_opener():
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="The prompt goes on from the first one's last turn.")
+def test_nor_for_a_first_reply_under_a_clock():
+    run, task = Run("ledger"), "Fix the failing test in the parser."
+    framed(run, "unread", ["It is 10:01.", task], ">I read the parser.")
+    run.round_trip()
+    framed(run, "again", ["It is 10:07.", task, "You were interrupted."], ">Done.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 def test_nor_does_a_turn_that_the_harness_wrote_behind_the_same_reminder():
     run, reminder = Run("ledger"), " Answer with just one action."
     turns = ["Fix it.", "I edit the parser.", f"It is saved.{reminder}", "Running the linter."]
