@@ -7,7 +7,7 @@ from rollbook.core.shard.rules import Decision
 from rollbook.sim.history import NEVER, Listing, Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
-from tests.sim.test_rolling import with_a_held_reply
+from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 from tests.sim.test_storage_scripts import checkpoint
 
 
@@ -98,3 +98,28 @@ async def a_reply_is_owed_through_two_restores_beside_an_unconfirmed_one(stage):
 
 def test_the_repeat_of_an_owed_request_discards_no_unconfirmed_call():
     assert perform(a_reply_is_owed_through_two_restores_beside_an_unconfirmed_one, 1) is None
+
+
+async def a_replay_waits_for_slow_disks_and_then_for_a_hold(stage):
+    first, roll = await stage.call(stage.workers[0]), await opened(stage)
+    rollout = first.prompt.rollout
+    assert await state_of_hold(roll, rollout) == "held"
+    for drive in stage.cluster.drives.values():
+        drive.slowness_s = 0.3
+    again = stage.fleet.send(first.prompt, 1, stage.workers[0], marked=True, pinned=False)
+    await stage.until(lambda: again.exchange.replay)
+    for drive in stage.cluster.drives.values():
+        drive.slowness_s = 0
+    await again.over
+    exchange = again.exchange
+    assert exchange.sent_at + 27.9 < exchange.written_at < exchange.generated_at + 27.9
+    await roll.release({rollout: True})
+    assert await state_of_hold(roll, rollout) == "held"
+    await roll.release({rollout: True})
+    await committed(stage, roll)
+
+
+def test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it():
+    assert (
+        perform(a_replay_waits_for_slow_disks_and_then_for_a_hold, 1, pause_limit_s=28, clock_skew=0) is None
+    )

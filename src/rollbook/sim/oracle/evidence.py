@@ -105,11 +105,14 @@ class Evidence:
         if roll.cuts.get(rollout) is hold:
             return hold.release_asked_at
         lapse_s = timing.HOLD_LAPSE / (1 + self.clock_skew) - _TIMER_ERROR_S
+
+        def lapses_at(exchange: Exchange) -> float:
+            """A replay's reply is there already, so it is kept from when its shard hears of the request."""
+            asked_at = max(exchange.sent_at, roll.first_holds[rollout]) if exchange.replay else NEVER
+            return min(asked_at, exchange.generated_at) + lapse_s
+
         waits = (each for each in self.by_rollout[roll.timeline, rollout] if each.withheld)
-        lapse = min(
-            (e.generated_at + lapse_s for e in waits if e.written_at > e.generated_at + lapse_s),
-            default=NEVER,
-        )
+        lapse = min((lapses_at(each) for each in waits if each.written_at > lapses_at(each)), default=NEVER)
         later = min(each.release_asked_at for each in roll.holds[rollout] if each.token == hold.token)
         return min(later, lapse, roll.commit_asked_at, roll.ended_at)
 
