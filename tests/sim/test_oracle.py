@@ -4,7 +4,8 @@ import asyncio
 from functools import partial
 
 from rollbook.core.shard.rules import Decision
-from rollbook.sim.history import NEVER, Listing, Start
+from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Start
+from rollbook.sim.oracle.evidence import Evidence, Moment
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
@@ -123,3 +124,10 @@ def test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it():
     assert (
         perform(a_replay_waits_for_slow_disks_and_then_for_a_hold, 1, pause_limit_s=28, clock_skew=0) is None
     )
+
+
+def test_a_calm_cluster_is_not_sure_of_an_unanswered_request_to_the_one_before_it():
+    exchange = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", sent_at=1, admitted_at=1)
+    own, inherited = (Evidence(History([exchange], founded_at=at), 0, calm=True) for at in (0, 5))
+    assert own.surely_arrived(exchange, Moment(1, 2, 3, 4))
+    assert not inherited.surely_arrived(exchange, Moment(1, 2, 3, 4))

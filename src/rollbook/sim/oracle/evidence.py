@@ -305,7 +305,9 @@ class Evidence:
             not moment.opening and worker and self.history.left_roster.get(worker, NEVER) >= moment.began_at
         )
         early = exchange.admitted_at < (moment.prepared_at if counts else moment.began_at)
-        return early and (exchange.written_at < NEVER or self.calm)
+        # An earlier cluster had its own weather, and has judged its requests by that.
+        calm = self.calm and exchange.sent_at >= self.history.founded_at
+        return early and (exchange.written_at < NEVER or calm)
 
     def unsure(self, exchange: Exchange, by: float) -> bool:
         """The ledger may never have learnt how this send ended."""
