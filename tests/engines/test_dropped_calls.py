@@ -8,6 +8,7 @@ import pytest
 from rollbook.adapters import engine_questions
 from rollbook.stub import markup
 from rollbook.wire.first_call import end_of_first_call
+from rollbook.wire.setbacks import failure
 from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
 from tests.engines.test_setbacks import asking
 from tests.wire.samples import assistant, call
@@ -157,3 +158,51 @@ async def test_a_reply_is_recorded_as_if_it_had_stopped_after_the_call_that_was_
     assert experts.shape[0] == prompt.count(b",") + count - 1
     assert (said[2:], choice["finish_reason"]) == ([{"name": "sh", "arguments": '{"a":"é"}'}], "tool_calls")
     assert restarts == 0
+
+
+CODE = {"command": "python -c 'x = [bash(command), f(y)]'"}
+
+
+@pytest.mark.parametrize(
+    "only",
+    [
+        f"<tool_call>\n{json.dumps({'arguments': CODE, 'name': 'bash'})}\n</tool_call>",
+        f'<|tool_call>call:bash{{command:<|"|>{CODE["command"]}<|"|>}}<tool_call|>',
+    ],
+)
+def test_code_in_an_argument_is_not_taken_for_the_call_that_has_it(only):
+    assert end_of_first_call(only, served("bash", CODE)) is None
+
+
+def test_a_call_in_pythons_notation_may_have_such_code():
+    first = "[" + as_python("bash", CODE)
+    assert end_of_first_call(f"{first}, bash()]", served("bash", CODE)) == len(first)
+
+
+@pytest.mark.parametrize("form, between", [("<tool_call>\n{}\n</tool_call>", "\n"), ("{}", "; ")])
+def test_a_second_call_is_cut_off_if_each_states_its_type(form, between):
+    first = form.format(json.dumps({"type": "function", "name": "bash", "parameters": CODE}))
+    assert end_of_first_call(first + between + first, served("bash", CODE)) == len(first)
+
+
+@pytest.mark.xfail(strict=True, reason="A JSON call is read only if its name comes before its arguments")
+def test_a_second_call_is_cut_off_if_arguments_come_first():
+    first = '<tool_call>{"arguments": {}, "name": "bash"}</tool_call>'
+    assert end_of_first_call(first + first, served("bash", {})) == len(first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Failures are taken for a lack of the path")
+async def test_a_second_call_is_cut_off_after_a_moment_of_502s(monkeypatch):
+    failures, detokenised = [failure(502, b"")] * 3, engine_questions.detokenised
+
+    async def failing_at_first(*asked):
+        if failures:
+            raise failures.pop()
+        return await detokenised(*asked)
+
+    monkeypatch.setattr(engine_questions, "detokenised", failing_at_first)
+    monkeypatch.setattr(markup, "parse", partial(with_one_call, markup.parse))
+    engine = Reciter("vllm", "<call>sh{ }</call><call>sh{}</call>")
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
+    assert made.token_ids == engine.tokens[:9]

@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 from rollbook.wire.fields import Json, mapping
 
 _NAME = r"(?P<name>[\w.-]{1,128})"
-_JSON_HEAD = rf'\{{\s*"name"\s*:\s*"{_NAME}"\s*,\s*"(?:arguments|parameters)"\s*:\s*'
+_TYPE = r'(?:"type"\s*:\s*"function"\s*,\s*)?'
+_JSON_HEAD = rf'\{{\s*{_TYPE}"name"\s*:\s*"{_NAME}"\s*,\s*"(?:arguments|parameters)"\s*:\s*'
 _TAG = r"<(?P<tag>\w{0,32}call)>\s*"
 _BETWEEN = r"[,;\s]*"
 _PYTHON = re.compile(r"""('''|\"\"\"|'|")(?:\\.|(?!\1)[^\\])*+(?:\1|\Z)|[()]""", re.DOTALL)
@@ -26,10 +27,13 @@ def _json_end(text: str, start: int, arguments: Json) -> int | None:
 
 
 def _python_end(text: str, start: int, arguments: Json) -> int | None:
-    depth = 1
+    """Code inside an argument is no call: it lacks at least the argument's bracket that opened it."""
+    depth, brackets = 1, json.dumps(arguments).count("(")
     for mark in _PYTHON.finditer(text, start):
         if not (depth := depth + (mark[0] == "(") - (mark[0] == ")")):
-            return mark.end() if all(key in text[start : mark.end()] for key in arguments) else None
+            written = text[start : mark.end()]
+            whole = written.count("(") >= brackets and all(key in written for key in arguments)
+            return mark.end() if whole else None
     return None
 
 
