@@ -10,7 +10,10 @@ A save had always done so, but slime's jobs lost nothing before [they swept](job
 **Fix.** A job that keeps nothing ends its rollouts' ids in `.tmp`, and later jobs delete only those. They still end every live one. A job that keeps its rollouts, and resumes some with such ids, lists
 them in the directory's `_rollbook-kept`. A sweep that fails is tried again in the background, as a save is.
 
-**Cost.** What a killed job of an earlier release left is ended, but not deleted. The list is not seen by jobs in another directory.
+A second tester found that rollouts resumed from another directory's checkpoint were deleted by that directory's next job. They are now listed there too.
+Still open, and not tried: the folder's directory may not be the one that began them, as after a move. The file would have to name that one (`test_so_are_those_that_it_resumed_from_another_directory`).
+
+**Cost.** What a killed job of an earlier release left is ended, but not deleted. A job that keeps its rollouts may write the list outside its own directory.
 
 **Not chosen.** Sparing only finished rollouts would still delete the kept ones that were stopped or had failed.
 

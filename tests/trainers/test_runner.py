@@ -421,3 +421,23 @@ def test_rollouts_that_a_job_resumed_in_order_to_keep_them_are_kept(launch, book
     assert kept == old.episodes["slow"][0].rollout
     launch(Chatter()).sweep()
     assert known(book, kept)
+
+
+STAYS_UNLISTED = pytest.mark.xfail(strict=True, reason="No file says which directory began a rollout")
+
+
+@pytest.mark.parametrize("moved", [False, pytest.param(True, marks=STAYS_UNLISTED)])
+def test_so_are_those_that_it_resumed_from_another_directory(small_cluster, book, tmp_path, moved):
+    first, folder = tmp_path / "first", tmp_path / "first" / "1"
+    with Runner(small_cluster.dir, old := Chatter(stuck=["slow"]), first) as runner:
+        get_stuck(runner, old, "slow")
+        runner.save(folder, 1)
+    if moved:
+        folder = folder.rename(tmp_path / "1")
+    with Runner(small_cluster.dir, Chatter(), tmp_path / "second", keep_rollouts=True) as runner:
+        runner.restore(folder, 1)
+        kept = run(runner, "slow").rollout
+    assert kept == old.episodes["slow"][0].rollout
+    with Runner(small_cluster.dir, Chatter(), first) as runner:
+        runner.sweep()
+    assert known(book, kept)

@@ -274,6 +274,9 @@ class Saver:
             begun = [each.rollout for each in found.tasks.values() if each.rollout.endswith(DISPOSABLE)]
             if begun and self._job.keep_rollouts:
                 await asyncio.to_thread(saved.keep, self._directory, begun)
+                if folder.parent != self._directory:  # That directory's jobs would delete them.
+                    with suppress(OSError):  # No job runs in one that is read-only.
+                        await asyncio.to_thread(saved.keep, folder.parent, begun)
             try:
                 await self._job.book.restore(found.checkpoint)
             except RequestRejected as error:
