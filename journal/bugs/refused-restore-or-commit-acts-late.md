@@ -11,7 +11,7 @@ every call since. A roll's commit that had been refused as `uncut` arrived once 
 `without` reaches the shards too. The Python client sends an id with each, and draws another if a refusal that it never heard has spent it. A refused commit with no id is
 noted by its metadata's digest. If the roll is committed with that metadata, a commit with other metadata gets `metadata_changed`.
 
-**Cost.** A write to the control store for each refusal, which takes one of the 64 places, and a read for each roll's commit with an id. No format changes.
+**Cost.** A write to the control store for each refusal, which takes one of [its kind's 64 places](refused-commits-push-out-a-deletions-id.md), and a read for each roll's commit with an id. No format changes.
 
 **Still open.** With no id, a late copy has the same bytes as a trainer's retry after the refusal, which must act. So it acts too.
 

@@ -2,12 +2,16 @@
 
 import asyncio
 import json
+import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import zstandard
 
 from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
+from rollbook.client.transport import Transport
+from rollbook.core.cluster.obeyed import KEPT
 from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
 
@@ -265,6 +269,83 @@ def test_the_client_draws_a_new_id_if_an_unheard_refusal_has_spent_its_own(scene
     book = AsyncRollbook(scene.cluster.next_worker(), token=scene.cluster.token)
     book._unanswered[f"{checkpoint.path}/restore"] = "unheard"
     assert asyncio.run(book.restore(checkpoint.name)) == timeline + 1
+
+
+def test_a_refusal_spends_a_commits_id_whatever_its_metadata(scene):
+    checkpoint, cut = uncut_roll(scene)
+    assert checkpoint.commit(metadata="repeat", request_id="first").json["reason"] == "uncut"
+    cut()
+    late = checkpoint.commit(metadata="old", request_id="first")
+    assert checkpoint.commit(metadata="new", request_id="second").ok()["metadata"] == "new"
+    assert late.error == (409, "request_spent")
+
+
+@pytest.mark.parametrize("verb", ["commit", "restore"])
+def test_refusals_of_one_kind_spare_the_ids_of_the_others(scene, verb):
+    (checkpoint, cut), timeline = uncut_roll(scene), present(scene)
+
+    def ask(kind, request_id):
+        body = {"timeline": timeline, "request_id": f"{checkpoint.name} {request_id}"}
+        if kind == "delete":
+            return scene.cluster.request("DELETE", checkpoint.path, body)
+        return scene.cluster.post(f"{checkpoint.path}/{kind}", **body)
+
+    other = "restore" if verb == "commit" else "commit"
+    assert ask("delete", "first").status == ask(other, "first").status == 409
+    for number in range(KEPT + 1):
+        assert ask(verb, number).status == 409
+    cut()
+    if other == "restore":
+        checkpoint.commit().ok()
+    late = ask(other, "first")
+    checkpoint.commit().ok()
+    assert ask("delete", "first").status == late.status == 409
+    assert late.error == ask("delete", "first").error == (409, "request_spent")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each command, or new client, draws a new id.")
+@pytest.mark.parametrize("verb", ["commit", "restore"])
+def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(scene, monkeypatch, verb):
+    (checkpoint, cut), request, delayed = uncut_roll(scene), Transport.request, []
+    path = f"{checkpoint.path}/{verb}"
+    options = {"metadata": "old"} if verb == "commit" else {"from_timeline": present(scene)}
+
+    async def delay_first(self, method, target, *args, **kwargs):
+        if target == path and not delayed:
+            delayed.append(args[0])
+            raise Unavailable("The request is delayed.")
+        return await request(self, method, target, *args, **kwargs)
+
+    monkeypatch.setattr(Transport, "request", delay_first)
+    for error in Unavailable, (CheckpointRefused, RequestRejected):
+        with pytest.raises(error):
+            getattr(Rollbook.from_dir(scene.cluster.dir), verb)(checkpoint.name, **options)
+    cut()
+    if verb == "restore":
+        checkpoint.commit().ok()
+    late = scene.cluster.post(path, **delayed[0])
+    checkpoint.abort()
+    assert late.status == 409
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="A race: the refusal is noted too late.")
+def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
+    (spared := scene.agent()).turn()
+    delays = random.Random(0)
+
+    def later(delay_s, act, **body):
+        time.sleep(delay_s)
+        return act(**body)
+
+    for _ in range(100):
+        checkpoint, cut = uncut_roll(scene)
+        body = {"without": [spared.rollout], "request_id": "first"}
+        with ThreadPoolExecutor() as pool:
+            copies = [pool.submit(later, delays.uniform(0, 0.04), checkpoint.commit, **body) for _ in "ab"]
+            pool.submit(cut)  # It fails if a copy has committed.
+        if all(copy.result().status != 200 for copy in copies):
+            checkpoint.commit(request_id="second").ok()
+            assert spared.rollout in checkpoint.rollouts()
 
 
 ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retry has the very same bytes.")

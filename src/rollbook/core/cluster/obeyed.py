@@ -8,6 +8,9 @@ from rollbook.core.cluster.run import Change, Run
 from rollbook.core.errors import ApiError
 
 KEPT = 64
+"""Of each kind, so that a trainer that polls with one request pushes out no other's id."""
+_DIGEST_BYTES = {"refused restore ": 9, "refused commit ": 10}
+"""A digest's length tells its kind. Deletions and host changes have 8 bytes."""
 
 
 def was_obeyed(run: Run, request: str | None) -> bool:
@@ -20,7 +23,9 @@ def obeying(run: Run, request: str | None, change: Change | None = None) -> Chan
     if was_obeyed(run, request) or request is None:
         return change
     after = change.run if change and change.run else run
-    return Change(replace(after, obeyed=(*run.obeyed, _digest(run, request))[-KEPT:]))
+    noted = (*run.obeyed, _digest(run, request))
+    forgotten = [each for each in noted if len(each) == len(noted[-1])][:-KEPT]
+    return Change(replace(after, obeyed=tuple(each for each in noted if each not in forgotten)))
 
 
 def require_unrefused(run: Run, refusal: str | None) -> None:
@@ -30,4 +35,5 @@ def require_unrefused(run: Run, refusal: str | None) -> None:
 
 
 def _digest(run: Run, request: str) -> bytes:
-    return blake2b(f"{run.timeline} {request}".encode(), digest_size=8).digest()
+    size = next((size for kind, size in _DIGEST_BYTES.items() if request.startswith(kind)), 8)
+    return blake2b(f"{run.timeline} {request}".encode(), digest_size=size).digest()

@@ -295,5 +295,7 @@ class Roller:
 
 
 async def _refusal(commit: Checkpoint, request_id: str = "") -> str:
-    """What is noted of a commit that was refused as `uncut`."""
-    return f"refused commit {commit.epoch} {(await metadata_digest(commit)).hex()} {request_id}"
+    """What is noted of a commit that was refused as `uncut`: its id, or failing that its metadata."""
+    if request_id:
+        return f"refused commit {commit.epoch} id {request_id}"
+    return f"refused commit {commit.epoch} {(await metadata_digest(commit)).hex()}"
