@@ -10,4 +10,7 @@
 
 **Cost.** It would miss a lapse that is early by no more than a replay's way to its shard.
 
+**Not settled.** Seed 1082030312 still fails that check. In a network fault, the shard's count seems to begin with a try that never got its answer, so the hold lapses soon after another request's reply is ready.
+The release answers `lapsed`, so it costs a snapshot and no row. Whether the oracle or the shard is wrong there is not known.
+
 **Test.** `tests/sim/test_oracle.py`, `test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it`.
