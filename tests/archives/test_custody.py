@@ -272,6 +272,70 @@ def test_a_reading_that_hangs_in_one_worker_is_left_to_another(new_scene, tmp_pa
         deletion().ok()
 
 
+class Mounts:
+    """Three hosts with a saved checkpoint. Each reaches the archive by a link in its working directory."""
+
+    def __init__(self, new_scene, folder, patch):
+        self._folder, self.location = folder, folder / "archive"
+        patch.chdir(folder)
+        scene = new_scene(hosts=3, options=["--archive", "/proc/self/cwd/archive"])
+        self.cluster = scene.cluster
+        self.location.mkdir(exist_ok=True)
+        for host in self.cluster.hosts:
+            (folder / host.name).mkdir()
+            self.mount(host.name)
+            host.kill()
+            patch.chdir(folder / host.name)
+            host.restart()
+            self.cluster.wait_until_healthy()
+        self.checkpoint = saved(scene, self.location)
+
+    def mount(self, host):
+        (self._folder / host / "archive").symlink_to(self.location)
+
+    def unmount(self, host):
+        (self._folder / host / "archive").unlink()
+
+    def delete(self, at, **options):
+        worker = self.cluster.hosts[at].workers[0]
+        return self.cluster.request("DELETE", self.checkpoint.path, options, at=worker)
+
+    def read_slowly_and_rot(self):
+        [index], [pack] = files(self.location, "data/*.index"), files(self.location, "data/*.pack")
+        with unopenable(index):
+            assert self.delete(0).error == (409, "archive_unread")
+        until(lambda: self.delete(0, dry_run=True).status == 200, "the reading to end")
+        rot(pack)
+
+    def refuses_until_it_is_mended(self):
+        answers = (self.delete(0) for _ in range(10))
+        refusal = next(each for each in answers if each.status == 200 or each.error[1] != "archive_unread")
+        assert refusal.status == 409 and "damaged row" in refusal.json["error"]["message"]
+        save(self.checkpoint, self.location).ok()
+        until(lambda: self.delete(0).status == 200, "the deletion")
+
+
+@pytest.mark.timeout(300)
+def test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one(new_scene, tmp_path, monkeypatch):
+    mounts = Mounts(new_scene, tmp_path, monkeypatch)
+    mounts.unmount("h0"), mounts.unmount("h2")
+    mounts.read_slowly_and_rot()
+    mounts.mount("h2")
+    with unopenable(*files(mounts.location, "data/*.index")):
+        assert mounts.delete(0).status == 409
+    mounts.refuses_until_it_is_mended()
+
+
+@pytest.mark.timeout(300)
+def test_a_worker_that_was_away_learns_of_damage_since_its_reading(new_scene, tmp_path, monkeypatch):
+    mounts = Mounts(new_scene, tmp_path, monkeypatch)
+    mounts.read_slowly_and_rot()
+    mounts.unmount("h0")
+    assert "damaged row" in mounts.delete(1).json["error"]["message"]
+    mounts.mount("h0")
+    mounts.refuses_until_it_is_mended()
+
+
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("batch", [False, True])
 async def test_the_client_waits_for_a_slow_reading_of_what_it_deletes(new_scene, tmp_path, batch):

@@ -2,12 +2,13 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import DAMAGE, Archive, Manifest, manifest_file
-from rollbook.archive.parts import FindSaved, Moved
+from rollbook.archive.parts import FindSaved, ListDamage, Moved
 from rollbook.archive.readback import UNREAD, has_begun, is_stuck, read_back
 from rollbook.archive.upkeep import survey
 from rollbook.core import commands
@@ -43,6 +44,7 @@ class Custody:
 
         This host may lack the mount, so the word of any other that finds the checkpoint counts.
         But once one has found damage, only a reading that begins in this request does.
+        Nor does one helping host's earlier reading count while another is reading.
         """
         if checkpoint.rest:  # It has not all left the archive that it came from.
             return ""
@@ -54,19 +56,21 @@ class Custody:
             error = first.error()
         if not error:
             try:
-                await find_saved(run, _doubting(job, heard), self._began)
+                await find_saved(run, _doubting(job, heard), self._began, self._errands)
                 return ""
             except ApiError as failure:
                 error = failure
                 self._outage = error if error.code == _OUTAGE else None
         heard.append(error)
         if not self._others_fail and error.code != UNREAD and now() < self._began + _REQUEST_S:
-            replies = (await self._errands.ask_others(_doubting(job, heard))).values()
-            if any(isinstance(reply, Ran) for reply in replies):
+            replies = (await self._errands.ask_others(_doubting(job, heard), _ERRAND_S + _LOOK_S)).values()
+            refusals = [each.error() for each in replies if isinstance(each, commands.Refused)]
+            found = any(isinstance(reply, Ran) for reply in replies)
+            if found and not any(each.code in (_DAMAGED, UNREAD) for each in refusals):
                 return ""
-            if any(not isinstance(each, commands.Refused) or each.code == _OUTAGE for each in replies):
+            if not found and (len(refusals) < len(replies) or any(each.code == _OUTAGE for each in refusals)):
                 self._others_fail = True
-            heard += [each.error() for each in replies if isinstance(each, commands.Refused)]
+            heard += refusals
         error = next((e for code in (_DAMAGED, UNREAD, _STUCK) for e in heard if e.code == code), error)
         if error.code in (UNREAD, _STUCK):
             self.unread.add(checkpoint.name)
@@ -92,7 +96,9 @@ def _doubting(job: FindSaved, heard: list[ApiError]) -> FindSaved:
     return replace(job, doubted=any(each.code == _DAMAGED for each in heard))
 
 
-async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Moved:
+async def find_saved(
+    run: Run, job: FindSaved, began: float | None = None, errands: Errands | None = None
+) -> Moved:
     """Raises the reason why it does not count as saved. `began` is when this host got the request."""
     archive, errors = Archive(job.location), list[ApiError]()
     began = began if job.waited_s is None else now() - job.waited_s
@@ -108,8 +114,15 @@ async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Mo
     # There may be a newer one at every request, whose reading would never be in time.
     for manifest in sorted(manifests, key=lambda each: not has_begun(archive, each)):
         try:
-            await read_back(archive, manifest, since, since + wait_s, afresh=job.doubted)
-            return Moved()
+            read = partial(read_back, archive, manifest, since, since + wait_s)
+            read_since = await read(afresh=job.doubted)
+            if (
+                read_since < since
+                and errands
+                and await _damaged_after(read_since, errands, archive, manifest)
+            ):
+                read_since = await read(afresh=True)
+            return Moved(earlier=read_since < since)
         except DAMAGE as error:
             errors.append(error)
         except ApiError as error:
@@ -118,6 +131,14 @@ async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Mo
             raise
     what = f"Checkpoint {job.checkpoint.name} cannot be found whole in the cluster's archive."
     raise ApiError(409, _DAMAGED, f"{what} {errors[0].message} Save it again.")
+
+
+async def _damaged_after(moment: float, errands: Errands, archive: Archive, manifest: Manifest) -> bool:
+    """Whether any worker has since met damage in its files."""
+    told, files = await errands.ask_all(ListDamage(archive.location, ()), _LOOK_S), manifest.files
+    return any(
+        file in files and ago_s < now() - moment for each in told for file, ago_s in each.damage.items()
+    )
 
 
 async def _stand_ins(run: Run, checkpoint: Checkpoint, archive: Archive) -> list[Manifest]:

@@ -4,15 +4,17 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 
 from msgspec import msgpack
 
-from rollbook.archive import parts
+from rollbook.archive import parts, readback
 from rollbook.archive.files import Archive, manifest_file
 from rollbook.archive.parts import (
     CheckPart,
     DescribePart,
     Job,
+    ListDamage,
     LoadPart,
     Look,
     Moved,
@@ -31,10 +33,14 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-_AnyJob = Look | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
+_AnyJob = Look | ListDamage | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
 _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
+
+
+def result_of(reply: Reply | None) -> Moved | None:
+    return msgpack.decode(reply.result, type=Moved) if isinstance(reply, Ran) else None
 
 
 class Errands:
@@ -77,12 +83,29 @@ class Errands:
                 return await parts.save_graves((await self._worker.enrolled()).ledger, job)
             case LoadPart():
                 return await parts.load_part((await self._worker.enrolled()).ledger, self._view, job)
+            case ListDamage():
+                return Moved(damage=readback.damage_met(job.location))
             case Look(name=str(name)):
                 await store.size(manifest_file(name))
         return Moved()
 
-    async def ask_others(self, job: Job) -> dict[str, Reply | None]:
-        """A worker of each other host, until one has done it."""
+    async def ask_all(self, job: Job, limit_s: float) -> list[Moved]:
+        """From each worker that has done it in time."""
+
+        async def ask_one(worker: str) -> Reply | None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(limit_s):
+                    return await self.send(worker, job)
+            return None
+
+        replies = await every(map(ask_one, self._view.run.roster))
+        return [moved for reply in replies if (moved := result_of(reply))]
+
+    async def ask_others(self, job: Job, linger_s: float = 0) -> dict[str, Reply | None]:
+        """A worker of each other host, until one has done it.
+
+        If that one's word is from `earlier`, the rest are heard too, for up to `linger_s` more.
+        """
         own = self._worker.process.host
         others = {host: worker for worker in self._view.run.roster if (host := host_of(worker)) != own}
 
@@ -94,11 +117,15 @@ class Errands:
             dict[str, Reply | None](),
         )
         try:
-            for answered in asyncio.as_completed(asking):
-                worker, reply = await answered
-                if isinstance(reply, Ran):
-                    return {worker: reply}
-                replies[worker] = reply
+            with suppress(TimeoutError):
+                async with asyncio.timeout(None) as limit:
+                    for answered in asyncio.as_completed(asking):
+                        worker, reply = await answered
+                        if (moved := result_of(reply)) and not moved.earlier:
+                            return {worker: reply}
+                        if moved and limit.when() is None:
+                            limit.reschedule(asyncio.get_running_loop().time() + linger_s)
+                        replies[worker] = reply
         finally:
             for each in asking:
                 each.cancel()

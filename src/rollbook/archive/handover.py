@@ -17,7 +17,7 @@ def errand_runner(worker: Worker) -> Callable[[bytes], Awaitable[Reply]]:
 
 async def _do_whole(worker: Worker, job: Whole) -> Moved:
     if isinstance(job, FindSaved):
-        return await find_saved(worker.process.view.run, job)
+        return await find_saved(worker.process.view.run, job, errands=Errands(worker))
     if isinstance(job, SaveWhole):
         return await Archivist(worker).save_here(job.checkpoint, job.location)
     return await Loader(worker).do(job)

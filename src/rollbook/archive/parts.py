@@ -49,6 +49,10 @@ class Look(Job):
     name: str | None = None
 
 
+class ListDamage(Job):
+    """What this worker's readings have met. It does not touch the archive."""
+
+
 class CheckPart(Job):
     """It gives the part back only if that is sound."""
 
@@ -116,6 +120,10 @@ class Moved(Struct):
     total: int = 0
     """Bytes of the data files that a saved checkpoint needs."""
     loaded: Checkpoint | None = None
+    earlier: bool = False
+    """It was found saved by a reading from before the request."""
+    damage: dict[str, float] = {}
+    """By file, how many seconds ago a reading met damage."""
 
 
 def _row_size(owned: Owned) -> int:

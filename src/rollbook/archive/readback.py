@@ -21,6 +21,8 @@ _STUCK_S = 15
 class _Reading(NamedTuple):
     manifest: Manifest
     task: asyncio.Task[None]
+    since: float
+    """No part of it was read before this."""
 
     @property
     def is_sound(self) -> bool:
@@ -33,6 +35,7 @@ class _Reader:
     def __init__(self) -> None:
         self.readings: dict[tuple[str, str], _Reading] = {}
         self.waiting_since: float | None = None
+        self.damaged_at: dict[str, float] = {}
         self._turn = asyncio.Lock()
         self._read_at: dict[str, float] = {}
         """By its index, when each part was last found sound."""
@@ -55,6 +58,7 @@ class _Reader:
             await step
         except DAMAGE:
             self._read_at.clear()
+            self.damaged_at |= dict.fromkeys(files, now())
             for key, each in list(self.readings.items()):
                 if each.is_sound and not files.isdisjoint(each.manifest.files):
                     del self.readings[key]
@@ -75,6 +79,13 @@ def has_begun(archive: Archive, manifest: Manifest) -> bool:
     return _key(manifest) in _readers[archive.location].readings
 
 
+def damage_met(location: str) -> dict[str, float]:
+    """By file, how many seconds ago. It is kept until no reading from before it can be."""
+    reader = _readers[location]
+    reader.damaged_at = {file: at for file, at in reader.damaged_at.items() if now() - at < 2 * _KEPT_S}
+    return {file: now() - at for file, at in reader.damaged_at.items()}
+
+
 def is_stuck(archive: Archive) -> bool:
     """Whether this process has long been waiting for one part, which holds up all of its readings."""
     since = _readers[archive.location].waiting_since
@@ -83,9 +94,10 @@ def is_stuck(archive: Archive) -> bool:
 
 async def read_back(
     archive: Archive, manifest: Manifest, since: float, deadline: float, *, afresh: bool = False
-) -> None:
-    """Raises what a load would. A part that has been read after `since` is not read again.
+) -> float:
+    """Raises what a load would, or gives the time after which all of it was read.
 
+    A part that has been read after `since` is not read again.
     At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result,
     unless that one asks `afresh`.
     """
@@ -97,8 +109,9 @@ async def read_back(
             raise unread
         del reader.readings[key]
     if own := key not in reader.readings:
-        reader.readings[key] = _Reading(manifest, asyncio.create_task(reader.read(archive, manifest, since)))
-    reading = reader.readings[key].task
+        task = asyncio.create_task(reader.read(archive, manifest, since))
+        reader.readings[key] = _Reading(manifest, task, since)
+    _, reading, read_since = reader.readings[key]
 
     def forget() -> None:
         if key in reader.readings and reader.readings[key].task is reading:
@@ -119,3 +132,4 @@ async def read_back(
     if own or reading.exception():
         forget()
     reading.result()
+    return read_since
