@@ -4,9 +4,9 @@
 
 **How it showed.** The proxy answered 502 for 0.2 s after a reply with two calls. The agent got one, and the sample had both.
 
-**Cause.** `text_of` tries three times with no pause, and then takes the server to lack `/detokenize`. `without_dropped` leaves the reply whole.
+**Cause.** `text_of` tries three times with no pause, and then takes the server to lack `/detokenize`. The reply was then left whole.
 
-**Fix.** Open. No code was tried, for lack of time. `spelled_tokens.py` backs off, and believes a failure only just after a generation.
-Here that would add seconds to every reply with a call behind a gateway that fails on the path, unless the worker also remembered the lack.
+**Fix.** The text now comes with the reply, in the `bytes` of its logprobs. `/detokenize` is asked only if that text settles nothing, and if it fails too, the reply is [drawn again](a-call-that-cannot-be-read-is-trained-on.md).
+With the same proxy and a real vLLM, three samples of three had one call.
 
-**Test.** Expected to fail: `tests/engines/test_dropped_calls.py`, `test_a_second_call_is_cut_off_after_a_moment_of_502s`.
+**Test.** `tests/engines/test_dropped_calls.py`, `test_a_second_call_is_cut_off_though_the_server_does_not_detokenise`.

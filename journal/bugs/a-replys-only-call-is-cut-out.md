@@ -8,7 +8,7 @@
 
 **Fix.** The worker reads calls in seven notations. After the thought, the first must be whole, and have the served name and arguments. Another must then begin in the same notation. If anything is unsure, nothing is cut.
 
-**Cost.** A second call in any other notation is trained on again.
+**Cost.** A second call in any other notation was trained on again, until such replies were [drawn again](a-call-that-cannot-be-read-is-trained-on.md).
 
 **What failed.** On paper. Blanking `<think>` leaves the dropped prose and the other markup.
 

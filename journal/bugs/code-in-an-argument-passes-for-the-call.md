@@ -7,10 +7,8 @@ Replies with two calls were left whole if their JSON began with `"type": "functi
 
 **Cause.** JSON was read only as a name and then arguments. Any other call fell through to Python's notation, which compared only the arguments' keys, and so matched the code.
 
-**Fix.** A call in Python's notation must have as many opening brackets in its arguments as the served ones have. Code inside an argument has fewer. JSON may begin with its type.
+**Fix.** A call in Python's notation must have as many opening brackets in its arguments as the served ones have. Code inside an argument has fewer. A JSON call is decoded whole, so its keys may have any order.
 
-Still open, and not tried for lack of time: a second call is trained on if the arguments come first. Decoding the whole object would read any order.
+**Cost.** A call in Python's notation that spells a bracket as an escape, or has a tuple, cannot be cut.
 
-**Cost.** A call in Python's notation that spells a bracket as an escape is left whole.
-
-**Test.** `tests/engines/test_dropped_calls.py`, from `test_code_in_an_argument_is_not_taken_for_the_call_that_has_it` on. Expected to fail: `test_a_second_call_is_cut_off_if_arguments_come_first`.
+**Test.** `tests/engines/test_dropped_calls.py`, from `test_code_in_an_argument_is_not_taken_for_the_call_that_has_it` on.

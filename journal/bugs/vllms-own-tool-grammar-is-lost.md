@@ -10,11 +10,9 @@
 Token-in mode cuts the tokens after the first call, as a stop string would have, and closes the list of calls and the turn in the next prompt. On vLLM 0.32, two such turns with an abort were one sample with no second call.
 
 In chat mode, vLLM drops later calls from the message alone if its parser has no grammar. The worker reads the served call in the reply's text, and cuts the tokens after it if another begins in the same notation.
-
-Still open: a notation that the worker cannot read, such as Gemma's, prose between two calls that have no tags, and a gateway without `/detokenize`. The later calls are then trained on.
+Other replies are [cleared or drawn again](a-call-that-cannot-be-read-is-trained-on.md).
 
 **Cost.** In chat mode, an abort inside such a call now starts the reply again. The later calls are generated in vain, and a cut reply has no end token to train on, nor any prose that followed the second call.
-In chat mode on vLLM, each reply with a call under that field takes a request to `/detokenize`, and a cut takes about ten more.
 
 **What failed.** On paper. In token-in mode, sending those requests to the chat endpoint would split the samples of every harness that sets the field.
 The closing tag as a stop token would also end a thought that mentions it. In chat mode, `parallel_tool_calls: true` would show the dropped calls, but would turn off the grammar of the parsers that have one.
@@ -25,4 +23,3 @@ At first the next prompt lacked the token that ends a turn of calls, which split
 
 **Test.** In `tests/engines/`: `test_a_grammar_that_vllm_adds_by_itself_counts_too`, `test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_first` and
 `test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other`. For chat mode, `test_dropped_calls.py` and `test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks`.
-Expected to fail: `test_prose_after_the_second_call_is_kept_too`, `test_a_second_call_is_cut_off_in_any_notation` and `test_a_second_call_is_cut_off_behind_a_gateway_that_does_not_detokenise`.

@@ -4,14 +4,20 @@ import json
 from functools import partial
 
 import pytest
+from aiohttp import web
 
-from rollbook.adapters import engine_questions
 from rollbook.stub import markup
-from rollbook.wire.first_call import end_of_first_call
-from rollbook.wire.setbacks import failure
+from rollbook.wire.first_call import cut_short, first_call
+from rollbook.wire.only_call import is_only_call
 from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
 from tests.engines.test_setbacks import asking
 from tests.wire.samples import assistant, call
+
+ONE_CALL = {"tools": TOOLS, "parallel_tool_calls": False}
+
+
+def end_of_first_call(text, message):
+    return read.cut if (read := first_call(text, message)) else None
 
 
 def as_json(name, arguments):
@@ -101,10 +107,15 @@ def test_prose_before_the_second_call_is_kept_since_the_agent_gets_it():
     assert end_of_first_call(f"{kept}\n{whole}", served("bash", {}, content="And again.")) == len(kept)
 
 
-@pytest.mark.xfail(strict=True, reason="A reply's tokens can only be cut at one place")
-def test_prose_after_the_second_call_is_kept_too():
-    text = NOTATIONS["tags"][1]("bash", {}) * 2 + "Done."
-    assert "Done." in text[: end_of_first_call(text, served("bash", {}, content="Done."))]
+@pytest.mark.parametrize("before, between", [("", ""), ("So.\n", ""), ("So. ", "\nAnd."), ("Done.", "")])
+@pytest.mark.parametrize("after", ["", "Done.", "\nAll is done."])
+def test_the_agent_gets_just_the_prose_that_is_before_the_cut(before, between, after):
+    whole = NOTATIONS["tags"][1]("bash", {})
+    text = f"<think>Hm.</think>{before}{whole}{between}{whole}{after}"
+    message = served("bash", {}, "Hm.", before + between + after or None)
+    read = first_call(text, message)
+    assert text[: read.cut].endswith(whole + between)
+    assert cut_short(text, message, read)["content"] in {before + between or None, (before + between).strip()}
 
 
 def test_a_broken_call_that_the_parser_skipped_is_not_the_one_that_was_served():
@@ -112,25 +123,11 @@ def test_a_broken_call_that_the_parser_skipped_is_not_the_one_that_was_served():
     assert end_of_first_call(whole.replace("}}", "}") + whole, served("bash", {"command": "ls"})) is None
 
 
-@pytest.mark.xfail(strict=True, reason="Only vLLM's parser knows every notation")
-def test_a_second_call_is_cut_off_in_any_notation():
+def test_a_second_call_is_cut_off_in_gemmas_notation():
     first = '<|tool_call>call:bash{command:<|"|>ls<|"|>}<tool_call|>'
     assert end_of_first_call(first + first.replace("ls", "id"), served("bash", {"command": "ls"})) == len(
         first
     )
-
-
-@pytest.mark.xfail(strict=True, reason="The worker has no tokenizer in chat mode")
-async def test_a_second_call_is_cut_off_behind_a_gateway_that_does_not_detokenise(monkeypatch):
-    async def no_text(*_):
-        return None
-
-    monkeypatch.setattr(engine_questions, "text_of", no_text)
-    monkeypatch.setattr(markup, "parse", partial(with_one_call, markup.parse))
-    engine = Reciter("vllm", "<call>sh{ }</call><call>sh{}</call>")
-    async with asking(engine.serve()) as upstreams:
-        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
-    assert made.token_ids == engine.tokens[:9]
 
 
 def with_one_call(parse, text):
@@ -185,24 +182,120 @@ def test_a_second_call_is_cut_off_if_each_states_its_type(form, between):
     assert end_of_first_call(first + between + first, served("bash", CODE)) == len(first)
 
 
-@pytest.mark.xfail(strict=True, reason="A JSON call is read only if its name comes before its arguments")
 def test_a_second_call_is_cut_off_if_arguments_come_first():
     first = '<tool_call>{"arguments": {}, "name": "bash"}</tool_call>'
     assert end_of_first_call(first + first, served("bash", {})) == len(first)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Failures are taken for a lack of the path")
-async def test_a_second_call_is_cut_off_after_a_moment_of_502s(monkeypatch):
-    failures, detokenised = [failure(502, b"")] * 3, engine_questions.detokenised
+@pytest.mark.parametrize("between", ["<|python_tag|>", "\n```\n```json\n", " And then "])
+def test_a_second_call_with_no_tags_is_cut_off_whatever_is_between(between):
+    first = as_json("bash", CODE)
+    assert end_of_first_call(first + between + first, served("bash", CODE)) == len(first)
 
-    async def failing_at_first(*asked):
-        if failures:
-            raise failures.pop()
-        return await detokenised(*asked)
 
-    monkeypatch.setattr(engine_questions, "detokenised", failing_at_first)
-    monkeypatch.setattr(markup, "parse", partial(with_one_call, markup.parse))
-    engine = Reciter("vllm", "<call>sh{ }</call><call>sh{}</call>")
+def as_invocation(name, arguments):
+    given = "".join(f'<param name="{key}" string="true">{each}</param>' for key, each in arguments.items())
+    return f'<invoke name="{name}">{given}</invoke>'
+
+
+UNREAD = {
+    "invocations": ("<calls>", as_invocation, "\n", "</ calls>"),
+    "sections": (
+        "<|begin|>",
+        lambda name, given: f"functions.{name}:0<|given|>{json.dumps(given)}",
+        "<|next|>",
+        "",
+    ),
+    "channels": ("", lambda name, given: f"to={name}<|in|>notes json<|is|>{json.dumps(given)}", " ", ""),
+    "closing words": ("<|open|>calls<|sep|>", as_invocation, "", "<|close|>calls<|sep|>"),
+}
+
+
+@pytest.mark.parametrize("notation", UNREAD)
+@pytest.mark.parametrize("name", ["bash", "think"])
+@pytest.mark.parametrize("arguments", [*ARGUMENTS, CODE, {"n": 1.5, "flag": True}])
+@pytest.mark.parametrize("before, after", [("", ""), ("So, bash(it).\n", "I ran bash.")])
+def test_a_reply_in_a_notation_that_cannot_be_read_is_cleared_just_if_it_has_one_call(
+    notation, name, arguments, before, after
+):
+    opening, write, between, closing = UNREAD[notation]
+    message = served(name, arguments, "I think of bash.", before + after)
+    for later in [], [(name, arguments)], [("read", {})], [("made_up", CODE)], [("made_up", {})]:
+        calls = between.join(write(*each) for each in [(name, arguments), *later])
+        text = f"<think>I think of bash.</think>{before}{opening}{calls}{closing}{after}<|end|>"
+        assert first_call(text, message) is None
+        assert is_only_call(text, message, ["bash", "read", "think"], at_limit=False) == (not later)
+
+
+@pytest.mark.parametrize("arguments", ARGUMENTS)
+def test_the_bare_arguments_of_a_function_that_was_named_are_one_call(arguments):
+    text = f"<think>Hm.</think>{json.dumps(arguments)}<|end|>"
+    assert is_only_call(text, served("bash", arguments, "Hm."), ["bash"], at_limit=False)
+
+
+def test_an_argument_that_the_limit_broke_off_is_no_second_call():
+    begun, message = '<invoke name="bash"><param name="command">bash -c read', served("bash", {})
+    assert is_only_call(begun, message, ["read"], at_limit=True)
+    assert not is_only_call(as_invocation("bash", {}) + begun, message, ["read"], at_limit=True)
+
+
+class Dropping(Reciter):
+    """As vLLM does, it spells each token in its logprobs, and takes later calls out if it is told to."""
+
+    def __init__(self, text, message):
+        super().__init__("vllm", text)
+        self.message = message
+
+    def answer(self, body, *, chat):
+        answer = json.loads(super().answer(body, chat=chat).body)
+        [choice], calls = answer["choices"], self.message["tool_calls"]
+        choice["message"] = self.message | {"tool_calls": calls if body["parallel_tool_calls"] else calls[:1]}
+        for token, entry in zip(choice["token_ids"], choice["logprobs"]["content"], strict=True):
+            entry["bytes"] = [*self.pieces[token]]
+        return web.json_response(answer)
+
+
+def with_calls(count, content=None):
+    return assistant(content, *served("sh", {})["tool_calls"] * count)
+
+
+async def outcome(engine):
     async with asking(engine.serve()) as upstreams:
-        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
-    assert made.token_ids == engine.tokens[:9]
+        made = await ask(upstreams, "chat", ONE_CALL)
+    return engine.decode(made.token_ids), made.completion["choices"][0]["message"], made.restarts
+
+
+@pytest.mark.parametrize("status", [404, 502])
+async def test_a_second_call_is_cut_off_though_the_server_does_not_detokenise(status):
+    async def fails(_):
+        return web.Response(status=status)
+
+    engine = Dropping("<call>sh{ }</call><call>sh{}</call>", with_calls(2))
+    engine.routes["/detokenize"] = fails
+    assert await outcome(engine) == ("<call>sh{ }</call>", with_calls(1), 0)
+
+
+async def test_prose_after_the_second_call_reaches_neither_the_agent_nor_the_sample():
+    engine = Dropping("Go<call>sh{ }</call><call>sh{}</call>Done.", with_calls(2, "GoDone."))
+    assert await outcome(engine) == ("Go<call>sh{ }</call>", with_calls(1, "Go"), 0)
+
+
+@pytest.mark.parametrize("notation", UNREAD)
+@pytest.mark.parametrize("count", [1, 2])
+async def test_the_agent_gets_every_call_of_a_reply_that_cannot_be_cut(notation, count):
+    opening, write, between, closing = UNREAD[notation]
+    engine = Dropping(text := opening + between.join([write("sh", {})] * count) + closing, with_calls(count))
+    assert await outcome(engine) == (text, with_calls(count), count - 1)
+    assert [each["parallel_tool_calls"] for each in engine.requests] == [False, True][:count]
+
+
+async def test_a_reply_whose_text_nobody_tells_is_drawn_again_and_then_has_no_hidden_call(monkeypatch):
+    engine = Reciter("vllm", text := "<call>sh{ }</call><call>sh{}</call>")
+    parse, engine.failing["/detokenize"] = markup.parse, 99
+
+    def as_asked(text):
+        return parse(text) if engine.requests[-1]["parallel_tool_calls"] else with_one_call(parse, text)
+
+    monkeypatch.setattr(markup, "parse", as_asked)
+    recorded, message, restarts = await outcome(engine)
+    assert (recorded, len(message["tool_calls"]), restarts) == (text, 2, 1)

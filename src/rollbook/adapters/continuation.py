@@ -342,11 +342,11 @@ class Continuation:
         if self._plain and not parsed.reasoning and not parsed.calls:
             parsed = parsed._replace(content=reply.text)  # vLLM's route for parsing shows special tokens.
         conversation = Conversation(self._body)
-        if parsed.calls and not reply.sglang:  # SGLang serves every call, whatever the request says.
+        if parsed.calls and not reply.sglang:
             calls = await self._habits.ids.given(
                 server, self._request.get("model"), reply.token_ids, parsed.calls
             )
-            parsed = parsed._replace(calls=calls[:1] if conversation.one_call else calls)
+            parsed = parsed._replace(calls=calls)
         whole = reply.whole()
         logprobs = whole.completion["choices"][0].pop("logprobs")
         made = conversation.as_chat(whole, parsed, secrets.token_hex(8))

@@ -12,7 +12,7 @@ from typing import Self, TypeVar
 from msgspec.structs import astuple
 
 from rollbook.adapters.continuation import CHAT, TEXT, Continuation, Habits
-from rollbook.adapters.dropped_calls import may_have_dropped, without_dropped
+from rollbook.adapters.dropped_calls import allowing_more, calls_of, may_have_more, with_one_call
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
@@ -155,6 +155,28 @@ class Upstreams:
         return await within(max(1, room))
 
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
+        began_in, first_set = self.open_roll(), self._weight_version()
+        draw = partial(self._draw, rollout, chat=chat, skip_experts=skip_experts)
+        made = await draw(body)
+        if chat and may_have_more(body, made):
+            made = await self._with_no_hidden_call(rollout, body, made, draw)
+        if not (roll := self.open_roll()):
+            return made
+        ranges, earlier = [*map(astuple, made.spans)], roll != began_in
+        return made._replace(provisional=roll.opening.label(ranges, earlier=earlier, first_set=first_set))
+
+    async def _with_no_hidden_call(
+        self, rollout: str, body: bytes, made: Generation, draw: Callable[[bytes], Awaitable[Generation]]
+    ) -> Generation:
+        if one := await self._question(rollout, partial(with_one_call, body=body, made=made)):
+            return one
+        if calls_of(made) > 1:  # Then none was taken out.
+            return made
+        again = await draw(allowing_more(body))
+        again = again._replace(restarts=made.restarts + 1 + again.restarts)
+        return await self._with_no_hidden_call(rollout, body, again, draw) if calls_of(again) > 1 else again
+
+    async def _draw(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int) -> Generation:
         tries = Tries(self.tally, rollout)
         aborted: Continuation | None = None
 
@@ -182,14 +204,7 @@ class Upstreams:
             with tries.at(_public(url)):
                 return (await reply(url))._replace(restarts=tries.restarts)
 
-        began_in, first_set = self.open_roll(), self._weight_version()
-        made = await self._ask(rollout, once, lambda: aborted.tokens if aborted else 0)
-        if chat and may_have_dropped(body, made):
-            made = await self._question(rollout, partial(without_dropped, body=body, made=made))
-        if not (roll := self.open_roll()):
-            return made
-        ranges, earlier = [*map(astuple, made.spans)], roll != began_in
-        return made._replace(provisional=roll.opening.label(ranges, earlier=earlier, first_set=first_set))
+        return await self._ask(rollout, once, lambda: aborted.tokens if aborted else 0)
 
     async def _piece(self, url: str, body: bytes, path: bytes, skip_experts: int) -> Generation:
         """One request's tokens, which are a whole reply unless there has been an abort."""
