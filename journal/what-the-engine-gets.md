@@ -37,6 +37,7 @@ The tests had required that a join equal a full render of the template, and so r
 
 Tags such as `<think>` and `<tool_call>` stay tokens in system and user text, because harnesses ask for them there. In chat mode the engine
 tokenises, so the worker [has it make a prompt with each spelling split](bugs/a-file-spells-a-control-token-in-chat-mode.md), and sends that back as ids.
+Where no ids are taken, the invisible character is the last resort, and the worker takes it out of the reply.
 
 ## Costs
 

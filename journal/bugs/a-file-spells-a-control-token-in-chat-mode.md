@@ -10,14 +10,18 @@
 A request for one token gives that prompt's ids. The worker takes the number's ids out, checks that no trace is left, and sends the rest as `input_ids` (SGLang) or in `kv_transfer_params` (vLLM).
 On vLLM 0.32 with Qwen3's template, a result that spelled six tokens added none, read as it was written, and gave the same ids after an abort. SGLang 0.5.15 and 1.0.1 were read, and a mock was run.
 
-Still open: beside an image, vLLM ignores the ids and SGLang would lose the image. A server that ignores the ids answers as before. So does one with [no room for the numbers](the-probe-for-control-tokens-fails-calls.md), if its `/tokenize` renders the request otherwise.
+Beside an image, vLLM ignores the ids and SGLang would lose the image. Some servers always ignore them. So the messages that go with the ids have a zero-width space where the number was, in each spelling that `/tokenize` makes one token of.
+Whichever the server reads, no control token comes of it, and the worker need not know which. It takes the space out of those spellings in the reply.
+On vLLM 0.32 with SmolVLM-256M, a user's message that spelled three tokens beside an image added none. Asked to repeat the text, the model gave the agent exactly that.
+
+Still open: there the model reads a character that the agent did not send. And without `/tokenize`, which is how the worker learns the tags, the request goes as it is. No code was tried for either.
 
 At first, a `thinking` part in a message passed for an image, and the patterns missed Gemma 4's `<|"|>`. A model testing the fix found both, and both are fixed.
 
-**Cost.** Searching a request of 258 KB took 0.5 to 1.0 ms of CPU on a busy machine. Each call whose history has such text takes a request for one token, which waits in the server's queue and fills its prefix cache a second time, and three small questions.
+**Cost.** Searching a request of 258 KB took 0.5 to 1.0 ms of CPU on a busy machine. Each call whose history has such text takes a request for one token, which waits in the server's queue and fills its prefix cache a second time, and five small questions.
 A worker that sees any tag asks four questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.
 
 **What failed.** On paper. Neither `/tokenize` has a switch that keeps such text plain. vLLM's lacks `tool_choice` and `documents`, so its prompt may not be the chat endpoint's.
 vLLM's route for ids and images would need a second way to generate and parse every such reply.
 
-**Test.** `tests/engines/test_spelled_tokens.py`. Its `test_a_control_token_that_a_file_spells_stays_text_beside_an_image` is expected to fail.
+**Test.** `tests/engines/test_spelled_tokens.py`. Expected to fail: `test_beside_an_image_the_model_reads_the_text_with_no_mark` and `test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise`.

@@ -3,15 +3,19 @@
 That endpoint tokenises its template and the messages as one text, but it also takes a prompt of ids. So a
 number is put inside each spelling, at a place where tokenizers split text anyway. The server makes that
 prompt, and the number's tokens are taken out of it again.
+
+Beside an image no server takes ids, and some never do. So the messages that go with the ids have an
+invisible mark in place of the number. A server that reads them makes no control token of them either.
 """
 
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from hashlib import sha256
-from itertools import count
+from itertools import count, takewhile
+from operator import eq
 from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
@@ -43,6 +47,10 @@ _TAGS_IN_JSON = [re.compile(each.encode()) for each in (*_TAGS, _QUOTE)]
 _ESCAPED = re.compile(rb"\\u(?:003[ce]|ff5c)|\\/", re.IGNORECASE)
 _USUAL = "<s> </s> <bos> <eos> <pad> <unk> said"
 _TO_THE_SPLIT = re.compile(r".*[A-Za-z](?![A-Za-z0-9])|.")
+_MARK = "\N{ZERO WIDTH SPACE}"
+_PLACEHOLDER = re.compile("image|img|vision|video|audio|media", re.IGNORECASE)
+"""With such a token a harness may say where in a user's text a medium goes."""
+_CONTEXT_TOKENS = 16
 _ONE_TOKEN = {"max_tokens": 1, "max_completion_tokens": None, "min_tokens": 0}
 _OWN_PROMPT = ("input_ids", "kv_transfer_params", "truncate_prompt_tokens", "echo")
 _PASSING = (408, 429, 503)
@@ -63,15 +71,15 @@ class _Controls(NamedTuple):
                 return True
         return False
 
-    def split(self, message: Json, number: str, *, shows_special: bool) -> Json:
+    def split(self, message: Json, change: Callable[[str], str], *, shows_special: bool) -> Json:
         """A harness may mean its instructions to have such tokens, and a reply's text may have kept some."""
         role, turns = message["role"], [*map(re.escape, self.of_turns)]
         if role in ("system", "developer") or (role == "assistant" and shows_special):
             return message
 
         def within(value: Any, patterns: list[str]) -> Any:
-            change = partial(_with_number, number)
-            return replaced(partial(re.compile("|".join(patterns) or "(?!)").sub, change), value)
+            pattern = re.compile("|".join(patterns) or "(?!)")
+            return replaced(partial(pattern.sub, lambda spelling: change(spelling[0])), value)
 
         if role == "assistant":
             return {
@@ -143,31 +151,48 @@ class SpelledTokens:
     def __init__(self) -> None:
         self._known: TTLCache[str, _Controls | None] = TTLCache(256, questions.KNOWN_S)
 
-    async def as_text(
+    async def generate(
         self, rollout: str, body: bytes, ask: Ask, generate: Callable[[bytes], Awaitable[Generation]]
-    ) -> bytes:
-        """The chat completion `body`, with a prompt of ids if its messages spell such a token."""
+    ) -> Generation:
+        body, marked = await self._as_text(rollout, body, ask, generate)
+        made = await generate(body)
+        if marked:  # A model that saw the mark may copy it into a file.
+            choice, found = made.completion["choices"][0], re.compile("|".join(map(re.escape, marked)))
+            plain = partial(found.sub, lambda spelling: spelling[0].replace(_MARK, ""))
+            choice["message"] = replaced(plain, choice["message"])
+        return made
+
+    async def _as_text(
+        self, rollout: str, body: bytes, ask: Ask, generate: Callable[[bytes], Awaitable[Generation]]
+    ) -> tuple[bytes, Collection[str]]:
+        """What to send for the chat completion `body`, and the spellings that have a mark in that."""
         text = dumps(loads(body)) if _ESCAPED.search(body) else body
         if not any(tag.search(text) for tag in _TAGS_IN_JSON):
-            return body
+            return body, ()
         asked = _Asked(body, model := _model(body), ask, generate)
         try:
             controls = self._known[str(model)]
         except KeyError:
             controls = self._known[str(model)] = await _controls(asked)
         if not controls or not controls.may_be_in(text):
-            return body
+            return body, ()
         del text
         number = next(each for each in map(partial(_number, rollout), count()) if each.encode() not in body)
-        if not (split := _split(loads(body), controls, number)):
-            return body
-        numbered = await _numbered_prompt(asked, body, split)
-        if not numbered or not (prompt := await _without(asked, number, numbered)):
-            return body
-        request = loads(body)
-        if asked.is_sglang:
-            return dumps(request | {"input_ids": prompt})
-        return dumps(request | {"kv_transfer_params": {"prompt_token_ids": prompt}})
+        spellings: set[str] = set()
+
+        def with_number(spelling: str) -> str:
+            spellings.add(spelling)
+            return _with(number, spelling)
+
+        split = _split(body, controls, with_number)
+        if not spellings:
+            return body, ()
+        separator = await _ids_of(asked, number)
+        fields = await _prompt_fields(asked, split, number, separator)
+        marked = {
+            each: _with(_MARK, each) for each in await _tokens_among(asked, spellings, number, separator)
+        }
+        return dumps(_split(body, controls, lambda each: marked.get(each, each)) | fields), marked.values()
 
 
 class _Named(msgspec.Struct):
@@ -186,39 +211,83 @@ def _number(rollout: str, attempt: int) -> str:
     return str(10**11 + int.from_bytes(sha256(f"{attempt} {rollout}".encode()).digest()) % (9 * 10**11))
 
 
-def _with_number(number: str, spelling: re.Match[str]) -> str:
-    return _TO_THE_SPLIT.sub(lambda start: start[0] + number, spelling[0], count=1)
+def _with(inserted: str, spelling: str) -> str:
+    return _TO_THE_SPLIT.sub(lambda start: start[0] + inserted, spelling, count=1)
 
 
-def _split(request: Json, controls: _Controls, number: str) -> bytes | None:
-    """A request for the prompt with `number` in it. None if it needs none, or ids cannot stand for it."""
-    messages, shows = request["messages"], request.get("skip_special_tokens") is False
-    parts = (part for each in filter(has_media, messages) for part in each["content"])
-    if any(map(request.get, _OWN_PROMPT)) or any(map(is_medium, parts)):
-        return None
-    changed = [controls.split(each, number, shows_special=shows) for each in messages]
-    return dumps(request | {"messages": changed}) if changed != messages else None
+def _shows_media(request: Json) -> bool:
+    return any(is_medium(part) for each in filter(has_media, request["messages"]) for part in each["content"])
 
 
-async def _numbered_prompt(asked: _Asked, body: bytes, split: bytes) -> bytes | None:
-    """The prompt of `split`, which is `body` with the numbers in it."""
+def _split(body: bytes, controls: _Controls, change: Callable[[str], str]) -> Json:
+    """The request, with each spelling that is to stay text changed."""
+    request = loads(body)
+    shows, media = request.get("skip_special_tokens") is False, _shows_media(request)
+
+    def in_message(role: str, spelling: str) -> str:
+        return spelling if media and role == "user" and _PLACEHOLDER.search(spelling) else change(spelling)
+
+    messages = [
+        controls.split(each, partial(in_message, each["role"]), shows_special=shows)
+        for each in request["messages"]
+    ]
+    return dict(request, messages=messages)
+
+
+async def _ids_of(asked: _Asked, number: str) -> bytes | None:
+    """As text, between commas."""
+    before, after = [await asked.tokens({"prompt": text}) for text in ("a", f"a{number}")]
+    return b"," + rows.ids_text(after[len(before) :]) if before and after[len(before) :] else None
+
+
+async def _tokens_among(asked: _Asked, spellings: set[str], number: str, separator: bytes | None) -> set[str]:
+    """All of them, if the server does not say."""
+    if separator and (ids := await asked.tokens({"prompt": number.join(["a", *spellings])})):
+        _, *written = rows.ids_text(ids).split(separator)
+        firsts = [int(each.partition(b",")[0]) for each in written if each]
+        if len(firsts) == len(spellings) and (text := await asked.text(firsts)):
+            return {each for each in spellings if each in text}
+    return spellings
+
+
+async def _prompt_fields(asked: _Asked, split: Json, number: str, separator: bytes | None) -> Json:
+    """Those that give the server the prompt of `split` without its numbers. Empty if ids cannot do that."""
+    if not separator or any(map(split.get, _OWN_PROMPT)) or _shows_media(split):
+        return {}
+    if not (numbered := await _numbered_prompt(asked, dumps(split))):
+        return {}
+    ids = rows.prompt_ids((b"," + numbered).replace(separator, b",")[1:])
+    if not (text := await asked.text(ids)) or number in text:
+        return {}
+    return {"input_ids": ids} if asked.is_sglang else {"kv_transfer_params": {"prompt_token_ids": ids}}
+
+
+async def _numbered_prompt(asked: _Asked, split: bytes) -> bytes | None:
+    """The prompt of `split`, which is the call's body with the numbers in it."""
     if made := await asked.one_token(split):
         return made.prompt
     # The numbers may have overfilled the context. `/tokenize` has no limit, but may render otherwise.
-    if not (made := await asked.one_token(body)) or await asked.rendered(body) != rows.prompt_ids(
-        made.prompt
-    ):
+    if not (made := await asked.one_token(asked.body)):
         return None
-    return rows.ids_text(await asked.rendered(split))
+    return _changed_alike(made.prompt, await asked.rendered(asked.body), await asked.rendered(split))
 
 
-async def _without(asked: _Asked, number: str, prompt: bytes) -> list[int] | None:
-    before, after = [await asked.tokens({"prompt": text}) for text in ("a", f"a{number}")]
-    if not before or not after[len(before) :]:
+def _changed_alike(prompt: bytes, old: list[int], new: list[int]) -> bytes | None:
+    """`prompt` with the change that makes `new` of `old`, if it has the place of that change just once."""
+    if not old or not new:
         return None
-    ids = rows.prompt_ids((b"," + prompt).replace(b"," + rows.ids_text(after[len(before) :]), b",")[1:])
-    text = await asked.text(ids)
-    return ids if text and number not in text else None
+    if prompt == rows.ids_text(old):
+        return rows.ids_text(new)
+    start = _alike(old, new)
+    end = max(0, _alike(old[start:][::-1], new[start:][::-1]) - _CONTEXT_TOKENS)
+    start = max(0, start - _CONTEXT_TOKENS)
+    was, becomes = (b"," + rows.ids_text(each[start : len(each) - end]) for each in (old, new))
+    return (b"," + prompt).replace(was, becomes)[1:] if (b"," + prompt).count(was) == 1 else None
+
+
+def _alike(one: list[int], other: list[int]) -> int:
+    """How many ids both begin with."""
+    return sum(takewhile(bool, map(eq, one, other)))
 
 
 async def _controls(asked: _Asked) -> _Controls | None:

@@ -124,9 +124,7 @@ class Upstreams:
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
     ) -> Generation:
         generate = partial(self._generate, rollout, chat=True)
-        return await generate(
-            await self._spelled.as_text(rollout, body, partial(self._question, rollout), generate)
-        )
+        return await self._spelled.generate(rollout, body, partial(self._question, rollout), generate)
 
     async def complete(self, rollout: str, body: bytes) -> Generation:
         """As `generate`, for a text completion of token ids."""
