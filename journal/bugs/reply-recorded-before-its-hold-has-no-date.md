@@ -1,4 +1,4 @@
-# A new leader cannot date a reply that was recorded before its hold (open)
+# A new leader cannot date a reply that was recorded before its hold
 
 **Found by** a model reading `protocol/keepers/kept.py`, and then shown in the simulator. It has not been run on real processes.
 
@@ -7,6 +7,9 @@ The retry had its reply 54 s into the hold. With the reply recorded in the hold,
 
 **Cause.** A copy dates a hold's wait by the first row or claim that it reads in that hold. This reply has neither, and the two processes that knew are gone.
 
-**Not tried.** A copy could date the wait from the hold's start, if a claimed call already has its row then.
+**Fix.** A copy goes by its book, and not by kinds of fact. A hold keeps a reply whenever a stored call of its rollout has a claim and no permission to send.
+That also covers a copy that begins at a snapshot taken in the hold.
 
-**Test.** `tests/sim/test_held_replies.py`, `test_a_holds_time_outlasts_a_host_if_its_reply_was_recorded_before_it`, which is expected to fail.
+**Cost.** Each copy looks through a rollout's calls for each entry that changes it in a hold.
+
+**Test.** `tests/sim/test_held_replies.py`, `a_reply_is_recorded_in_a_pause_and_then_held`.

@@ -11,7 +11,12 @@ It names the hold's token, so a late copy cannot shorten the next hold. The same
 
 **Cost.** Up to ten more questions for each held reply whose client leaves.
 
-**Still open.** If the reply's worker is lost and the shard's next leader has just restarted, nobody is left who knows, and the retry has its own 28 s. In the simulator the reply came after 48 s.
-Dates in the log were not tried. `test_a_holds_time_outlasts_its_replys_worker_and_a_restart_of_the_next_leader` is expected to fail.
+**With the worker lost too,** nobody was left who knew, and the retry had its own 28 s. On real processes, with every keeper and that worker killed 18 s into the hold, its reply came after 50 s.
+Now a copy notes whose replies waited in the entries that it read late, as it loaded or caught up. If one of those workers is lost, and no other has told of an earlier start, it takes the time to be up.
+The same run had its reply after 27 to 28 s. Runs that killed or froze one host, or killed only keepers, were as before.
 
-**Test.** `tests/sim/test_held_replies.py`, from `every_keeper_restarts_before_the_retry` to `word_of_one_holds_time_comes_in_the_next`.
+That hold can lapse early, which costs one snapshot. In that run, one whose first client had left for good kept another reply for 4 s, and not 26.
+The simulator's oracle and the drill therefore allow an early lapse once an unanswered request of that rollout has lost its worker.
+Dates in the log would be exact, but need a new format and hosts whose dates agree.
+
+**Test.** `tests/sim/test_held_replies.py`, from `every_keeper_restarts_before_the_retry` to `word_of_one_holds_time_comes_in_the_next`, and from `its_worker_restarts_with_every_keeper` on.

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from rollbook.core import commands
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import evidence
@@ -12,13 +10,13 @@ from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.kept import Kept
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_known_bugs import KnownBug, play
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
@@ -297,7 +295,7 @@ async def a_host_is_lost_in_a_hold(stage, first):
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Kept.note, "facts.Recorded | facts.Claimed", "facts.Recorded"), "started again")
+@script(Plant(Kept.note, "facts.RolloutFact", "facts.Recorded"), "started again")
 async def a_replay_is_held_and_its_host_is_lost(stage):
     prompt = (await stage.call(stage.workers[0])).prompt
     assert await state_of_hold(await opened(stage), prompt.rollout) == "held"
@@ -306,7 +304,14 @@ async def a_replay_is_held_and_its_host_is_lost(stage):
     await a_host_is_lost_in_a_hold(stage, replay)
 
 
-@script(Plant(Kept.note, "if not span.calls", "if True"), "started again")
+@script(
+    Plant(
+        Kept.note,
+        "if waiting := _waiting(book, rollout)",
+        "if waiting := not span and _waiting(book, rollout)",
+    ),
+    "started again",
+)
 async def another_held_reply_leaves_and_then_a_host_is_lost(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     other = stage.send(stage.workers[2], first.exchange.prompt._replace(digest=b"other"))
@@ -329,14 +334,6 @@ async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
     assert left_out.call == twin.exchange.call, "It trains on the earlier."
 
 
-@script.each()
-def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
-    for seed in range(1, 6):
-        assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
-    failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
-    assert any(failure and symptom in failure.message for failure in failures)
-
-
 async def retried_after_a_crash(stage, first, *keepers, restart):
     kept_since = stage.world.now
     await asyncio.sleep(20)
@@ -346,21 +343,24 @@ async def retried_after_a_crash(stage, first, *keepers, restart):
     await asyncio.sleep(5)
     retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
     await retry.over
-    assert retry.exchange.read
-    if stage.world.now >= kept_since + 30:
-        stage.world.fail("started_again", f"The reply came after {stage.world.now - kept_since:.0f} s.")
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
+@script(Plant(Waiters.withhold, "first -= timing.HOLD_LAPSE", "pass"), "started again")
 async def its_worker_restarts_with_every_keeper(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     await retried_after_a_crash(stage, first, *map(keeper_name, stage.cluster.store.run.hosts), restart=True)
 
 
-@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The log has no dates, and no process remembers.")
-def test_a_holds_time_outlasts_its_replys_worker_and_a_restart_of_the_next_leader():
-    play(its_worker_restarts_with_every_keeper, "started_again")
+@script(Plant(Replica.append, "log.end < request.goal", "False"), "started again")
+async def its_host_is_lost_once_a_copy_has_caught_up(stage):
+    heir = next(host for host in stage.cluster.store.placements[0].voters if host != stage.leader)
+    stage.world.scheduler.after(12, stage.faults.crash(keeper_name(heir)))
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
 
 
+@script(Plant(Kept.note, "| facts.Held", ""), "started again")
 async def a_reply_is_recorded_in_a_pause_and_then_held(stage):
     """Its sandbox is frozen from the pause until the hold has begun."""
     first, _ = await held_in_a_pause(stage)
@@ -373,6 +373,43 @@ async def a_reply_is_recorded_in_a_pause_and_then_held(stage):
     await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
 
 
-@pytest.mark.xfail(raises=KnownBug, strict=True, reason="A copy dates only the rows that come in a hold.")
-def test_a_holds_time_outlasts_a_host_if_its_reply_was_recorded_before_it():
-    play(a_reply_is_recorded_in_a_pause_and_then_held, "started_again")
+async def a_hold_lasts_its_time(connection, stage, kept_since):
+    await connection.over
+    assert connection.exchange.read and stage.world.now > kept_since + 27.5, "The hold was cut short."
+    assert stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Kept.is_undated, "earliest < span.since - timing.HEARTBEAT", "False"), "cut short")
+async def a_host_is_lost_and_comes_back_to_lead(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since, home = stage.world.now, stage.leader
+    await asyncio.sleep(2)
+    start_again = stage.faults.crash(keeper_name(home), first.exchange.worker)
+    await asyncio.sleep(4)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    start_again()
+    await stage.until(lambda: stage.leader == home)
+    assert stage.world.now < kept_since + 20
+    await a_hold_lasts_its_time(retry, stage, kept_since)
+
+
+@script(
+    Plant(Kept.is_undated, "not all(map(run.enrols, span.witnesses or ()))", "span.witnesses"), "cut short"
+)
+async def another_reply_is_the_first_to_meet_a_restarted_leader(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    await asyncio.sleep(2)
+    stage.faults.crash(*map(keeper_name, stage.cluster.store.run.hosts))()
+    other = stage.send(stage.workers[1], first.exchange.prompt._replace(digest=b"other"))
+    other.generate_s = 0.01
+    await a_hold_lasts_its_time(first, stage, kept_since)
+    await other.over
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in range(1, 6):
+        assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
+    assert any(failure and symptom in failure.message for failure in failures)

@@ -126,6 +126,34 @@ def test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it():
     )
 
 
+async def a_replays_client_leaves_unanswered_and_another_reply_is_held(stage):
+    first, roll = await stage.call(stage.workers[0]), await opened(stage)
+    rollout = first.prompt.rollout
+    assert await state_of_hold(roll, rollout) == "held"
+    for drive in stage.cluster.drives.values():
+        drive.slowness_s = 0.3
+    again = stage.fleet.send(first.prompt, 1, stage.workers[0], marked=True, pinned=False)
+    book = stage.cluster.keeper(stage.leader).replicas[0].log.book
+    await stage.until(lambda: book.branch(rollout).calls[first.call].claim)
+    again.leave("close")
+    for drive in stage.cluster.drives.values():
+        drive.slowness_s = 0
+    await asyncio.sleep(5)
+    other = stage.send(stage.workers[1], first.prompt._replace(digest=b"other"))
+    await other.over
+    assert not again.exchange.replay
+    assert again.exchange.sent_at + 27.9 < other.exchange.written_at < other.exchange.generated_at + 24
+    await roll.release({rollout: True})
+    assert await state_of_hold(roll, rollout) == "held"
+    await roll.release({rollout: True})
+    await committed(stage, roll)
+
+
+def test_it_does_so_though_the_replays_worker_never_hears_the_answer():
+    story = a_replays_client_leaves_unanswered_and_another_reply_is_held
+    assert perform(story, 1, pause_limit_s=28, clock_skew=0) is None
+
+
 def test_a_calm_cluster_is_not_sure_of_an_unanswered_request_to_the_one_before_it():
     exchange = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", sent_at=1, admitted_at=1)
     own, inherited = (Evidence(History([exchange], founded_at=at), 0, calm=True) for at in (0, 5))

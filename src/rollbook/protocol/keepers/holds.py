@@ -45,6 +45,9 @@ class Waiters:
             first = self._log.kept.since(roll, rollout)
         kept_s, left_s = (told.kept_s, told.left_s) if told else (0.0, 0.0)
         first = min(first, now() - kept_s)
+        if self._log.kept.is_undated(roll, rollout, self._process.view.run, first):
+            # An early lapse costs one snapshot, and a late one breaks a promise.
+            first -= timing.HOLD_LAPSE
         # Word that an outage has delayed dates a leaving too late, so the next word replaces it.
         self._kept[rollout] = (first, now(), left) if command.attempt else (first, last, now() - left_s)
         answer.kept_s = now() - first

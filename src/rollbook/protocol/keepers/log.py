@@ -297,7 +297,7 @@ class Log:
             self._steps.append(_Step(end, finished, self._start))
         if self._lost_sends != self.book.summary.lost_sends:
             self._lost_sends, self.send_lost_at = self.book.summary.lost_sends, now()
-        self.kept.note(self.book.summary.roll, self.end, inside)
+        self.kept.note(self.book, inside)
         self.end, self._confirmed = end, max(self._confirmed, confirmed)
 
     def _note_slices(self, snapshot: _Unfinished, inside: list[facts.Fact]) -> int | None:
@@ -319,6 +319,7 @@ class Log:
         """Add an entry whose facts are in the book already."""
         frame = frames.encode(term, self.end, confirmed, inside, rows)
         self._tail.add(self.end, frame)
+        self.kept.late = False
         self._extend(term, self.end + len(frame), confirmed, inside)
 
     def append_copy(self, start: int, data: bytes, *, first: bool = False) -> None:

@@ -196,6 +196,7 @@ class Replica:
         if not self._heeds(request) or self._following != request.term or self._truncating.locked():
             return Declined(self.term)
         self._yielded, self._goal = request.term if request.yields else 0, request.goal
+        log.kept.late = log.end < request.goal
         if not log.backlogged and not self.copy(request.start, request.data, first=request.first):
             return Declined(self.term)
         end = log.end if request.sync else 0

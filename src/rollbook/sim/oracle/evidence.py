@@ -106,15 +106,33 @@ class Evidence:
             return hold.release_asked_at
         lapse_s = timing.HOLD_LAPSE / (1 + self.clock_skew) - _TIMER_ERROR_S
 
-        def lapses_at(exchange: Exchange) -> float:
-            """A replay's reply is there already, so it is kept from when its shard hears of the request."""
-            asked_at = max(exchange.sent_at, roll.first_holds[rollout]) if exchange.replay else NEVER
-            return min(asked_at, exchange.generated_at) + lapse_s
-
-        waits = (each for each in self.by_rollout[roll.timeline, rollout] if each.withheld)
-        lapse = min((lapses_at(each) for each in waits if each.written_at > lapses_at(each)), default=NEVER)
+        lapse, first_hold = NEVER, roll.first_holds[rollout]
+        for each in self.by_rollout[roll.timeline, rollout]:
+            since = self._kept_since(each, first_hold)
+            if each.written_at > since + lapse_s:
+                lapse = min(lapse, since + lapse_s)
+            if each.written_at == NEVER:  # A leader that cannot date its wait takes the time to be up.
+                lapse = min(lapse, max(since, first_hold, self._worker_lost_at(each)))
         later = min(each.release_asked_at for each in roll.holds[rollout] if each.token == hold.token)
         return min(later, lapse, roll.commit_asked_at, roll.ended_at)
+
+    def _kept_since(self, exchange: Exchange, first_hold: float) -> float:
+        """A replay's reply is there already, so it is kept from when its shard hears of the request."""
+        asked_at = max(exchange.sent_at, first_hold) if self._may_be_replayed(exchange) else NEVER
+        if exchange.withheld:
+            return min(asked_at, exchange.generated_at)
+        unheard = not self.calm and exchange.written_at == NEVER  # Its shard may not know that it is over.
+        return max(min(asked_at, exchange.generated_at), first_hold) if unheard else NEVER
+
+    def _may_be_replayed(self, exchange: Exchange) -> bool:
+        """Its shard may have said so, in an answer that never came."""
+        if exchange.admitted_at < NEVER or exchange.arrived_at == NEVER:
+            return exchange.replay
+        return any(made.exchange.prompt[:2] == exchange.prompt[:2] for made in self.history.calls.values())
+
+    def _worker_lost_at(self, exchange: Exchange) -> float:
+        lost = (at for each, at in self.history.left_roster.items() if each.worker == exchange.worker)
+        return min((at for at in lost if at > exchange.sent_at), default=NEVER)
 
     def _not_yet_held(self, roll: Pause, rollout: str) -> float:
         """The hold in which it was cut began after this, since any with another token had to end first."""
