@@ -9,7 +9,8 @@
 **Fix.** After 10 s, not counting the longest step, the reply starts again, and for ten minutes the worker's other such replies do so at once. It also starts again once one step has waited through two seconds in which the server's counts of tokens rose, as they do not in a pause.
 The reply on the full server then took 22 s, as did the slowest of its neighbours. On SGLang the worker looks for an ending after each step, as it does after an abort.
 
-**Cost.** Longer replies with a presence penalty are drawn again, and counted in `restarts`. Each step on SGLang takes two more requests to `/detokenize`.
+**Cost.** Longer replies with a presence penalty are drawn again, and counted in `restarts`. On the full server the reply still takes 22 s, where `87efc90`, which always started again, took 7 s.
+A step that turns out to be queued loses its place, and so does the new start. Knowing beforehand would take a queue's length, which says nothing just after a pause, when every aborted request comes back. Each step on SGLang takes two more requests to `/detokenize`.
 
 **What failed.** With 30 s, the reply on the full server still had not come in 75 s. With the 10 s alone it took 51 s, which was three waits in the queue. A server with no `/metrics` still costs that.
 

@@ -156,6 +156,8 @@ class Splitting(Reciter):
         elif body.get("tools") == STRICT or body.get("parallel_tool_calls") is False:
             grammar = {"structural_tag": json.dumps(TAG)}
         settings = body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}
+        if settings.get("max_tokens") == 16:  # It lists no setting that has its default.
+            del settings["max_tokens"]
         thinks = self.decode(self.tokens).startswith("<think>") and "</think>" not in text
         return web.json_response(
             {"token_ids": ids, "sampling_params": settings, "reasoning_ended": not thinks}
@@ -191,6 +193,25 @@ class Splitting(Reciter):
             [choice] = answer["choices"]
             choice["message"] = markup.parse(choice["message"]["content"])
         return web.json_response(answer)
+
+
+@pytest.mark.parametrize("left", [15, 16, 17])
+async def test_a_reply_with_tools_keeps_its_limit_however_much_of_it_is_left(left):
+    engine = Splitting("vllm", "la " * 40)
+    engine.aborts = [3]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "max_tokens": 3 + left})
+    assert (made.token_ids, made.restarts) == (engine.tokens[: 3 + left], 0)
+
+
+@pytest.mark.parametrize("fields", [{}, {"tools": TOOLS, "tool_choice": "none"}])
+async def test_an_abort_gives_no_call_to_an_agent_that_allowed_none(fields):
+    engine = Splitting("vllm", WORK)  # Its route for parsing finds the call whatever the request says.
+    engine.aborts = [6]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", fields)
+    [choice] = made.completion["choices"]
+    assert (choice["message"].get("tool_calls"), choice["finish_reason"], made.restarts) == (None, "stop", 0)
 
 
 async def test_a_penalty_starts_again_if_vllm_would_multiply_its_bias():

@@ -223,6 +223,24 @@ async def test_a_control_token_that_a_file_spells_stays_text_beside_an_image(nam
     assert prompts[0].count(tokenizer.eos_token_id) == prompts[1].count(tokenizer.eos_token_id)
 
 
+@pytest.mark.parametrize("before", [[], IMAGE])
+@pytest.mark.parametrize(
+    "tag", ["]~!b[", "]~b]", "[e~[", "]<]minimax[>[", "[gMASK]", "[SYSTEM_PROMPT]", "[/SYSTEM_PROMPT]"]
+)
+async def test_a_control_token_of_another_shape_stays_text_too(tag, before):
+    tokenizer = AutoTokenizer.from_pretrained(SMOL)
+    tokenizer.add_tokens([tag], special_tokens=True)
+    tokenizer.chat_template = (
+        "]~!b[[gMASK]{% for m in messages %}{% if m.role == 'system' %}[SYSTEM_PROMPT]{{ m.content }}"
+        "[/SYSTEM_PROMPT]{% else %}]~b]{{ m.role }} {{ m.content }}{{ ']<]minimax[>[' if m.tool_calls }}[e~["
+        "{% endif %}{% endfor %}"
+    )
+    engine, id = Chat("vllm", tokenizer), tokenizer.convert_tokens_to_ids(tag)
+    prompt, harmless = [await engine.prompt([*before, *with_result(each)]) for each in (f"a{tag}b", "ab")]
+    assert prompt.count(id) == harmless.count(id)
+    assert f"a{tag}b" in tokenizer.decode(prompt).replace(MARK, "")
+
+
 MARK = "\N{ZERO WIDTH SPACE}"
 
 

@@ -49,6 +49,8 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
         stop, stopped = reply.stop, reply.choice["finish_reason"] == "stop"
         hides_last = stopped and not isinstance(stop, str) and not reply.keeps_stop
         parsed = await _derender(server, asked, prompt, reply.token_ids[: -1 if hides_last else None])
+        if parsed and not may_call(request):  # That route finds gpt-oss's calls even so.
+            parsed = parsed._replace(calls=[])
         return _cut(parsed, stop, reply) if parsed and isinstance(stop, str) else parsed
 
     return parse if await _derender(server, asked, prompt[-1:], aborted.token_ids[:1]) else None

@@ -42,10 +42,12 @@ _QUOTE = r'<\|\\{0,3}"\|>'
 """Gemma's, with the escapes that it gets in JSON."""
 _BARRED = _QUOTE + '|<(?:\\||\uff5c)[^\\s<>"\\\\]{1,64}>'
 """So most models spell their special tokens, also those that no template writes."""
-_TAGS = r'<[^\s<>"\\]{1,64}>', r"\[/?[A-Z_]{3,32}\]"
-_TAGS_IN_JSON = [re.compile(each.encode()) for each in (*_TAGS, _QUOTE)]
+_TAGS = r'<[^\s<>"\\]{1,64}>', r"\[(?:(?:/?[A-Z_]{3,32}|gMASK)\]|e~\[)"
+_MINIMAX = r"\]~!?b[\[\]]", r"\]<\][a-z_]{1,32}\[>\["
+_TAGS_IN_JSON = [re.compile(each.encode()) for each in (*_TAGS, _QUOTE, r"~!?b[\[\]]")]
 _ESCAPED = re.compile(rb"\\u(?:003[ce]|ff5c)|\\/", re.IGNORECASE)
 _USUAL = "<s> </s> <bos> <eos> <pad> <unk> said"
+_INSTRUCTED = [{"role": "system", "content": "a"}, {"role": "user", "content": "said"}]
 _TO_THE_SPLIT = re.compile(r".*[A-Za-z](?![A-Za-z0-9])|.")
 _MARK = "\N{ZERO WIDTH SPACE}"
 _PLACEHOLDER = re.compile("image|img|vision|video|audio|media", re.IGNORECASE)
@@ -65,7 +67,7 @@ class _Controls(NamedTuple):
     others: set[str]
 
     def may_be_in(self, text: bytes) -> bool:
-        for start in "<[":  # A pattern with one first character is searched for far quicker.
+        for start in "<[]":  # A pattern with one first character is searched for far quicker.
             each = [re.escape(each) for each in sorted(self.of_turns | self.others) if each[0] == start]
             if (each := each + [_BARRED] * (start == "<")) and re.search("|".join(each).encode(), text):
                 return True
@@ -299,6 +301,7 @@ async def _controls(asked: _Asked) -> _Controls | None:
 
     if not (plain := await written({"messages": [{"role": "user", "content": _USUAL}]})):
         return None
-    tags, (opening, _, closing) = re.compile("|".join(_TAGS)).findall, plain.rpartition("said")
-    of_turns = {*tags(opening), *tags(closing)[:1]} - REPLY_MARKUP
+    tags, (opening, _, closing) = re.compile("|".join(_TAGS + _MINIMAX)).findall, plain.rpartition("said")
+    instructed = (await written({"messages": _INSTRUCTED})).rpartition("said")[0]
+    of_turns = {*tags(opening), *tags(instructed), *tags(closing)[:1]} - REPLY_MARKUP
     return _Controls(of_turns, {*tags(plain), *tags(await written(EVERY_TURN)), *REPLY_MARKUP} - of_turns)

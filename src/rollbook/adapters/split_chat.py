@@ -12,6 +12,8 @@ from rollbook.wire.partial import ends_within, may_be_json
 
 GENERATE = b"/inference/v1/generate"
 _MEDIA = ("image_url", "audio_url", "video_url")
+_UNLISTED_LIMIT = 16
+"""The first half leaves out a setting that has its default, and the second takes no limit to mean none."""
 _OF_THE_MESSAGES = ("continue_final_message", "add_generation_prompt")
 
 
@@ -22,6 +24,7 @@ async def settled(server: Server, request: Json, prompt: list[int]) -> Json | No
     match await questions.look_up(server, b"/chat/completions/render", body):
         case {"token_ids": list(ids), "sampling_params": dict()} as found if ids == prompt:
             found.pop("request_id", None)
+            found["sampling_params"].setdefault("max_tokens", _UNLISTED_LIMIT)
             return dict(found) | {"return_token_ids": True, "output_mode": "text"}
     return None
 

@@ -23,7 +23,9 @@ REPLY_MARKUP = {"<think>", "</think>", "<tool_call>", "</tool_call>"}
 """Harnesses ask for these in their prompts, and replies may keep them in their text."""
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "f", "arguments": '{"a": "b"}'}}
 EVERY_TURN = {
-    "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
+    "tools": [
+        {"type": "function", "function": {"name": "f", "description": "e", "parameters": {"type": "object"}}}
+    ],
     "messages": [
         {"role": "user", "content": "a"},
         {"role": "assistant", "content": "b", "reasoning": "c", "tool_calls": [_CALL]},

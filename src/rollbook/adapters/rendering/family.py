@@ -11,6 +11,7 @@ from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
+from rollbook.adapters.rendering import harmony
 from rollbook.adapters.rendering.encoding import Encoder, spellings
 from rollbook.adapters.rendering.text import after_stand_in, closed_by, json_call
 from rollbook.wire.engine_tokens import (
@@ -66,7 +67,8 @@ class Family:
 
     def _create(self, options: str, thread: int = 0) -> Any:
         """Each thread has renderers of its own."""
-        return create_renderer(self._tokenizer, self._config, chat_template_kwargs=json.loads(options))
+        made = create_renderer(self._tokenizer, self._config, chat_template_kwargs=json.loads(options))
+        return harmony.Harmony(made, self.encode) if self._config.name == harmony.FAMILY else made
 
     def _renderer(self, conversation: Conversation) -> Any:
         """Like a template, it ignores the options that it does not know."""

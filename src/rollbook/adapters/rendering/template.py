@@ -49,6 +49,10 @@ class Template:
         if closer is None:
             raise ValueError("its chat template ends no turn with a special token")
         self._closer = special[closer]
+        if self._closes_thoughts():
+            raise ValueError(
+                "its chat template ends a thought as it ends a turn. Name its family with `renderer`"
+            )
         self.stop_ids = sorted({closer, self._tokenizer.eos_token_id} - {None})
         self._hidden = {
             may_call: {id for id, text in special.items() if text not in _THINKING + _CALLING * may_call}
@@ -56,6 +60,15 @@ class Template:
         }
         self._reads_calls = self._probe_calls()
         self._counts_turns = any(map(self._depends_on_place, _NEW_TURNS))
+
+    def _closes_thoughts(self) -> bool:
+        """Then every reply would be stopped before its answer."""
+        reply = marked_reply([]) | dict.fromkeys(("thinking", "reasoning", "reasoning_content"), MARKER[::-1])
+        try:
+            text = self._tokenizer.apply_chat_template([ASKED, reply], tokenize=False)
+        except (TemplateError, ValueError, TypeError):
+            return False
+        return self._closer in text.partition(MARKER[::-1])[2].rpartition(MARKER)[0]
 
     def _depends_on_place(self, new: list[Message]) -> bool:
         """Whether it writes these turns otherwise further into a history, as by numbering them."""

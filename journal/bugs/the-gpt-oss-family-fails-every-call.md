@@ -1,0 +1,14 @@
+# The gpt-oss family fails every call
+
+**Found by** a model testing clients from outside, on vLLM 0.32.
+
+**How it showed.** Every call in token-in mode got 502 `wrong_template`.
+
+**Cause.** `renderers` ends a prompt with the header of a thought, and the server ends it before the channel. The library also reads a reply only if its first message has a whole header.
+
+**Fix.** `rendering/harmony.py` takes the channel off each prompt, and gives the parser the start of the header.
+On vLLM 0.32 with a scripted model, four turns with two calls gave the agent the same thoughts, answers and calls as chat mode, in one sample where that had four.
+
+**Cost.** None. As in other families, a call that is malformed or cut off reaches the agent as text, where vLLM serves it as a call.
+
+**Test.** `tests/engines/test_harmony.py`.
