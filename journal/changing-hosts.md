@@ -60,7 +60,8 @@ should be saved and loaded into a larger one anyway. It is refused, as is shrink
 
 The keepers could choose the next member's host, but they cannot know which hosts have the program. So a host with no
 seat volunteers, by compare-and-set, and the existing rejoin as a learner does the rest. A live old member is removed
-last and a dead one first: four voters with one dead would stop if the newcomer failed.
+last and a dead one first: four voters with one dead would stop if the newcomer failed. One that is
+[stuck on a running host](bugs/etcd-member-on-a-hung-disk-keeps-its-seat.md) goes between the newcomer's catching up and its promotion.
 
 ## Found by the drill
 

@@ -9,7 +9,7 @@ import signal
 import socket
 import subprocess
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import aclosing, contextmanager, suppress
 from random import Random
 from unittest.mock import MagicMock, Mock
 from urllib.parse import urlsplit
@@ -17,11 +17,13 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
-from rollbook import Rollbook
+from rollbook import Rollbook, tls
 from rollbook.adapters.control import joining_marker
+from rollbook.adapters.etcd_peers import Peers
 from rollbook.config import load
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Run
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import filling
@@ -352,6 +354,47 @@ def test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile(
         until(lambda: not book.status().problems(), cluster.logs)
         cluster.hosts[0].kill()
         checkpoint(cluster, "one-lost", host.workers[0])
+
+
+@contextmanager
+def stuck_member(host):
+    """As on a hung disk, which stops the node that looks after it too. The host's workers go on."""
+    pids = host.pid, int(re.findall(r"etcd has pid (\d+)", (host.dir / "node.log").read_text())[-1])
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def etcd_voters(cluster, host):
+    config = load(cluster.dir / "rollbook.toml")
+    url = config.etcd_urls(host)[0]
+
+    async def ask():
+        async with aclosing(Peers(tls.for_etcd(config))) as peers:
+            with suppress(ControlUnavailable):
+                return {each.get("name"): not each.get("isLearner") for each in await peers.members(url)}
+
+    return asyncio.run(ask()) or {}
+
+
+@pytest.mark.timeout(700)
+def test_a_member_that_is_stuck_on_its_disk_is_replaced_so_another_can_be_lost(tmp_path):
+    options = ["--rebuild-after", 10]
+    with running_cluster(tmp_path / "c", control="etcd", hosts=4, workers=1, options=options) as cluster:
+        first, _, third, spare = cluster.hosts
+        with stuck_member(third):
+            until(lambda: "gets a member" in (spare.dir / "node.log").read_text(), cluster.logs, 200)
+            voters = dict.fromkeys(["h0", "h1", "h3"], True)
+            until(lambda: etcd_voters(cluster, "h0") == voters, cluster.logs, 200)
+            first.kill()
+            checkpoint(cluster, "two-lost", spare.workers[0])
+        until(lambda: not operate(cluster, "list")["h0"]["etcd"], cluster.logs)
+        until(lambda: etcd_voters(cluster, "h1") == {"h1": True, "h2": True, "h3": True}, cluster.logs)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import subprocess
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from random import Random
 from urllib.parse import urlsplit
 
@@ -15,6 +15,7 @@ from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_peers import Peer, Peers
 from rollbook.adapters.etcd_seen import keep_note, last_seen
+from rollbook.config import ConfigError
 from rollbook.core.cluster.run import Run, set_weights
 from rollbook.host import etcd_member
 from rollbook.host.etcd_member import Member, has_data
@@ -240,6 +241,21 @@ def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_
     assert done.returncode == 1 and f"Set it back to {cluster.config.workers}" in done.stderr
 
 
+@pytest.mark.parametrize(("moved", "stopped"), [(3, 3), (3, 1), (1, 3)])
+async def test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in(cluster, moved, stopped):
+    config = cluster.config
+    async with open_control(config) as store:
+        await View(store, Random(0)).found(Run("cluster", HOSTS, 1, seats=HOSTS, sites=config.sites()))
+    await eventually(lambda: (config.host_dir("h0") / "etcd-seats.json").exists())
+    cluster.kill(*HOSTS[:stopped])
+    if stopped == 1:
+        await put(cluster, "after an election")
+    hosts = [replace(each, port=each.port + 100 * (at < moved)) for at, each in enumerate(config.hosts)]
+    refusal = pytest.raises(ConfigError, match=f"h0 at port {config.site('h0')[1]} of")
+    with refusal if moved == stopped else nullcontext():
+        await asyncio.to_thread(etcd_member.require_same_sites, replace(config, hosts=hosts), "h0")
+
+
 @pytest.mark.parametrize("said", ["etcd forgets the other members", "etcd has pid"])
 async def test_a_survivor_that_is_killed_as_it_starts_still_recovers(cluster, said):
     await put(cluster, "first")
@@ -279,23 +295,3 @@ async def test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_l
         with beside(member._kill_if_hung(peers, None)):
             await eventually(lambda: killed or len(looks) > 2 * etcd_member.MOST_MISSES)
     assert not killed
-
-
-@pytest.mark.xfail(strict=True, reason="It answers as a sound member does that its leader cannot dial.")
-async def test_a_member_that_is_stuck_on_its_disk_is_replaced(cluster, monkeypatch):
-    monkeypatch.setattr(etcd_member, "LOOK_S", 0)
-    monkeypatch.setattr(etcd_member, "send", lambda *_: killed.append(True))
-    member, killed, looks = Member(cluster.config, "h0", "etcd", -1), [], []
-
-    class StuckOnItsDisk(Peers):
-        async def in_quorum(self, url):
-            return url in (cluster.urls["h1"], cluster.urls["h2"])
-
-        async def answers(self, url):
-            looks.append(url)
-            return await super().answers(url)
-
-    async with aclosing(StuckOnItsDisk(cluster.tls)) as peers:
-        with beside(member._kill_if_hung(peers, None)):
-            await eventually(lambda: killed or len(looks) > 20 * etcd_member.MOST_MISSES)
-    assert killed

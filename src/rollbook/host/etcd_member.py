@@ -55,12 +55,15 @@ POLL_S = 0.1
 ELECTION_WAIT_S = 3.0
 """How long the others get to elect a leader, since this member may just have been theirs."""
 CATCH_UP_LIMIT_S = 20.0
+MOVE_LIMIT_S = 60.0
+"""For one that takes another's place. As it starts, etcd waits long for a member that is silent."""
 REMINDER_S = 10.0
 MOST_MISSES = 10
 """Looks in a row at which the other members answer and this one does not."""
 SNAPSHOT_NOTED_S = 2.0
 """A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
+QUORUM_TRIES = 4
 
 
 def has_data(config: Config, host: str) -> bool:
@@ -86,6 +89,31 @@ def require_same_ports(config: Config, host: str) -> None:
             f"`workers` was {workers} and is now {config.workers}, but etcd's ports follow from it, and its "
             f"members know one another by those. Set it back to {workers}. To change it, save a checkpoint "
             "to an archive and load that into a new cluster."
+        )
+
+
+def require_same_sites(config: Config, host: str) -> None:
+    """A member can move only by joining the others afresh, so most of them must stay where they were."""
+    seats = Seats(config, host)
+    moved = seats.readdressed
+    if host not in moved or len(moved) < 2 or not has_data(config, host):
+        return
+
+    async def others_have_quorum() -> bool:
+        urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]
+        async with aclosing(Peers(tls.for_etcd(config))) as peers:
+            for _ in range(QUORUM_TRIES):
+                if await peers.those_in_quorum(urls):
+                    return True
+                await asyncio.sleep(LOOK_S)
+        return False
+
+    if not asyncio.run(others_have_quorum()):
+        places = ", ".join(f"{each} at port {port} of {address}" for each, (address, port) in moved.items())
+        raise ConfigError(
+            f"The file moves {len(moved)} hosts that run etcd, whose members know one another as {places}. "
+            "Set those back. To change them, restart one host at a time with the new file while the others "
+            "run, or save a checkpoint to an archive and load that into a new cluster."
         )
 
 
@@ -322,11 +350,12 @@ class Member:
         """False if etcd exits, or is still left out long after the others have a quorum."""
         clock = asyncio.get_running_loop().time
         started, trouble = clock(), Trouble(log, "Making etcd a voting member")
-        deadline = started + CATCH_UP_LIMIT_S
+        limit_s = MOVE_LIMIT_S if self._seats.moving else CATCH_UP_LIMIT_S
+        deadline = started + limit_s
         while etcd.returncode is None:
             try:
                 if await peers.in_quorum(self._client_url):
-                    deadline = clock() + CATCH_UP_LIMIT_S
+                    deadline = clock() + limit_s
                     await self._open_store(peers)
                     with suppress(OSError):  # A full disk must not keep it out.
                         write_private(_workers_note(self._config, self._host), b"%d" % self._config.workers)
@@ -335,9 +364,9 @@ class Member:
                     return True
                 healthy = await peers.those_in_quorum(list(self._seats.others))
                 if not healthy:
-                    deadline = clock() + CATCH_UP_LIMIT_S
+                    deadline = clock() + limit_s
                 elif clock() > deadline:
-                    log.warning("etcd did not catch up in %g s", CATCH_UP_LIMIT_S)
+                    log.warning("etcd did not catch up in %g s", limit_s)
                     return False
                 else:
                     await self._promote(peers, healthy[0])
@@ -350,6 +379,10 @@ class Member:
     async def _promote(self, peers: Peers, url: str) -> None:
         for member in await peers.members(url):
             if self._is_us(member) and member.get("isLearner"):
+                if self._seats.moving:  # A learner serves clients only once it has caught up.
+                    caught_up = await peers.answers(self._client_url)
+                    if not await self._seats.make_room(peers, url, caught_up=caught_up):
+                        return
                 await peers.change(url, "promote", {"ID": member["ID"]})
 
     async def _open_store(self, peers: Peers) -> None:

@@ -1,11 +1,15 @@
 """Which hosts are to run an etcd member, and moving a member to another host.
 
-A host with no seat takes one by compare-and-set on the run's record, when the holder is draining or has
-stayed away. Only a host with the `etcd` program does, so the choice never falls on one that cannot serve.
+A host with no seat takes one by compare-and-set on the run's record, when the holder is draining, has
+stayed away, or runs with a member that is stuck out of the quorum, as on a hung disk. Only a host with the
+`etcd` program does, so the choice never falls on one that cannot serve.
 
-    the old member    the new one                                           voters
-    answers           joins as a learner and is promoted; the old is removed   3, 4, 3
-    is away           removes the old, joins and is promoted                   3, 2, 3
+    the old member    the new one                                                  voters
+    answers           joins as a learner and is promoted; the old is removed     3, 4, 3
+    is away           removes the old, joins and is promoted                       3, 2, 3
+    is stuck          joins and catches up, then removes the old and is promoted   3, 2, 3
+
+A stuck member may be sound, behind a cut link. So it stays until the new one has proved that it can serve.
 
 Nothing is kept between the steps: every member's supervisor removes those with no seat once all seats vote.
 """
@@ -14,6 +18,7 @@ import asyncio
 import logging
 from contextlib import suppress
 from random import Random
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -24,14 +29,20 @@ from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import Peers
 from rollbook.config import Config, Site
 from rollbook.core.cluster import hosts
+from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.run import Run
 from rollbook.durable import write_private
+from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
+from rollbook.protocol.waiting import now
 
 log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
+STUCK_LOOKS = 30
+"""However short `rebuild_after_s` is, a member that is starting again gets this many to catch up."""
 
 
 class _Known(Struct):
@@ -41,6 +52,14 @@ class _Known(Struct):
     unseated: tuple[str, ...] = ()
     sites: dict[str, Site] = {}
     format: int = 1
+
+
+class _Out(NamedTuple):
+    """The only member that was out of the quorum, at each of the latest looks."""
+
+    host: str
+    since: float
+    looks: int
 
 
 class Seats:
@@ -53,6 +72,7 @@ class Seats:
             self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
         self._seen: dict[str, float] = {}
         """When each holder was last found alive, by this host while it has no seat."""
+        self._out: _Out | None = None
         self._open: tuple[EtcdStore, View] | None = None
 
     async def aclose(self) -> None:
@@ -82,6 +102,16 @@ class Seats:
         holders = {*self._known.seats, *self._known.unseated, self._host}
         return [client for host, (client, _) in self._urls().items() if host not in holders]
 
+    @property
+    def readdressed(self) -> dict[str, Site]:
+        """The seats to which the file gives another address or port than they last had, with the latter."""
+        sites, known = self._config.sites(), self._known
+        return {
+            host: was
+            for host, was in known.sites.items()
+            if host in known.seats and sites.get(host, was) != was
+        }
+
     def _urls(self) -> dict[str, tuple[str, str]]:
         sites = self._config.sites() | self._known.sites | {self._host: self._config.site(self._host)}
         return {host: self._config.etcd_urls(host, site) for host, site in sites.items()}
@@ -103,8 +133,12 @@ class Seats:
             self._known = known
         return view
 
-    async def wait_for_one(self, peers: Peers) -> None:
+    def _forget_looks(self) -> None:
         self._seen.clear()
+        self._out = None
+
+    async def wait_for_one(self, peers: Peers) -> None:
+        self._forget_looks()
         urls, trouble = list(self.others), Trouble(log, "Reading which hosts run etcd")
         while True:
             try:
@@ -117,36 +151,63 @@ class Seats:
                 urls = list(self.others)
             except ControlUnavailable as error:
                 trouble.failed(error)
-                self._seen.clear()  # In an outage, nobody is to blame.
+                self._forget_looks()  # In an outage, nobody is to blame.
                 urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or list(self.others)
             await asyncio.sleep(LOOK_S)
 
     async def _offer(self, peers: Peers, view: View, urls: list[str]) -> None:
         clock, seen, away = asyncio.get_running_loop().time, self._seen, []
-        for host, (client, _) in self.members.items():
-            if host not in seen or host in hosts.running(view.run) or await peers.in_quorum(client):
+        voting = await peers.those_in_quorum([client for client, _ in self.members.values()])
+        out = [host for host, (client, _) in self.members.items() if client not in voting]
+        for host in self.members:
+            if host not in seen or host in hosts.running(view.run) or host not in out:
                 seen[host] = clock()
             elif clock() - seen[host] > self._config.rebuild_after_s:
                 away.append(host)
-        if hosts.take_seat(view.run, self._host, away):
-            await view.update(lambda run, _: hosts.take_seat(run, self._host, away))
+        stuck = await self._stuck(view.run, out)
+        if hosts.take_seat(view.run, self._host, away, stuck):
+            await view.update(lambda run, _: hosts.take_seat(run, self._host, away, stuck))
             await self.read(urls)
 
-    async def make_room(self, peers: Peers, url: str) -> None:
-        """Before joining, remove members with no seat that would be in the way.
+    async def _stuck(self, run: Run, out: list[str]) -> str | None:
+        """This host must reach a worker there, or the fault may lie only between the two."""
+        if len(out) != 1 or out[0] not in hosts.running(run):
+            self._out = None
+            return None
+        host, since, looks = self._out if self._out and [self._out.host] == out else _Out(out[0], now(), 0)
+        self._out = _Out(host, since, looks + 1)
+        if looks < STUCK_LOOKS or now() - since < self._config.rebuild_after_s:
+            return None
+        worker = min(each for each in run.roster if host_of(each) == host)
+        if await listens(self._config.peer_endpoint(worker, run.sites.get(host)), if_silent=False):
+            return host
+        self._out = None
+        return None
+
+    @property
+    def moving(self) -> bool:
+        return bool(self._known.unseated)
+
+    async def make_room(self, peers: Peers, url: str, *, caught_up: bool = False) -> bool:
+        """Before joining, remove members with no seat that would be in the way. False if a stuck one is left.
 
         etcd allows one learner. And with a dead voter among four, the newcomer could not fail in safety.
         """
         members = await peers.members(url)
         if not (strays := await self._strays(members, url)):
-            return
+            return True
+        run, clear = (await self.read([url])).run, True
+        staying = set() if caught_up else hosts.running(run).difference(run.draining)
         voters = [member for member in members if not member.get("isLearner")]
         clients = [client for member in voters for client in member.get("clientURLs", [])]
         healthy = set(await peers.those_in_quorum(clients))
         silent = [member for member in voters if not healthy.intersection(member.get("clientURLs", []))]
         for member in strays:
-            if member.get("isLearner") or silent == [member]:
+            if silent == [member] and member.get("name") in staying:
+                clear = False
+            elif member.get("isLearner") or silent == [member]:
                 await _remove(peers, url, member)
+        return clear
 
     async def tidy(self, peers: Peers, url: str) -> None:
         """End a move: once every seat has a voter, remove the members that have none."""
@@ -154,7 +215,7 @@ class Seats:
         if not self.mine:  # The host that took this one's seat may never come to vote.
             await self._offer(peers, view, [url])
             return
-        self._seen.clear()
+        self._forget_looks()
         if not view.run.unseated:
             return
         members = await peers.members(url)

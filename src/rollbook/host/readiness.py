@@ -48,10 +48,10 @@ async def readiness(config: Config) -> AsyncIterator[Readiness]:
         yield Readiness(config, session)
 
 
-async def listens(endpoint: tuple[str, int]) -> bool:
+async def listens(endpoint: tuple[str, int], *, if_silent: bool = True) -> bool:
     try:
         _, writer = await asyncio.wait_for(asyncio.open_connection(*endpoint), 1)
     except OSError as error:
-        return isinstance(error, TimeoutError)
+        return if_silent and isinstance(error, TimeoutError)
     writer.close()
     return True

@@ -100,14 +100,17 @@ def seats_wanted(run: Run) -> int:
     return SEATS if run.seats and len(active(run)) >= SEATS else len(run.seats)
 
 
-def take_seat(run: Run, host: str, away: Sequence[str]) -> Change | None:
-    """`host` offers to run an etcd member: an added one, or in place of one that is `away` or draining."""
+def take_seat(run: Run, host: str, away: Sequence[str], stuck: str | None = None) -> Change | None:
+    """`host` offers to run an etcd member: an added one, or in place of one that is `away` or draining.
+
+    Or of the one that is `stuck` out of the quorum though its host runs.
+    """
     if host not in active(run) or host in run.seats:
         return None
     unseated = tuple(each for each in run.unseated if each != host)
     if len(run.seats) < seats_wanted(run):
         return Change(replace(run, seats=(*run.seats, host), unseated=unseated))
-    lost = [each for each in run.seats if each in away and each not in running(run)]
+    lost = [each for each in run.seats if each == stuck or (each in away and each not in running(run))]
     # A planned move waits for the last one to end, unless it is from the host that the last one waits for.
     leaving = lost or [each for each in run.seats[-1 if run.unseated else 0 :] if each in run.draining]
     if not leaving:

@@ -1,0 +1,14 @@
+# Changing the hosts' ports or addresses hangs a cluster that runs etcd
+
+**Found by** a model testing the operator's tools from outside.
+
+**How it showed.** After a restart of all hosts with another `port`, etcd never had a quorum, and nothing said why.
+
+**Cause.** As with [`workers`](changing-workers-hangs-etcd.md), its members look for one another where they were.
+
+**Fix.** `rollbook node` refuses in words if the file moves its own member and another, and the others have no quorum. It compares with `etcd-seats.json`, so nothing new is stored.
+Moving one host at a time still works.
+
+**Cost.** None. Such a cluster still cannot move all at once.
+
+**Test.** `tests/host/test_etcd_member.py`, `test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in`.

@@ -1,0 +1,86 @@
+"""When a spare host takes the seat of a member whose host still runs, and when it removes that member."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from rollbook.core.cluster.run import Run
+from rollbook.host import etcd_seats
+from rollbook.host.etcd_member import Member
+from rollbook.host.etcd_seats import STUCK_LOOKS
+from tests.host.support import make_config
+
+HOSTS = ("h0", "h1", "h2", "h3")
+
+
+class Spare:
+    """Host h3, with a clock that moves only when it looks. It stands in for the view and for etcd too."""
+
+    def __init__(self, directory, patch):
+        config = make_config(directory, 20_000, len(HOSTS))
+        config.host_dir("h3").mkdir()
+        self.urls = {host: config.etcd_urls(host) for host in HOSTS}
+        self.run = Run("c", HOSTS, 2, seats=HOSTS[:3], roster={f"{host}/w0": Mock() for host in HOSTS})
+        self.out, self.reaches, self.caught_up, self.time, self.changes = {"h2"}, True, False, 0, []
+        self.member = Member(config, "h3", "etcd", -1)
+        self.member._seats._open = Mock(), self
+        self.refresh = AsyncMock()
+        patch.setattr(etcd_seats, "now", lambda: self.time)
+        patch.setattr(etcd_seats, "listens", AsyncMock(side_effect=lambda *_, **__: self.reaches))
+
+    async def look(self, times, every_s):
+        for _ in range(times):
+            self.time += every_s
+            await self.member._seats._offer(self, self, [])
+        return self.run.seats
+
+    async def update(self, decide):
+        self.run = decide(self.run, None).run
+
+    async def those_in_quorum(self, urls):
+        return [url for url in urls if url not in {self.urls[host][0] for host in self.out}]
+
+    async def answers(self, _):
+        return self.caught_up
+
+    async def members(self, _):
+        return [
+            {"ID": host, "name": host, "clientURLs": [client], "peerURLs": [peer], "isLearner": host == "h3"}
+            for host, (client, peer) in self.urls.items()
+        ]
+
+    async def change(self, _, action, request):
+        self.changes.append((action, request["ID"]))
+
+
+@pytest.fixture
+def spare(tmp_path, monkeypatch):
+    return Spare(tmp_path, monkeypatch)
+
+
+async def test_a_stuck_member_is_removed_only_once_the_new_one_has_caught_up(spare):
+    assert await spare.look(130, 1) == ("h0", "h1", "h3")
+    await spare.member._seats.make_room(spare, "")
+    await spare.member._promote(spare, "")
+    assert spare.changes == []
+    spare.caught_up = True
+    await spare.member._promote(spare, "")
+    assert spare.changes == [("remove", "h2"), ("promote", "h3")]
+
+
+async def test_a_slow_member_keeps_its_seat_if_it_reads_now_and_then(spare):
+    for _ in range(3):
+        spare.out = {"h2"}
+        await spare.look(110, 1)
+        spare.out = set()
+        assert await spare.look(1, 1) == HOSTS[:3]
+
+
+async def test_a_spare_that_stood_still_blames_nobody_for_that_time(spare):
+    assert await spare.look(STUCK_LOOKS, 3600) == HOSTS[:3]
+
+
+@pytest.mark.parametrize("lacks", ["that host", "two members"])
+async def test_a_spare_with_a_cut_link_of_its_own_takes_no_seat(spare, lacks):
+    spare.reaches, spare.out = (False, {"h2"}) if lacks == "that host" else (True, {"h1", "h2"})
+    assert await spare.look(300, 1) == HOSTS[:3]
