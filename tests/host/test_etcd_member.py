@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from contextlib import aclosing, nullcontext
 from random import Random
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import msgspec
@@ -25,7 +26,7 @@ from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
 from tests.control.support import put_when_up, read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
-from tests.host.support import ROLLBOOK, eventually, is_listening
+from tests.host.support import ROLLBOOK, eventually, is_listening, make_config
 
 
 @pytest.fixture
@@ -239,6 +240,34 @@ def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_
     command = [ROLLBOOK, "node", "--config", file, "--host", "h0"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and f"Set it back to {cluster.config.workers}" in done.stderr
+
+
+@pytest.mark.parametrize("file", ["etcd/workers", "etcd-seats.json"])
+async def test_a_damaged_note_stops_no_node_whose_peers_are_there(cluster, file):
+    cluster.kill("h0")
+    await put(cluster, "after an election")
+    (note := cluster.config.host_dir("h0") / file).unlink(missing_ok=True)
+    if file == "etcd/workers":
+        note.write_bytes(b"%d" % (cluster.config.workers ^ 1))
+    else:
+        note.symlink_to("/proc/self/mem")  # A read fails with EIO.
+    await asyncio.to_thread(etcd_member.require_same_ports, cluster.config, "h0")
+    cluster.start("h0")
+    cluster.wait_for_votes()
+    assert await keys_at(cluster, "h0") == {"after an election"}
+
+
+@pytest.mark.xfail(strict=True, raises=ControlUnavailable, reason="The note has no checksum.")
+async def test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out(tmp_path):
+    config, run = make_config(tmp_path, 20_000, 3), Run("cluster", HOSTS, 1, serial=4)
+    (wal := config.host_dir("h0") / "etcd/member/wal").mkdir(parents=True)
+    (wal / "0.wal").touch()
+    (view := View(Mock(), Random())).run = run
+    with beside(keep_note(config, "h0", view)):
+        await eventually(lambda: last_seen(config, "h0"))
+    note = wal.with_name("seen.json")
+    note.write_bytes(note.read_bytes().replace(b'"serial":4', b'"serial":6'))
+    Member(config, "h0", "etcd", -1)._require_no_loss(run)
 
 
 @pytest.mark.parametrize(("moved", "stopped"), [(3, 3), (3, 1), (1, 3)])

@@ -39,7 +39,7 @@ def _file(config: Config, host: str) -> Path:
 
 
 def last_seen(config: Config, host: str) -> Seen | None:
-    with suppress(OSError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
+    with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
         return msgspec.json.decode(_file(config, host).read_bytes(), type=Seen)
     return None
 

@@ -79,12 +79,23 @@ def _workers_note(config: Config, host: str) -> Path:
     return config.host_dir(host) / "etcd" / "workers"
 
 
+async def _have_quorum(config: Config, urls: list[str]) -> bool:
+    async with aclosing(Peers(tls.for_etcd(config))) as peers:
+        for _ in range(QUORUM_TRIES):
+            if await peers.those_in_quorum(urls):
+                return True
+            await asyncio.sleep(LOOK_S)
+    return False
+
+
 def require_same_ports(config: Config, host: str) -> None:
     """Members that all start from their disks look for one another at the ports that they last had."""
     workers = config.workers
     with suppress(OSError, ValueError):
         workers = int(_workers_note(config, host).read_bytes())
-    if workers != config.workers and Seats(config, host).others:
+    others = list(Seats(config, host).others)
+    # If they are where the file says, then it is the note that is wrong.
+    if workers != config.workers and others and not asyncio.run(_have_quorum(config, others)):
         raise ConfigError(
             f"`workers` was {workers} and is now {config.workers}, but etcd's ports follow from it, and its "
             f"members know one another by those. Set it back to {workers}. To change it, save a checkpoint "
@@ -98,17 +109,8 @@ def require_same_sites(config: Config, host: str) -> None:
     moved = seats.readdressed
     if host not in moved or len(moved) < 2 or not has_data(config, host):
         return
-
-    async def others_have_quorum() -> bool:
-        urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]
-        async with aclosing(Peers(tls.for_etcd(config))) as peers:
-            for _ in range(QUORUM_TRIES):
-                if await peers.those_in_quorum(urls):
-                    return True
-                await asyncio.sleep(LOOK_S)
-        return False
-
-    if not asyncio.run(others_have_quorum()):
+    urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]
+    if not asyncio.run(_have_quorum(config, urls)):
         places = ", ".join(f"{each} at port {port} of {address}" for each, (address, port) in moved.items())
         raise ConfigError(
             f"The file moves {len(moved)} hosts that run etcd, whose members know one another as {places}. "
@@ -284,8 +286,9 @@ class Member:
             self._ahead = True
             raise ControlUnavailable(
                 f"The other members lack version {seen.serial} of the run's record, so {self._data} is kept "
-                "and this member stays out. To go on from it, stop all nodes, move the others' etcd folders "
-                f"away, and follow `rollbook recover --etcd {self._host}`. To give it up, move it away."
+                "and this member stays out. If no other disk was put back, its note of that is damaged: move "
+                "the folder away, which gives it up. To go on from it, stop all nodes, move the others' etcd "
+                f"folders away, and follow `rollbook recover --etcd {self._host}`."
             )
 
     async def _may_be_needed(self, peers: Peers, healthy: list[str]) -> bool:

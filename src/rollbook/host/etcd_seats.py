@@ -68,7 +68,7 @@ class Seats:
         self._host = host
         self._file = config.host_dir(host) / "etcd-seats.json"
         self._known = _Known(tuple(config.etcd_members()))
-        with suppress(FileNotFoundError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
+        with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
             self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
         self._seen: dict[str, float] = {}
         """When each holder was last found alive, by this host while it has no seat."""
