@@ -45,5 +45,5 @@ been away through 64 starts of keepers is compared only by serial, term, epoch a
 | A data file that no manifest names | `upkeep.prune` | Two readings of the manifests | A damaged or unreadable manifest stops the prune, and the second listing must have a file that it has just written. The list in `doomed/` fences a save that is under way, and outlasts a deletion that may arrive late |
 | A data file, written over | `parts._put`, `Save._save_metadata` | The ledger's rows | Each has its CRC, and the file is named by its contents |
 | A manifest, written over | `Save.run` | That it has this checkpoint's id, or fails its checksum twice at its listed size | The new one's digests must add up to the record's, and its files must be there |
-| A checkpoint in a cluster that has an `archive` | `custody.find_saved` | Its saved copy, or a newer one if a prune dropped it | The manifest and the files' sizes are read for each deletion, and so are the contents. If that is slow, a worker's reading of that same manifest counts for a day, unless it or the request has since met [damage](bugs/old-reading-overrules-damage.md) |
+| A checkpoint in a cluster that has an `archive` | `custody.find_saved` | Its saved copy, or a newer one if a prune dropped it | The manifest and the files' sizes are read for each deletion, and so are the contents. If that is slow, a worker's reading of that same manifest counts for a day, unless any worker has since met [damage](bugs/one-workers-old-reading-hides-anothers-damage.md) |
 | The record and seals of a lost checkpoint | `Loader.load` | The copy that has just been loaded | That is sealed, and its digests equal the manifest's, before the record is replaced |

@@ -291,10 +291,14 @@ class Mounts:
         self.checkpoint = saved(scene, self.location)
 
     def mount(self, host):
-        (self._folder / host / "archive").symlink_to(self.location)
+        self._link(host, self.location)
 
     def unmount(self, host):
-        (self._folder / host / "archive").unlink()
+        self._link(host, os.devnull)  # So that the host cannot save to a directory of its own.
+
+    def _link(self, host, target):
+        (link := self._folder / "link").symlink_to(target)
+        link.replace(self._folder / host / "archive")
 
     def delete(self, at, **options):
         worker = self.cluster.hosts[at].workers[0]

@@ -120,15 +120,50 @@ def test_what_a_lost_archive_lacks_is_not_taken_for_pruned_and_is_saved_again(ne
         checkpoint = scene.checkpoint().take()
         until(lambda: saved() == {each.name for each in (checkpoint, *others)}, saved)
         until(lambda: "rollbook_cluster_checkpoints_unsaved 0" in metrics(scene.cluster), "the note of it")
+        until(lambda: not files(location, "busy/*"), "the saves to end")  # One would undo a prune.
         return checkpoint
 
     second = take(first := take())
     (location / "checkpoints" / f"{first.name}.manifest").unlink()
-    assert verdict(first) == "not_saved"
+    # The pass that saved `second` ends by looking for what the archive lacks, and may do so only now.
+    assert verdict(first) == "not_saved" or first.name in saved()
     third = take(first, second)
     rollbook("archive", "prune", location, "--drop", first.name)
     assert verdict(first) == "deleted"
     take(second, third, take(second, third))
+
+
+def test_a_pruned_checkpoint_whose_note_has_gone_is_saved_again(new_scene, tmp_path):
+    location = tmp_path / "archive"
+    scene = new_scene(options=["--archive", location])
+
+    def wait_for(checkpoint):
+        until((location / f"checkpoints/{checkpoint.name}.manifest").exists, scene.cluster.logs)
+        until(lambda: not files(location, "busy/*"), "the save to end")
+
+    wait_for(first := scene.checkpoint().take())
+    rollbook("archive", "prune", location, "--drop", first.name)
+    wait_for(second := scene.checkpoint().take())
+    (location / f"checkpoints/{second.name}.manifest").unlink()
+    scene.checkpoint().take()
+    wait_for(second)  # So the note of the first has been read.
+    (location / f"pruned/{first.name}.note").unlink()
+    scene.checkpoint().take()
+    wait_for(first)
+
+
+def test_a_save_that_was_given_up_counts_as_unsaved_until_it_is_made_by_hand(new_scene, tmp_path):
+    location, other = tmp_path / "archive", new_scene()
+    scene = new_scene(options=["--archive", location])
+    save(Checkpoint(other, "taken").take(), location).ok()
+    refused, later = Checkpoint(scene, "taken").take(), scene.checkpoint().take()
+    until((location / f"checkpoints/{later.name}.manifest").exists, scene.cluster.logs)
+    until(lambda: not files(location, "busy/*"), "the save to end")
+    until(lambda: "rollbook_cluster_checkpoints_unsaved 1" in metrics(scene.cluster), "it to be counted")
+    rollbook("archive", "prune", location, "--drop", refused.name)
+    save(refused, location).ok()
+    scene.checkpoint().take()
+    until(lambda: "rollbook_cluster_checkpoints_unsaved 0" in metrics(scene.cluster), scene.cluster.logs)
 
 
 @pytest.mark.parametrize("kind", ["pack", "index"])

@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
-from rollbook.archive.files import Archive
+from rollbook.archive.files import NOTES, Archive, note_file
 from rollbook.archive.turns import others_are_saving
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
@@ -72,7 +72,7 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
 async def _unsaved(
     view: View, location: str, pruned: set[Scope], leaning: set[str]
 ) -> AsyncIterator[Checkpoint]:
-    """The new ones, and then any that the archive lacks. It adds to `pruned`, to look for those once.
+    """The new ones, and then any that the archive lacks. It adds to `pruned`, to read each note once.
 
     Those that are `leaning` wait for a load, which may be stuck, and must not hold up the others.
     """
@@ -84,14 +84,25 @@ async def _unsaved(
             yield each
         elif each.state == "committed" and not each.rest:
             older.append(each)
-    pruned &= {each.scope for each in older}
     names = set(await archive.names()) if older else set()
+    notes = await archive.store.entries(NOTES) if pruned else {}
+    pruned &= {each.scope for each in older if note_file(each.name) in notes}
     for each in older:
-        if each.name not in names and each.scope not in pruned:
+        if each.name in view.run.unsaved and each.name in names:
+            if await _is_in(archive, each, view.run.cluster):  # It has since been saved by hand.
+                yield each
+        elif each.name not in names and each.scope not in pruned:
             if await archive.was_pruned(each, view.run.cluster):
                 pruned.add(each.scope)
             elif (stored := (await view.read(each.name)).stored) and slim(stored) == each:
                 yield each
+
+
+async def _is_in(archive: Archive, checkpoint: Checkpoint, cluster: str) -> bool:
+    with suppress(ApiError):
+        manifest = await archive.find(checkpoint.name)
+        return bool(manifest and manifest.describes(checkpoint, cluster))
+    return False
 
 
 def _acting(run: Run) -> list[str]:
@@ -125,9 +136,7 @@ async def _turn_to(view: View, location: str) -> None:
     unchanged = False  # An earlier release did not note where it saved, so only the archive can say.
     for each in () if before.autosaved_to else known:
         if each.epoch == before.autosaved and not each.loaded_from:
-            with suppress(ApiError):
-                manifest = await Archive(location).find(each.name)
-                unchanged = bool(manifest and manifest.describes(each, before.cluster))
+            unchanged = await _is_in(Archive(location), each, before.cluster)
 
     def turn(run: Run, _: Checkpoint | None) -> Change | None:
         if run.autosaved_to == location or run.deletions != before.deletions:  # The list may be out of date.

@@ -181,7 +181,10 @@ def _checkpoints(decided: list[Checkpoint], run: Run, archive: str | None) -> It
     committed = [each for each in decided if each.state == "committed"]
     epoch = committed[-1].epoch if committed else 0
     yield _gauge("cluster_checkpoint_epoch", "The epoch of the latest committed checkpoint, or 0.", epoch)
-    unsaved = sum(awaits_saving(run, each, archive) for each in committed) if archive else 0
+    unsaved = sum(
+        bool(archive and (each.name in run.unsaved or awaits_saving(run, each, archive)))
+        for each in committed
+    )
     yield _gauge("cluster_checkpoints_unsaved", "Committed checkpoints that wait for the archive.", unsaved)
     for last in committed[-1:]:
         counts = asdict(last.counts)

@@ -1,0 +1,17 @@
+# One worker's old reading hides damage that another has found
+
+**Found by** a model reading [an earlier fix](old-reading-overrules-damage.md), and then shown on a cluster in two ways.
+
+**How it showed.** A pack rotted after one worker's slow reading had ended. The checkpoint was deleted with no `force`, though another host was reading the same copy in that request,
+or had already refused the deletion for that damage while the first had lost its mount.
+
+**Cause.** The first helping host to say "sound" decided, and a kept result always comes first. And only the worker that met the damage forgot its results.
+
+**Fix.** Before a worker answers from a kept result, it asks every worker what damage it has met, and reads again if any is in those files and newer. A helping host's kept result
+counts only once the other helpers have answered, and none has found damage or is still reading.
+
+**Cost.** One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
+
+**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. Neither `archive verify` nor a load tells the workers.
+
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one` and `test_a_worker_that_was_away_learns_of_damage_since_its_reading`.
