@@ -91,6 +91,14 @@ async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
     assert scored.status == Sample.Status.TRUNCATED
 
 
+async def test_an_evaluations_own_sampling_settings_reach_the_agent(slime, book):
+    adapter, args, _ = slime
+    given = {"repetition_penalty": 1.5, "min_new_tokens": 2, "skip_special_tokens": False}
+    (made,) = await adapter.generate(args, prompt(), given, evaluation=True)
+    span = book().samples(made.metadata["rollout"])[0].spans[0]
+    assert span.sampling == {"repetition_penalty": 1.5, "min_tokens": 2}
+
+
 async def reward_one(_, sample):
     return sample.response_length
 

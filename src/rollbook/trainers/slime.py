@@ -21,20 +21,12 @@ from slime.utils.http_utils import get
 from rollbook.threads import in_new_thread
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
+from rollbook.trainers.sampling import of_slime
 from rollbook.trainers.sequences import check_text, nothing, sequences
 
 ABORT_POLL_S = 0.2
 """slime gives up the rollouts that it no longer needs by setting a flag."""
 BASELINE = "reinforce_plus_plus_baseline"
-CHAT_NAMES = {
-    "temperature": "temperature",
-    "top_p": "top_p",
-    "top_k": "top_k",
-    "max_new_tokens": "max_tokens",
-    "stop": "stop",
-    "stop_token_ids": "stop_token_ids",
-    "sampling_seed": "seed",
-}
 REWARD = f"{__name__}.reward"
 
 
@@ -46,9 +38,7 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
     if args.custom_rm_path != REWARD:
         args.rollbook_rm_path, args.custom_rm_path = args.custom_rm_path, REWARD
     task = {"prompt": sample.prompt, "label": sample.label, "metadata": sample.metadata}
-    given = {name: value for name, value in sampling_params.items() if value is not None}
-    sampling = {chat_name: given[name] for name, chat_name in CHAT_NAMES.items() if name in given}
-    result = await state.rollbook.run(task, sampling, lambda: state.aborted)
+    result = await state.rollbook.run(task, of_slime(sampling_params), lambda: state.aborted)
     if result is None:
         sample.status = sample.Status.ABORTED
         return [sample]

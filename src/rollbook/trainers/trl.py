@@ -15,6 +15,7 @@ from rollbook.client import AsyncRollbook
 from rollbook.trainers import saved, trl_resume, trl_rows
 from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.runner import Location, Runner
+from rollbook.trainers.sampling import of_trl
 from rollbook.trainers.sequences import check_text, sequences
 
 RUNNER_OPTIONS = ("tries", "save_every_s", "snapshots_at_once", "keep_rollouts")
@@ -220,19 +221,9 @@ class RollbookGRPOTrainer(GRPOTrainer):
             self._runner.release(lambda key: key.partition(".")[0] not in needed)
 
     def _sampling(self) -> dict[str, Any]:
-        args = self.args
-        return {
-            "temperature": args.temperature,
-            "top_p": args.top_p,
-            "top_k": args.top_k or -1,
-            "min_p": args.min_p or 0.0,
-            "repetition_penalty": args.repetition_penalty,
-            **({"max_tokens": args.max_completion_length} if args.max_completion_length else {}),
-            **({"chat_template_kwargs": args.chat_template_kwargs} if args.chat_template_kwargs else {}),
-            # For LoRA, TRL serves each step's adapter under a new name.
-            **({"model": self.vllm_generation.vllm_client.model} if args.use_vllm else {}),
-            **(args.generation_kwargs or {}),
-        }
+        # For LoRA, TRL serves each step's adapter under a new name.
+        model = {"model": self.vllm_generation.vllm_client.model} if self.args.use_vllm else {}
+        return model | of_trl(self.args)
 
     def _get_per_token_logps_and_entropies(
         self,

@@ -12,6 +12,7 @@ from verl.experimental.agent_loop.agent_loop import AgentLoopBase, AgentLoopMetr
 from verl.trainer.ppo.v1.agent_loop_tq import AgentLoopWorkerTQ
 
 from rollbook.trainers.episode import Result
+from rollbook.trainers.sampling import of_verl
 from rollbook.trainers.sequences import nothing, sequences
 from rollbook.trainers.verl_actor import ACTOR
 
@@ -64,10 +65,7 @@ class AgentLoop(AgentLoopBase):
         began = time.monotonic()
         key = f"{row['uid']}_{row['session_id']}"
         task = {name: value for name, value in row.items() if name not in VERLS_OWN}
-        sampling = {name: value for name, value in sampling_params.items() if name != "logprobs"}
-        sampling["max_tokens"] = self.rollout_config.response_length
-        if self.apply_chat_template_kwargs:
-            sampling["chat_template_kwargs"] = dict(self.apply_chat_template_kwargs)
+        sampling = of_verl(sampling_params, self.rollout_config, self.apply_chat_template_kwargs)
         result = await _runner().run.remote(key, task, sampling)
         named = re.match(r"step(\d+)-", row["uid"])
         step = int(named[1]) if named else row["global_steps"]
