@@ -423,10 +423,7 @@ def test_rollouts_that_a_job_resumed_in_order_to_keep_them_are_kept(launch, book
     assert known(book, kept)
 
 
-STAYS_UNLISTED = pytest.mark.xfail(strict=True, reason="No file says which directory began a rollout")
-
-
-@pytest.mark.parametrize("moved", [False, pytest.param(True, marks=STAYS_UNLISTED)])
+@pytest.mark.parametrize("moved", [False, True])
 def test_so_are_those_that_it_resumed_from_another_directory(small_cluster, book, tmp_path, moved):
     first, folder = tmp_path / "first", tmp_path / "first" / "1"
     with Runner(small_cluster.dir, old := Chatter(stuck=["slow"]), first) as runner:
@@ -441,3 +438,27 @@ def test_so_are_those_that_it_resumed_from_another_directory(small_cluster, book
     with Runner(small_cluster.dir, Chatter(), first) as runner:
         runner.sweep()
     assert known(book, kept)
+
+
+def test_so_are_those_that_it_resumed_and_never_finished(small_cluster, book, tmp_path):
+    first, names = tmp_path / "first", ("stopped", "live", "done")
+    with Runner(small_cluster.dir, old := Chatter(stuck=["stopped", "live"]), first) as runner:
+        get_stuck(runner, old, "stopped", "live")
+        run(runner, "done")
+        runner.save(first / "1", 1)
+    with Runner(small_cluster.dir, Chatter(), tmp_path / "second", keep_rollouts=True) as runner:
+        assert runner.restore((first / "1").rename(tmp_path / "1"), 1) == set(names)
+        runner.release(["stopped"])
+    for _ in range(2):
+        with Runner(small_cluster.dir, Chatter(), first) as runner:
+            runner.sweep()
+    assert [known(book, old.episodes[name][0].rollout) for name in names] == [True, True, True]
+
+
+def test_so_are_those_that_an_earlier_release_listed(launch, book, tmp_path):
+    with launch(old := Chatter(stuck=["listed", "other"])) as runner:
+        get_stuck(runner, old, "listed", "other")
+    listed, other = (old.episodes[name][0].rollout for name in ("listed", "other"))
+    (tmp_path / "_rollbook-kept").write_text(f"another\n{listed}")
+    launch(Chatter()).sweep()
+    assert (known(book, listed), known(book, other)) == (True, False)

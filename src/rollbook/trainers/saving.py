@@ -16,7 +16,7 @@ from rollbook.client.records import CheckpointRollout
 from rollbook.client.threads import run_apart
 from rollbook.trainers import cuts, saved
 from rollbook.trainers.saved import Saved
-from rollbook.trainers.tasks import DISPOSABLE, Job, Task
+from rollbook.trainers.tasks import DISPOSABLE, KEPT, Job, Task
 
 log = logging.getLogger(__name__)
 
@@ -249,7 +249,7 @@ class Saver:
             wanted = {task.progress.rollout for task in self._tasks.values()}
             strays = {each for each in {*live, *ended} - wanted if each.startswith(prefix)}
             kept = await asyncio.to_thread(saved.kept, self._directory)
-            kept.update(each for each in strays if not each.endswith(DISPOSABLE))
+            kept.update(each for each in strays if not each.endswith(DISPOSABLE) or each + KEPT in ended)
             await self._job.discard(strays - ended, strays & ended, kept)
             self._sweep_owed = False
 
@@ -271,12 +271,6 @@ class Saver:
             if found is None:
                 log.warning("%s has no %s, so unfinished tasks start again.", folder, saved.FILE)
                 return set()
-            begun = [each.rollout for each in found.tasks.values() if each.rollout.endswith(DISPOSABLE)]
-            if begun and self._job.keep_rollouts:
-                await asyncio.to_thread(saved.keep, self._directory, begun)
-                if folder.parent != self._directory:  # That directory's jobs would delete them.
-                    with suppress(OSError):  # No job runs in one that is read-only.
-                        await asyncio.to_thread(saved.keep, folder.parent, begun)
             try:
                 await self._job.book.restore(found.checkpoint)
             except RequestRejected as error:
@@ -284,6 +278,7 @@ class Saver:
                     raise
                 log.warning("The cluster lacks %s, so unfinished tasks start again.", found.checkpoint)
                 return set()
+            await self._job.keep(each.rollout for each in found.tasks.values())
             self._restored = await self._live(found.checkpoint)
             self._last = _Cut(found, self._restored)
             for key, progress in found.tasks.items():

@@ -28,6 +28,8 @@ SNAPSHOT_RETRY_S = 0.5
 AT_ONCE_S = 0.1
 """A function that gives an awaitable within this counts as async, as a lambda may."""
 DISPOSABLE = ".tmp"
+KEPT = ".kept"
+"""An empty rollout whose id is another's with this ending says that the other is to be kept after all."""
 
 
 @dataclass
@@ -50,12 +52,20 @@ class Job:
         """Its name tells later jobs whether they may delete it."""
         return self.new_name() + ("" if self.keep_rollouts else DISPOSABLE)
 
-    async def discard(self, live: set[str], ended: set[str], kept: Iterable[str] = ()) -> None:
+    async def keep(self, resumed: Iterable[str]) -> None:
+        """The marks are in the ledger, so every job that can see these rollouts sees them too."""
+        if self.keep_rollouts:
+            await self._cancel(each + KEPT for each in resumed if each.endswith(DISPOSABLE))
+
+    async def _cancel(self, rollouts: Iterable[str]) -> None:
         async def cancel(rollout: str) -> None:
             async with self.requests:
                 await self.book.cancel(rollout)
 
-        await asyncio.gather(*map(cancel, live))
+        await asyncio.gather(*map(cancel, rollouts))
+
+    async def discard(self, live: set[str], ended: set[str], kept: Iterable[str] = ()) -> None:
+        await self._cancel(live)
         if not self.keep_rollouts and (unwanted := (live | ended).difference(kept)):
             await self.book.delete_rollouts(unwanted)
 
