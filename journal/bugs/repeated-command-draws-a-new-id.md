@@ -7,7 +7,14 @@ or rolled the run back.
 
 **Cause.** Each run of a command, like each new Python client, draws its own `request_id`. The refusal spends only the second.
 
-**Still open.** No fix was tried, for lack of time. Noting a refused commit by its metadata as well as its id would let the real commit get `metadata_changed`.
-A restore needs an id that outlives the command.
+**Fix.** The client's id, `after:MARK:UNIQUE`, names the latest refusal of that verb and checkpoint that it knows of, which at first is none. The request acts only while that is the latest.
+Otherwise it gets `request_spent` with the next id. A client that still waits asks again with that, and nobody does so for a late copy.
+The latest refusal is the digest just before a mark of that checkpoint, in the run's list of digests. A restore with no id now notes its refusal too.
 
-**Test.** `tests/cluster/test_stale_requests.py`: `test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy`, expected to fail. It uses two Python clients.
+**Cost.** After a refusal, a request is sent twice, with its metadata. The run's record has up to 64 more digests for marks, and 64 for loads. Its shape is the same.
+The client gives up if 32 tries in a row each lose to a new refusal of another program's.
+
+**Not chosen.** Ids that every client derives alike would make an old trainer's restore pass for a repeat of the new one's. Reading the mark beforehand would put a request
+in front of every pause's commit.
+
+**Test.** `tests/cluster/test_stale_requests.py`: `test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy` and the two after it.

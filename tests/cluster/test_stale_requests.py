@@ -14,6 +14,7 @@ from rollbook.client.transport import Transport
 from rollbook.core.cluster.obeyed import KEPT
 from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
+from tests.support.waiting import until
 
 
 def present(scene):
@@ -216,6 +217,24 @@ def test_a_late_copy_of_a_refused_restore_restores_nothing(scene, guard, before)
         assert checkpoint.restore(**body | {"request_id": "second"}).ok()["timeline"] == timeline + 1
 
 
+@pytest.mark.parametrize(("refused", "late"), [("first", "first"), ("after::repeat", "after::first")])
+def test_a_late_copy_of_a_refused_load_loads_nothing(scene, tmp_path, refused, late):
+    checkpoint, archive = scene.checkpoint().take(), str(tmp_path / "archive")
+
+    def load(request_id):
+        return scene.cluster.post(f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
+
+    scene.cluster.post(f"{scene.checkpoint().take().path}/save", to=archive).ok()
+    for _ in range(2):
+        assert load(refused).error == (404, "unknown_checkpoint")
+    scene.cluster.post(f"{checkpoint.path}/save", to=archive).ok()
+    scene.cluster.request("DELETE", checkpoint.path).ok()
+    assert load(late).error == (409, "request_spent")
+    assert scene.cluster.get(checkpoint.path).status == 404
+    assert Rollbook.from_dir(scene.cluster.dir).load(checkpoint.name, archive).state == "committed"
+    assert load(late).ok()["state"] == "committed"
+
+
 def uncut_roll(scene):
     """Returns its checkpoint, and a function that cuts every rollout."""
     checkpoint, cluster = scene.checkpoint(), scene.cluster
@@ -255,6 +274,18 @@ def test_a_commit_is_told_that_a_refused_one_with_no_id_has_overtaken_it(scene, 
     assert checkpoint.commit().ok()["metadata"] == "a" * size
 
 
+@pytest.mark.parametrize("size", [1, 5000])
+def test_metadata_with_its_keys_in_another_order_has_not_changed(scene, size):
+    checkpoint, cut = uncut_roll(scene)
+    metadata = {"step": 1, "snapshots": {"a": "a" * size, "b": "b"}}
+    assert checkpoint.commit(metadata=metadata).json["reason"] == "uncut"
+    cut()
+    checkpoint.commit(metadata=metadata).ok()
+    reordered = {"snapshots": {"b": "b", "a": "a" * size}, "step": 1}
+    assert checkpoint.commit(metadata=reordered).ok()["metadata"] == metadata
+    assert checkpoint.commit(metadata=reordered | {"step": True}).error == (409, "metadata_changed")
+
+
 def test_a_commit_after_a_refused_one_may_be_repeated_with_other_metadata(scene):
     checkpoint, cut = uncut_roll(scene)
     assert checkpoint.commit(metadata=1).json["reason"] == "uncut"
@@ -269,6 +300,22 @@ def test_the_client_draws_a_new_id_if_an_unheard_refusal_has_spent_its_own(scene
     book = AsyncRollbook(scene.cluster.next_worker(), token=scene.cluster.token)
     book._unanswered[f"{checkpoint.path}/restore"] = "unheard"
     assert asyncio.run(book.restore(checkpoint.name)) == timeline + 1
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open"])
+@pytest.mark.parametrize("refusal", ["unknown", "aborted", "uncut"])
+def test_a_refused_commit_with_no_epoch_commits_no_later_attempt(scene, verb, refusal):
+    checkpoint = scene.checkpoint() if refusal == "unknown" else uncut_roll(scene)[0]
+    if refusal == "aborted":
+        checkpoint.abort().ok()
+    assert checkpoint.commit(metadata="old", request_id="first").status in (404, 409)
+    checkpoint.abort()
+    scene.cluster.post(f"{checkpoint.path}/{verb}").ok()
+    uncut = scene.cluster.get(f"{checkpoint.path}/uncut").rows() if verb == "open" else []
+    without = [each["rollout"] for each in uncut]
+    late = checkpoint.commit(metadata="old", request_id="first", without=without)
+    assert checkpoint.commit(metadata="new", request_id="second", without=without).ok()["metadata"] == "new"
+    assert late.error == (409, "request_spent")
 
 
 def test_a_refusal_spends_a_commits_id_whatever_its_metadata(scene):
@@ -303,7 +350,6 @@ def test_refusals_of_one_kind_spare_the_ids_of_the_others(scene, verb):
     assert late.error == ask("delete", "first").error == (409, "request_spent")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each command, or new client, draws a new id.")
 @pytest.mark.parametrize("verb", ["commit", "restore"])
 def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(scene, monkeypatch, verb):
     (checkpoint, cut), request, delayed = uncut_roll(scene), Transport.request, []
@@ -328,7 +374,65 @@ def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(sce
     assert late.status == 409
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="A race: the refusal is noted too late.")
+@pytest.mark.parametrize("verb", ["commit", "restore"])
+def test_each_refusal_spends_the_ordered_ids_before_it_and_a_client_that_waits_goes_on(scene, verb):
+    checkpoint, timeline = scene.checkpoint(), present(scene)
+
+    def ask(request_id=None, **body):
+        return scene.cluster.post(
+            f"{checkpoint.path}/{verb}", timeline=timeline, request_id=request_id, **body
+        )
+
+    if verb == "commit":
+        checkpoint, clear = uncut_roll(scene)
+        excused = {
+            "without": [each["rollout"] for each in scene.cluster.get(f"{checkpoint.path}/uncut").rows()]
+        }
+    request_id = "after::mine"
+    for refused in "another program's", None:
+        assert ask(refused).status in (404, 409)
+        if verb == "restore":
+            checkpoint.take()
+        late = ask(request_id, **excused if verb == "commit" else {})
+        assert late.error == (409, "request_spent")
+        request_id = late.json["error"]["next_id"]
+        if verb == "restore":
+            scene.cluster.request("DELETE", checkpoint.path).ok()
+    book = Rollbook.from_dir(scene.cluster.dir)
+    if verb == "commit":
+        clear()
+        assert book.commit(checkpoint.name, metadata="new").metadata == "new"
+    else:
+        assert book.restore(checkpoint.take().name) == timeline + 1
+
+
+def test_a_refusal_spends_no_id_of_another_checkpoint(scene):
+    checkpoint, timeline = scene.checkpoint().take(), present(scene)
+    assert scene.checkpoint().restore(request_id="after::other").status == 404
+    assert checkpoint.restore(request_id="after::mine").ok() == {"timeline": timeline + 1}
+
+
+@pytest.mark.parametrize(
+    ("refused", "late"), [("first", "first"), ("after::repeat", "after::first"), (None, None)]
+)
+def test_a_commit_that_was_refused_while_preparing_does_not_pass_for_the_real_one(scene, refused, late):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    agent.generating()
+    with ThreadPoolExecutor() as pool:
+        prepare = pool.submit(checkpoint.prepare, drain_s=20)
+        until(lambda: scene.cluster.get(checkpoint.path).json.get("state") == "preparing", "the close")
+        early = checkpoint.commit(metadata="old", request_id=refused)
+        agent.let_generate()
+        prepare.result().ok()
+    assert (early.status, early.json["state"]) == (409, "preparing")
+    copy = checkpoint.commit(metadata="old", request_id=late)
+    if late:
+        assert copy.error == (409, "request_spent")
+        assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
+    else:
+        assert checkpoint.commit(metadata="new").error == (409, "metadata_changed")
+
+
 def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
     (spared := scene.agent()).turn()
     delays = random.Random(0)

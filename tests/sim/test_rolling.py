@@ -10,6 +10,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.run import evict
 from rollbook.protocol import timing
+from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.messages import NotLeader
@@ -295,5 +296,37 @@ def test_a_worker_that_is_lost_as_it_sends_a_released_reply_leaves_a_doubt(on_do
         else:
             assert await committed(stage, roll) == {}
             assert (rollout in roll.seen.rollouts) == (on_doubt == "keep")
+
+    assert perform(script, 1, pause_limit_s=28) is None
+
+
+@pytest.mark.parametrize("ids", ["aa", "ab"])
+def test_a_copy_that_found_a_rollout_uncut_does_not_refuse_a_commit_that_has_since_begun(ids):
+    async def script(stage):
+        last, spared = [(await stage.call(stage.workers[0])).prompt.rollout for _ in range(2)]
+        roll, steps = await opened(stage), []
+        slow, quick = (Roller(each.process, each.session) for each in map(stage.program, stage.workers[:2]))
+        list_uncut, seal = slow.uncut, quick._seal
+
+        async def list_and_wait(attempt):
+            async for page in list_uncut(attempt):
+                yield page
+            steps.append("listed")
+            await stage.until(lambda: "excluded" in steps)
+
+        async def wait_and_seal(*arguments):
+            steps.append("excluded")
+            await stage.until(first.done)
+            return await seal(*arguments)
+
+        slow.uncut, quick._seal = list_and_wait, wait_and_seal
+        roll.seen.commit_asked_at, roll.seen.without = stage.world.now, [spared]
+        body = roll.name, roll.epoch, b"{}", [spared], None
+        first = stage.start(stage.workers[0], slow.commit(*body, ids[0]))
+        await stage.until(lambda: steps)
+        await roll.hold([last])
+        await roll.release({last: True})
+        second = stage.start(stage.workers[1], quick.commit(*body, ids[1]))
+        assert [(await first).state, (await second).state] == ["committed", "committed"]
 
     assert perform(script, 1, pause_limit_s=28) is None

@@ -17,12 +17,14 @@ from rollbook.archive.parts import DescribePart, FinishLoad, Load, LoadPart, Mov
 from rollbook.core import commands
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import filled
+from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.placement import shard_with
 from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
 from rollbook.core.tally import Tally
 from rollbook.protocol.control import records
 from rollbook.protocol.control.metadata import Metadata
+from rollbook.protocol.control.restoring import note_refusal
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
@@ -43,21 +45,35 @@ class Loader:
         self._view = worker.process.view
 
     async def load(
-        self, name: str, location: str, whole: bool | None = None, timeline: int | None = None
+        self,
+        name: str,
+        location: str,
+        whole: bool | None = None,
+        timeline: int | None = None,
+        request_id: str | None = None,
     ) -> Checkpoint:
-        job = Load(location, (files.manifest_file(name),), name, whole, timeline)
-        moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
+        guard = Guard(f"load {name}", request_id or "", request_id)
+        job = Load(location, (files.manifest_file(name),), name, whole, timeline, guard)
+        try:
+            moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
+        except ApiError as error:
+            if error.code == "request_spent":  # Another worker's answer lacks the next id.
+                guard.require((await self._view.read()).run)
+            elif request_id:
+                await note_refusal(self._view, guard, error, timeline)
+            raise
         assert moved.loaded
         return moved.loaded
 
     async def do(self, job: Load | FinishLoad) -> Moved:
         if isinstance(job, Load):
-            return Moved(loaded=await self._load(job.name, job.location, job.whole, job.timeline))
+            return Moved(loaded=await self._load(job))
         if loaded := (await self._view.read(job.name)).stored:
             await self._load_rest(loaded)
         return Moved()
 
-    async def _load(self, name: str, location: str, whole: bool | None, timeline: int | None) -> Checkpoint:
+    async def _load(self, job: Load) -> Checkpoint:
+        name, location, whole, timeline = job.name, job.location, job.whole, job.timeline
         archive = Archive(location)
         manifest = await archive.manifest(name)
         if whole is None:
@@ -67,7 +83,10 @@ class Loader:
         lost = found if found and not found.rest and not await self._is_sound(found) else None
 
         def begin(run: Run, stored: Checkpoint | None) -> Change | None:
-            if (latest := _present(manifest, run, stored)) and latest != lost:
+            latest = _present(manifest, run, stored)
+            if not latest or latest == lost or latest.rest:
+                job.guard.require(run)
+            if latest and latest != lost:
                 return _redirected(run, latest, location)
             return retention.begin_load(run, manifest.loaded, replacing=bool(latest))
 

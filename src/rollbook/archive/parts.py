@@ -13,6 +13,7 @@ from rollbook.archive import files, forecast
 from rollbook.archive.files import DAMAGE, Archive, Part
 from rollbook.core import commands
 from rollbook.core.batches import batches
+from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.cluster.space import require_space
@@ -96,6 +97,7 @@ class Load(Job):
     name: str
     whole: bool | None
     timeline: int | None
+    guard: Guard
 
 
 class FinishLoad(Job):

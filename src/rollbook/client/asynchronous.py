@@ -49,6 +49,8 @@ MAX_PAUSE_S = 28.0
 TRANSFER_TIMEOUT_S = 3600.0
 _UNREAD, _READ_BACK_TRIES = "archive_unread", 180
 """A deletion waits up to 20 s for the archive's copy to be read back, so these last about an hour."""
+_SPENT_TRIES = 32
+"""Each but the first two is lost only to a refusal that another program gets in the meantime."""
 DELETIONS_AT_ONCE = 500
 HOLDS_AT_ONCE = 1000
 _turns = itertools.count()
@@ -175,18 +177,33 @@ class AsyncRollbook(ClientBase):
     async def _ask_to_begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
         body = await self._own(body)
         self._unanswered_commits.pop(name, None)
-        with self._request_id(name) as request_id:
+        with self._request_id(name, uuid.uuid4().hex) as request_id:
             return await self._step(name, action, body | {"request_id": request_id})
 
     @contextmanager
-    def _request_id(self, key: str) -> Iterator[str]:
+    def _request_id(self, key: str, new: str) -> Iterator[str]:
         """It is used again after an unknown outcome, or the next try would find this one in its way."""
-        request_id = self._unanswered.pop(key, None) or uuid.uuid4().hex
+        request_id = self._unanswered.pop(key, None) or new
         try:
             yield request_id
         except (Unavailable, asyncio.CancelledError):
             self._unanswered[key] = request_id
             raise
+
+    async def _in_order(self, path: str, ask: Callable[[str], Awaitable[T]]) -> T:
+        """Asks with an id that any later refusal spends, even that of another client's repeat.
+
+        An earlier refusal that we never heard of spends it too, and the cluster then gives the next.
+        """
+        next_id, left = None, _SPENT_TRIES
+        while True:
+            try:
+                with self._request_id(path, next_id or f"after::{uuid.uuid4().hex}") as request_id:
+                    return await ask(request_id)
+            except RequestRejected as error:
+                if error.code != "request_spent" or not (left := left - 1):
+                    raise
+                next_id = error.next_id
 
     async def commit(
         self,
@@ -214,13 +231,12 @@ class AsyncRollbook(ClientBase):
         if not body.get("without"):
             body.pop("without", None)
 
-        async def ask() -> Checkpoint:
-            with self._request_id(f"{_checkpoint(name)}/commit") as request_id:
-                return await self._step(name, "commit", body | {"request_id": request_id})
+        async def ask(request_id: str) -> Checkpoint:
+            return await self._step(name, "commit", body | {"request_id": request_id})
 
         try:
             body |= await self._attempt(name, epoch)
-            committed = await _afresh(ask)
+            committed = await self._in_order(f"{_checkpoint(name)}/commit", ask)
         except asyncio.CancelledError:
             self._unanswered_commits[name] = body
             raise
@@ -244,14 +260,13 @@ class AsyncRollbook(ClientBase):
         """
         path = f"{_checkpoint(name)}/restore"
 
-        async def ask() -> Any:
-            with self._request_id(path) as request_id:
-                if from_timeline is None:
-                    return await self._take_up(self._transport, path, {"request_id": request_id})
-                body = {"from_timeline": from_timeline, "request_id": request_id}
-                return (await self._transport.request("POST", path, body))[1]
+        async def ask(request_id: str) -> Any:
+            if from_timeline is None:
+                return await self._take_up(self._transport, path, {"request_id": request_id})
+            body = {"from_timeline": from_timeline, "request_id": request_id}
+            return (await self._transport.request("POST", path, body))[1]
 
-        timeline = parse(Restored, await _afresh(ask)).timeline
+        timeline = parse(Restored, await self._in_order(path, ask)).timeline
         self.enter_timeline(timeline)
         return timeline
 
@@ -288,7 +303,9 @@ class AsyncRollbook(ClientBase):
         transport = Transport(self._cluster, timeout_s)
         path = f"{_checkpoint(name)}/{action}"
         if action == "load":
-            return await self._take_up(transport, path, _given(**body), timeout_s)
+            return await self._in_order(
+                path, lambda id: self._take_up(transport, path, _given(**body, request_id=id), timeout_s)
+            )
         return (
             await transport.request("POST", path, await self._own(_given(**body)), answer_limit_s=timeout_s)
         )[1]
@@ -638,13 +655,3 @@ def _include(reply: bool, tokens: bool) -> str | None:
 
 def _given(**fields: Any) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
-
-
-async def _afresh(ask: Callable[[], Awaitable[T]]) -> T:
-    """A try whose refusal never reached us has spent its id, though the reason for that has passed."""
-    try:
-        return await ask()
-    except RequestRejected as error:
-        if error.code != "request_spent":
-            raise
-    return await ask()

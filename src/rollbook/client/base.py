@@ -29,7 +29,7 @@ class ClientBase:
         self._cluster = Cluster.at(urls, token, ca)
         self._timeout_s = timeout_s
         self._unanswered: dict[str, str] = {}
-        """The request id of each `prepare`, `open` or `restore` whose last try has an unknown outcome."""
+        """The request id of each step, restore or load whose last try has an unknown outcome."""
         self._unanswered_commits: dict[str, dict[str, Any]] = {}
         """By name, the body of each `commit` whose outcome is unknown."""
         self._timeline = Timeline()

@@ -305,8 +305,11 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
             code, message = _UNEXPECTED, f"Is {response.url.origin()} a worker? It sent {body[:80]!r}"
     if response.status == 503 or (response.status >= 500 and code == _UNEXPECTED):
         raise _NotNow(f"{message} ({response.status} {code})")
-    rejection = TimelineEnded if code == "timeline_ended" else RequestRejected
-    raise rejection(response.status, str(code), str(message))
+    kind = TimelineEnded if code == "timeline_ended" else RequestRejected
+    rejection = kind(response.status, str(code), str(message))
+    if code == "request_spent":
+        rejection.next_id = answer["error"].get("next_id")
+    raise rejection
 
 
 async def _read_listing(

@@ -1,14 +1,15 @@
 """JSON that is kept for the trainer and given back, such as a checkpoint's metadata.
 
-It may be tens of megabytes, and a pause waits for these checks, so they build none of its values.
+It may be tens of megabytes, and a pause waits for its checks, so they build none of its values.
 """
 
 from itertools import accumulate
 
 from rollbook.core import limits
-from rollbook.wire.bounds import too_deep
+from rollbook.core.errors import ApiError
+from rollbook.wire.bounds import check_text, too_deep
 from rollbook.wire.fields import invalid
-from rollbook.wire.jsontext import loads
+from rollbook.wire.jsontext import loads, respell
 
 _STEPS = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")
 _OTHERS = bytes(range(256)).translate(None, b'[{]}"')
@@ -32,6 +33,16 @@ def one_line(text: bytes) -> bytes:
         except ValueError as error:
             raise invalid(f"The request's body is not JSON: {error}.", "invalid_json") from None
     return text.replace(b"\n", b"").replace(b"\r", b"")
+
+
+def same_value(one: bytes, other: bytes) -> bool:
+    """Whatever their spaces and order of keys. It builds them, so one that is too complex equals no other."""
+    try:
+        check_text(one)
+        check_text(other)
+        return respell(one) == respell(other)
+    except ApiError:
+        return False
 
 
 def _has_brackets(text: bytes, count: int) -> bool:

@@ -273,7 +273,7 @@ class Run(Struct, frozen=True):
     """A random number for each stretch of versions, by its first serial, since serials recur once the store
     has been put back. Only a process that starts later can go on from there, so each begins a stretch."""
     obeyed: tuple[bytes, ...] = ()
-    """Digests of the latest deletions, host changes, refused restores and refused commits."""
+    """Digests of the latest deletions, host changes, and refusals. See `obeyed.py`."""
     restored_rolls: tuple[str, ...] = ()
     """The ids of the rolling checkpoints whose restores led to this timeline. See `core/weights.py`."""
     leaning: dict[str, Scope] = {}

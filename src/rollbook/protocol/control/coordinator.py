@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.run import Change, Checkpoint, Counts, Pause, Reason, Run, Stall
 from rollbook.core.commands import OnDoubt
 from rollbook.core.errors import ApiError, TurnedAway
@@ -21,7 +22,7 @@ from rollbook.core.worker.gate import Report
 from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.announcements import announce, some_of
-from rollbook.protocol.control.metadata import Ask, attach
+from rollbook.protocol.control.metadata import Ask, attach, metadata_digest
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Alive, Ping, Poll, Polled
@@ -90,6 +91,7 @@ class Coordinator:
         metadata: bytes,
         without: Sequence[str] = (),
         on_doubt: OnDoubt | None = None,
+        request_id: str | None = None,
     ) -> Checkpoint:
         """A pause's `on_doubt` is by default the one that it was prepared with."""
         pause = self._view.run.pause if self._view.run.epoch == epoch else None
@@ -100,6 +102,9 @@ class Coordinator:
             else:
                 attempt = attempt_of(await reading, name, epoch, self._timeline)
             if attempt.state == "prepared":
+                # It can have been refused only while preparing, so the run that is prepared says so.
+                if request_id and self._view.run.pause_in(attempt.epoch):
+                    (await commit_guard(attempt, request_id)).require(self._view.run)
                 attempt = await self._drive(
                     attempt, reading, "committed", lambda run: self._release(run, metadata, without, on_doubt)
                 )
@@ -382,6 +387,19 @@ def attempt_of(reading: Reading, name: str, epoch: int | None, timeline: int | N
     if epoch not in (None, attempt.epoch):
         raise NotReached(attempt)
     return attempt
+
+
+async def commit_guard(commit: Checkpoint, request_id: str | None = None) -> Guard:
+    """A commit is known by its id, or failing that by its metadata."""
+    subject = f"commit {commit.epoch}"
+    if request_id:
+        return Guard(subject, f"id {request_id}", request_id, refusal_by_name(commit.name, request_id))
+    return Guard(subject, (await metadata_digest(commit)).hex(), None)
+
+
+def refusal_by_name(name: str, request_id: str) -> str:
+    """A copy of a commit that has no `epoch` could act on any later attempt of its name."""
+    return f"refused with no epoch {name} {request_id}"
 
 
 def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...], at: float) -> Checkpoint:

@@ -5,11 +5,12 @@ It may be repeated on any worker, even at the same time.
 
 from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.obeyed import obeying, require_unrefused
+from rollbook.core.cluster.obeyed import Guard, Spent
 from rollbook.core.cluster.run import Change, Checkpoint, Run, committed
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.announcements import tell_everyone
 from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.ledger import Ledger
 
@@ -34,14 +35,13 @@ async def restore(
     if from_timeline is None and named is None:
         _require_new(reading.run, name, request_id)
     start = (named or reading.run.timeline) if from_timeline is None else from_timeline
-    refusal = request_id and f"refused restore {name} {request_id}"
     request_id = request_id or process.new_id()
+    guard = Guard(f"restore {name}", request_id, request_id)
     try:
         checkpoint = committed(reading.latest(name))
-        timeline = await _leave_timeline(process, ledger, start, checkpoint, request_id, refusal)
+        timeline = await _leave_timeline(process, ledger, start, checkpoint, guard)
     except ApiError as error:
-        if refusal and error.status != 503:  # Before the answer, so that no other copy acts after it.
-            await view.update(lambda run, _: obeying(run, refusal) if run.timeline == start else None)
+        await note_refusal(view, guard, error, start)
         # Another try may have done it, even of a checkpoint that has since been deleted.
         if not (origin := (await view.read()).run.restore_of(name, start)):
             barrier.require_timeline(view.run.timeline, named)
@@ -55,6 +55,12 @@ async def restore(
     return timeline
 
 
+async def note_refusal(view: View, guard: Guard, error: ApiError, timeline: int | None) -> None:
+    """Before the answer, so that no other copy acts after it."""
+    if error.status != 503 and not isinstance(error, Spent):
+        await view.update(lambda run, _: guard.refusing(run) if timeline in (None, run.timeline) else None)
+
+
 def _require_new(run: Run, name: str, request_id: str | None) -> None:
     """An id alone does not tell a repeat, which must restore nothing, from the same step done again."""
     if request_id and (last := run.origins[-1:]) and (last[0].name, last[0].request_id) == (name, request_id):
@@ -63,7 +69,7 @@ def _require_new(run: Run, name: str, request_id: str | None) -> None:
 
 
 async def _leave_timeline(
-    process: Process, ledger: Ledger, start: int, checkpoint: Checkpoint, request_id: str, refusal: str | None
+    process: Process, ledger: Ledger, start: int, checkpoint: Checkpoint, guard: Guard
 ) -> int:
     name = checkpoint.name
 
@@ -86,7 +92,7 @@ async def _leave_timeline(
         if not stored or (stored.state, stored.scope) != ("committed", checkpoint.scope):
             # The shards may be freeing its calls.
             raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
-        require_unrefused(run, refusal)
-        return barrier.restore(run, checkpoint, request_id, process.unix_time())
+        guard.require(run)
+        return barrier.restore(run, checkpoint, guard.request_id, process.unix_time())
 
     return (await process.view.update(write, name)).run.timeline

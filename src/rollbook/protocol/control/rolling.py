@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
+from rollbook.core.cluster.obeyed import Guard, obeying, was_obeyed
 from rollbook.core.cluster.run import Change, Checkpoint, Rolling, Run, Stall
 from rollbook.core.commands import HoldOutcome, OnDoubt, Progress
 from rollbook.core.errors import ApiError
@@ -25,12 +25,14 @@ from rollbook.protocol.control.coordinator import (
     NotReached,
     attempt_of,
     begun,
+    commit_guard,
     doubt_detail,
     exclude,
+    refusal_by_name,
     require_without,
     sealed,
 )
-from rollbook.protocol.control.metadata import attach, metadata_digest
+from rollbook.protocol.control.metadata import attach
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import beside, every, now
 from rollbook.protocol.workers.ledger import TimelineEnded
@@ -40,6 +42,13 @@ T = TypeVar("T")
 
 _AT_ONCE = 128
 """A keeper handles a command without yielding, so this bounds the delay that it causes a call."""
+
+
+class MetadataChanged(ApiError):
+    def __init__(self, done: Checkpoint) -> None:
+        what = f"{done.name} has been committed with the metadata of a commit that had been refused."
+        super().__init__(409, "metadata_changed", f"{what} Take another checkpoint.")
+        self.done = done
 
 
 class Roller:
@@ -143,47 +152,63 @@ class Roller:
         on_doubt: OnDoubt | None,
         request_id: str | None = None,
     ) -> Checkpoint:
-        """Of either kind. A pause's commit comes first, since every rollout waits for it."""
         try:
-            with self._session.scheduler.claim():
-                coordinator = Coordinator(self._process, self._session, self._timeline)
-                done = await coordinator.commit(name, epoch, metadata, without, on_doubt)
-        except NotReached as missed:
-            if (attempt := missed.checkpoint).state != "rolling" or epoch not in (None, attempt.epoch):
-                raise
-            done = await self._commit(attempt, metadata, without, on_doubt or "refuse", request_id)
-        if done.rolling and metadata not in (b"{}", done.metadata):
+            done = await self._commit_either(name, epoch, metadata, without, on_doubt, request_id)
+        except (NotReached, ApiError) as error:
+            if request_id and epoch is None and (isinstance(error, NotReached) or error.status == 404):
+                refusal, named = refusal_by_name(name, request_id), self._timeline
+                await self._view.update(
+                    lambda run, _: obeying(run, refusal) if named in (None, run.timeline) else None
+                )
+            raise
+        if metadata not in (b"{}", done.metadata):
             await self._require_no_late_copy(done, metadata)
         return done
 
-    async def _require_no_late_copy(self, done: Checkpoint, metadata: bytes) -> None:
-        """With no id, a late copy of a refused commit passes for a retry. Its trainer can still be told."""
-        kept, own = await _refusal(done), replace(done, metadata=metadata, attached=None)
-        if was_obeyed(self._view.run, kept) and kept != await _refusal(own):
-            what = (
-                f"{done.name} has been committed with the metadata of a commit that was refused as `uncut`."
-            )
-            raise ApiError(409, "metadata_changed", f"{what} Take another checkpoint.")
-
-    async def _commit(
+    async def _commit_either(
         self,
-        attempt: Checkpoint,
+        name: str,
+        epoch: int | None,
         metadata: bytes,
         without: Sequence[str],
-        on_doubt: OnDoubt,
+        on_doubt: OnDoubt | None,
         request_id: str | None,
     ) -> Checkpoint:
+        """A pause's commit comes first, since every rollout waits for it."""
+        coordinator = Coordinator(self._process, self._session, self._timeline)
+        while True:
+            try:
+                with self._session.scheduler.claim():
+                    return await coordinator.commit(name, epoch, metadata, without, on_doubt, request_id)
+            except NotReached as missed:
+                attempt = missed.checkpoint
+                if attempt.state not in ("rolling", "preparing") or epoch not in (None, attempt.epoch):
+                    raise
+                asked = replace(attempt, metadata=metadata)
+                guard, epoch = await commit_guard(asked, request_id), attempt.epoch
+                if attempt.state == "rolling":
+                    return await self._commit(asked, without, on_doubt or "refuse", guard)
+                if await self._note_refusal(guard, partial(_is_preparing, attempt)):
+                    raise
+
+    async def _require_no_late_copy(self, done: Checkpoint, metadata: bytes) -> None:
+        """With no id, a late copy of a refused commit passes for a retry. Its trainer can still be told."""
+        kept, own = await commit_guard(done), replace(done, metadata=metadata, attached=None)
+        if was_obeyed(self._view.run, kept.refusal) and kept != await commit_guard(own):
+            raise MetadataChanged(done)
+
+    async def _commit(
+        self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt, guard: Guard
+    ) -> Checkpoint:
         """Whatever passes, such as a shard's want of a leader, gets a 503 and leaves the roll open."""
-        asked = replace(attempt, metadata=metadata)
 
         def write(run: Run, _: object) -> Change | None:
             if change := barrier.advance(run, outcome):
-                require_unrefused(run, spent)
+                guard.require(run)
             return change
 
         try:
-            spent = request_id and await _refusal(asked, request_id)
-            outcome = await self._conclude(asked, without, on_doubt, spent)
+            outcome = await self._conclude(attempt, without, on_doubt, guard)
             reading = await self._view.update(write, attempt.name)
             latest = reading.latest(attempt.name)
             await announce(self._process)
@@ -196,17 +221,23 @@ class Roller:
         return latest
 
     async def _conclude(
-        self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt, spent: str | None
+        self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt, guard: Guard
     ) -> Checkpoint:
-        """`spent` is the note of its refusal, for a request with an id."""
-        began, excused, ask = now(), set(without), partial(self._ask, attempt)
-        uncut = [e.rollout async for page in self.uncut(attempt) for e in page if e.rollout not in excused]
+        began, ask = now(), partial(self._ask, attempt)
+
+        def begin(run: Run, _: object) -> Change | None:
+            """The new serial makes a copy that found rollouts uncut look again, and not refuse."""
+            if not run.attempt_in(attempt.epoch):
+                return None
+            guard.require(run)
+            return Change(run)
+
+        uncut = await self._refused_for(attempt, set(without), guard)
         if uncut:
-            await self._note_refusal(attempt, spent or await _refusal(attempt))
             what = f"These rollouts are neither cut nor named in `without`: {some_of(uncut)}."
             raise NotReached(replace(attempt.refused("uncut", what), state="rolling", metadata=b"{}"))
-        if spent and (run := (await self._view.read()).run).attempt_in(attempt.epoch):
-            require_unrefused(run, spent)  # Before its `without` reaches the shards.
+        if guard.request_id:
+            await self._view.update(begin)  # Before its `without` reaches the shards.
         with beside(attach(attempt, ask, len(self._ledger.shards))) as attaching:
             await exclude(self._ledger, ask, attempt.epoch, without)
             seals = await every(self._seal(attempt, shard, on_doubt) for shard in self._ledger.shards)
@@ -223,13 +254,27 @@ class Roller:
             return refused.doubting(list(doubts.values()))
         return replace(sealed(attempt, cuts, self._process.unix_time()), stall=Stall(commit_s=now() - began))
 
-    async def _note_refusal(self, attempt: Checkpoint, refusal: str) -> None:
-        """Before it is answered, so that no other copy of the request acts afterwards."""
-        reading = await self._view.update(
-            lambda run, _: obeying(run, refusal) if run.attempt_in(attempt.epoch) else None, attempt.name
-        )
-        if not reading.run.attempt_in(attempt.epoch):
-            raise NotReached(reading.latest(attempt.name))
+    async def _refused_for(self, roll: Checkpoint, excused: set[str], guard: Guard) -> list[str]:
+        """The rollouts that are uncut. If there are any, no commit has begun since they were listed."""
+        while True:
+            serial = self._view.run.serial
+            uncut = [e.rollout async for page in self.uncut(roll) for e in page if e.rollout not in excused]
+            if not uncut or await self._note_refusal(guard, partial(_is_still_at, serial, roll)):
+                return uncut
+            if not self._view.run.attempt_in(roll.epoch):
+                await self._ended(roll)
+
+    async def _note_refusal(self, guard: Guard, holds: Callable[[Run], bool]) -> bool:
+        """Before it is answered, so that no other copy acts afterwards. Returns whether it still held."""
+        held = False
+
+        def note(run: Run, _: object) -> Change | None:
+            nonlocal held
+            held = holds(run)
+            return guard.refusing(run) if held else None
+
+        await self._view.update(note)
+        return held
 
     async def _seal(self, attempt: Checkpoint, shard: int, on_doubt: OnDoubt) -> commands.Answer:
         """A worker that does not settle its sends is soon fenced, and they then become doubts."""
@@ -294,8 +339,9 @@ class Roller:
         raise NotReached((await self._view.read(attempt.name)).latest(attempt.name))
 
 
-async def _refusal(commit: Checkpoint, request_id: str = "") -> str:
-    """What is noted of a commit that was refused as `uncut`: its id, or failing that its metadata."""
-    if request_id:
-        return f"refused commit {commit.epoch} id {request_id}"
-    return f"refused commit {commit.epoch} {(await metadata_digest(commit)).hex()}"
+def _is_preparing(pause: Checkpoint, run: Run) -> bool:
+    return (found := run.attempt_in(pause.epoch)) is not None and found.state == "preparing"
+
+
+def _is_still_at(serial: int, roll: Checkpoint, run: Run) -> bool:
+    return run.serial == serial and run.attempt_in(roll.epoch) is not None

@@ -9,9 +9,11 @@ from rollbook.core import limits
 from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import restoring
+from rollbook.protocol.control.rolling import MetadataChanged
 from rollbook.server import intake
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
+from rollbook.wire.kept_json import same_value
 
 _PARSED_AT_ONCE = 2**18
 """A larger body is parsed in a thread, so that the worker goes on hearing its clients and its keeper."""
@@ -33,9 +35,15 @@ async def commit(request: Request) -> Checkpoint:
     else:
         form, metadata, without = forms.parse_commit(body)
     roller = await request.roller(request.named_timeline(form.timeline))
-    return await roller.commit(
-        request.checkpoint, form.epoch, metadata, without, form.on_doubt, form.request_id
-    )
+    try:
+        return await roller.commit(
+            request.checkpoint, form.epoch, metadata, without, form.on_doubt, form.request_id
+        )
+    except MetadataChanged as error:  # It went by the bytes.
+        done = await request.as_shown(error.done)
+        if not await asyncio.to_thread(same_value, done.metadata, metadata):
+            raise
+        return done
 
 
 async def abort(request: Request) -> Checkpoint:
@@ -68,7 +76,8 @@ async def save(request: Request) -> dict[str, Any]:
 async def load(request: Request) -> Checkpoint:
     body = await request.body(forms.Load)
     location = _archive(request, "from", body.source)
-    return await Loader(request.worker).load(request.checkpoint, location, body.whole, body.timeline)
+    loader = Loader(request.worker)
+    return await loader.load(request.checkpoint, location, body.whole, body.timeline, body.request_id)
 
 
 def _archive(request: Request, field: str, given: str | None) -> str:

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from rollbook.config import Port
 from rollbook.core import weights
+from rollbook.core.cluster.obeyed import Spent
 from rollbook.core.cluster.run import MAX_PAUSE_S, MAX_ROLL_S, ROLL_S, Checkpoint
 from rollbook.core.commands import OnDoubt, Row
 from rollbook.core.errors import ApiError
@@ -200,7 +201,8 @@ def parse_commit(body: bytes) -> tuple[Commit, bytes, list[str]]:
 
 
 def error_json(error: ApiError) -> bytes:
-    return dumps({"error": {"code": error.code, "message": error.message}})
+    more = {"next_id": error.next_id} if isinstance(error, Spent) and error.next_id else {}
+    return dumps({"error": {"code": error.code, "message": error.message} | more})
 
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
