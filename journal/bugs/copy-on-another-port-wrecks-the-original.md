@@ -8,7 +8,7 @@
 id are equal, so it was let in.
 
 **Fix** A caller's greeting says where its own host listens, under the proof. A listener hears only the hosts that its record or its file has. A copy
-that runs its own etcd on other machines still finds the original's members in `etcd-seats.json`, and cannot be told from a host that has moved.
+that runs its own etcd is [refused as it starts](copy-takes-over-the-originals-etcd.md).
 
 **Cost** The protocol between hosts is 5. A host that moves is heard once it has registered.
 

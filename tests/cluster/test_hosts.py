@@ -29,6 +29,7 @@ from rollbook.protocol.workers.worker import Worker
 from rollbook.server import filling
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
 from tests.support.http import bearer, fetch
+from tests.support.ports import port_block
 from tests.support.waiting import PATIENCE_S, until
 
 
@@ -354,6 +355,24 @@ def test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile(
         until(lambda: not book.status().problems(), cluster.logs)
         cluster.hosts[0].kill()
         checkpoint(cluster, "one-lost", host.workers[0])
+
+
+@pytest.mark.timeout(300)
+def test_a_copy_of_a_running_host_on_other_ports_does_not_take_its_place(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster, port_block() as port:
+        config, seats = load(cluster.dir / "rollbook.toml"), cluster.hosts[0].dir / "etcd-seats.json"
+        until(lambda: seats.exists() and "h0" in json.loads(seats.read_text())["sites"], cluster.logs)
+        (copy := tmp_path / "copy").mkdir()
+        shutil.copy(seats, copy)
+        hosts = [
+            msgspec.structs.replace(each, port=port + 20 * at, dir=str(copy))
+            for at, each in enumerate(config.hosts)
+        ]
+        (file := tmp_path / "copy.toml").touch(0o600)
+        file.write_bytes(msgspec.toml.encode(msgspec.structs.replace(config, hosts=hosts)))
+        command = [ROLLBOOK, "node", "--config", file, "--host", "h0"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert done.returncode == 1 and f"still runs at port {config.site('h0')[1]}" in done.stderr
 
 
 @contextmanager

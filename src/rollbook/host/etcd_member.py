@@ -37,6 +37,7 @@ from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.etcd_seen import last_seen
 from rollbook.config import Config, ConfigError, http_url
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory, write_private
 from rollbook.host.etcd_audit import Audit, contents
@@ -45,6 +46,7 @@ from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
 from rollbook.host.local_config import LOOPBACK
 from rollbook.host.process import child, send
+from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import beside
@@ -106,8 +108,17 @@ def require_same_ports(config: Config, host: str) -> None:
 def require_same_sites(config: Config, host: str) -> None:
     """A member can move only by joining the others afresh, so most of them must stay where they were."""
     seats = Seats(config, host)
-    moved = seats.readdressed
-    if host not in moved or len(moved) < 2 or not has_data(config, host):
+    if not (was := seats.readdressed.get(host)):
+        return
+    if asyncio.run(listens(config.peer_endpoint(keeper_name(host), was), if_silent=False)):
+        raise ConfigError(
+            f"Host {host} still runs at port {was[1]} of {was[0]}, where this directory was last used. "
+            "If this is a copy, it would take that host's place: save a checkpoint to an archive, and load "
+            "that into a new cluster. To move the host, stop it there first."
+        )
+    moved = {each: site for each, site in seats.readdressed.items() if each in seats.members}
+    recovering = paths.exists(survivor_marker(config, host))
+    if host not in moved or len(moved) < 2 or not has_data(config, host) or recovering:
         return
     urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]
     if not asyncio.run(_have_quorum(config, urls)):

@@ -104,13 +104,9 @@ class Seats:
 
     @property
     def readdressed(self) -> dict[str, Site]:
-        """The seats to which the file gives another address or port than they last had, with the latter."""
-        sites, known = self._config.sites(), self._known
-        return {
-            host: was
-            for host, was in known.sites.items()
-            if host in known.seats and sites.get(host, was) != was
-        }
+        """The hosts to which the file gives another address or port than they last had, with the latter."""
+        sites = self._config.sites()
+        return {host: was for host, was in self._known.sites.items() if sites.get(host, was) != was}
 
     def _urls(self) -> dict[str, tuple[str, str]]:
         sites = self._config.sites() | self._known.sites | {self._host: self._config.site(self._host)}
