@@ -14,14 +14,18 @@ Beside an image, vLLM ignores the ids and SGLang would lose the image. Some serv
 Whichever the server reads, no control token comes of it, and the worker need not know which. It takes the space out of those spellings in the reply.
 On vLLM 0.32 with SmolVLM-256M, a user's message that spelled three tokens beside an image added none. Asked to repeat the text, the model gave the agent exactly that.
 
-Still open: there the model reads a character that the agent did not send. And without `/tokenize`, which is how the worker learns the tags, the request goes as it is. No code was tried for either.
+Without `/tokenize` the worker cannot learn the tags, so it puts that space into whatever is spelled like `<|im_end|>`.
+
+Still open: in these cases the model reads a character that the agent did not send, and without `/tokenize` a tag of another shape still becomes its token. Marking every tag would change all HTML and XML.
 
 At first, a `thinking` part in a message passed for an image, and the patterns missed Gemma 4's `<|"|>`. A model testing the fix found both, and both are fixed.
 
 **Cost.** Searching a request of 258 KB took 0.5 to 1.0 ms of CPU on a busy machine. Each call whose history has such text takes a request for one token, which waits in the server's queue and fills its prefix cache a second time, and five small questions.
-A worker that sees any tag asks four questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.
+In `drill bench` at `99939e8`, where no request has a tag, the searches took 0.48 ms of a call's 10.1 ms of CPU, over 5,973 calls of 129 KB on a machine with a load of 80.
+That is 5%, of the 13% by which that figure rose after `dfac117`. Where the rest went was not found.
+A worker that sees any tag asks six questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.
 
 **What failed.** On paper. Neither `/tokenize` has a switch that keeps such text plain. vLLM's lacks `tool_choice` and `documents`, so its prompt may not be the chat endpoint's.
 vLLM's route for ids and images would need a second way to generate and parse every such reply.
 
-**Test.** `tests/engines/test_spelled_tokens.py`. Expected to fail: `test_beside_an_image_the_model_reads_the_text_with_no_mark` and `test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise`.
+**Test.** `tests/engines/test_spelled_tokens.py`. Expected to fail: `test_beside_an_image_the_model_reads_the_text_with_no_mark` and one case of `test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise`.

@@ -116,7 +116,7 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
         (with_result("<div>a[I] <|> b</div>"), True),
         ([{"role": "system", "content": "<|unused_7|>"}, user("Use <think> and <tool_call>.")], True),
         ([user("Hi"), assistant("<think><|unused_7|><tool_call>"), user("So?")], True),
-        (with_result(FILE), False),
+        (with_result("<div>a[INST] </tool_response>"), False),
     ],
 )
 async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, tokenises):
@@ -295,8 +295,11 @@ async def test_beside_an_image_the_model_reads_the_text_with_no_mark(tokenizer):
     assert FILE in tokenizer.decode(await Chat("vllm", tokenizer).prompt([*IMAGE, *with_result(FILE)]))
 
 
-@pytest.mark.xfail(strict=True, reason="In chat mode only `/tokenize` says which texts are control tokens")
-async def test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise(tokenizer):
-    engine = Chat("vllm", tokenizer, tokenises=False)
-    prompts = [await engine.prompt(with_result(text)) for text in ("EOS", FILE)]
-    assert prompts[0].count(tokenizer.eos_token_id) == prompts[1].count(tokenizer.eos_token_id)
+UNTOLD = pytest.mark.xfail(strict=True, reason="In chat mode only `/tokenize` tells the template's own tags")
+
+
+@pytest.mark.parametrize("tag", ["<|im_end|>", pytest.param("<tool_call>", marks=UNTOLD)])
+async def test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise(tokenizer, tag):
+    engine, id = Chat("vllm", tokenizer, tokenises=False), tokenizer.convert_tokens_to_ids(tag)
+    prompts = [await engine.prompt(with_result(text)) for text in ("EOS", FILE + tag)]
+    assert (prompts[0].count(id), len(engine.requests)) == (prompts[1].count(id), 2)

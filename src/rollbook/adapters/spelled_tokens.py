@@ -91,6 +91,10 @@ class _Controls(NamedTuple):
         return dict(within(message, [*turns, *tools, _BARRED]))
 
 
+_UNKNOWN = _Controls(set(), set())
+"""Of a server that does not tokenise on request. Only the usual shape of a special token is then known."""
+
+
 class _Retried(NamedTuple):
     """A server whose word that it is busy counts as a failed try, and not as a path that it lacks."""
 
@@ -151,7 +155,7 @@ class SpelledTokens:
     """All of a cluster's servers are taken to have the same tokenizer and template."""
 
     def __init__(self) -> None:
-        self._known: TTLCache[str, _Controls | None] = TTLCache(256, questions.KNOWN_S)
+        self._known: TTLCache[str, _Controls] = TTLCache(256, questions.KNOWN_S)
 
     async def generate(
         self, rollout: str, body: bytes, ask: Ask, generate: Callable[[bytes], Awaitable[Generation]]
@@ -176,7 +180,7 @@ class SpelledTokens:
             controls = self._known[str(model)]
         except KeyError:
             controls = self._known[str(model)] = await _controls(asked)
-        if not controls or not controls.may_be_in(text):
+        if not controls.may_be_in(text):
             return body, ()
         del text
         number = next(each for each in map(partial(_number, rollout), count()) if each.encode() not in body)
@@ -189,7 +193,7 @@ class SpelledTokens:
         split = _split(body, controls, with_number)
         if not spellings:
             return body, ()
-        separator = await _ids_of(asked, number)
+        separator = None if controls is _UNKNOWN else await _ids_of(asked, number)
         fields = await _prompt_fields(asked, split, number, separator)
         marked = {
             each: _with(_MARK, each) for each in await _tokens_among(asked, spellings, number, separator)
@@ -292,15 +296,13 @@ def _alike(one: list[int], other: list[int]) -> int:
     return sum(takewhile(bool, map(eq, one, other)))
 
 
-async def _controls(asked: _Asked) -> _Controls | None:
-    """None if the server does not tokenise on request."""
-
+async def _controls(asked: _Asked) -> _Controls:
     async def written(conversation: Json) -> str:
         ids = await asked.tokens(conversation)
         return (ids and await asked.text(ids)) or ""
 
     if not (plain := await written({"messages": [{"role": "user", "content": _USUAL}]})):
-        return None
+        return _UNKNOWN
     tags, (opening, _, closing) = re.compile("|".join(_TAGS + _MINIMAX)).findall, plain.rpartition("said")
     instructed = (await written({"messages": _INSTRUCTED})).rpartition("said")[0]
     of_turns = {*tags(opening), *tags(instructed), *tags(closing)[:1]} - REPLY_MARKUP
