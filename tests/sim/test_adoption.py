@@ -9,11 +9,12 @@ from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.workers.adoption import Adoption
-from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.attempt import Attempt, ClientLeft
 from rollbook.protocol.workers.orphans import Orphans
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
+from tests.sim.test_known_bugs import KnownBug, play
 
 script = Scripts()
 
@@ -100,6 +101,43 @@ async def an_adopter_leaves_long_after_the_pause(stage):
     client.tries[-1].leave("close")
     await asyncio.sleep(1)
     assert first.exchange.discarded_at < NEVER, "It went on."
+
+
+async def dropped_twice(stage, settles_in_s=0):
+    """The retry's connection goes once its shard has given it the generation, before its worker hears so."""
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot()
+    book = stage.cluster.keeper(stage.leader).replicas[0].log.book
+    orphan, retry = book.branch(client.prompt.rollout).calls[first.exchange.call], client.send()
+    while not orphan.adoption.adopter:
+        await asyncio.sleep(0.00001)
+    [attempt] = stage.program(retry.exchange.worker).session.attempts.values()
+    assert not attempt._told
+    settle = attempt._settle
+
+    async def settle_late():
+        await asyncio.sleep(settles_in_s)
+        await settle()
+
+    attempt._settle = settle_late
+    retry.drop("reset")
+    stage.cluster.lives[retry.exchange.worker].loop.call_soon(attempt.stop, ClientLeft())
+    await asyncio.sleep(1)
+    return client
+
+
+@script(Plant(Decision._settle, "if command.unheard", "if False"), "again")
+async def a_retry_is_dropped_as_it_arrives(stage):
+    (client := await dropped_twice(stage)).send()
+    assert await client.generations() == 1, "It was generated again."
+
+
+@script(Plant(Decision._settle, "if command.unheard", "if False"), "went on")
+async def the_trainer_abandons_a_call_whose_retry_was_dropped_as_it_arrived(stage):
+    client = await dropped_twice(stage)
+    await stage.requests.declare("abandon", client.prompt.rollout, None)
+    await asyncio.sleep(1)
+    assert client.tries[0].exchange.discarded_at < NEVER, "It went on."
 
 
 @script(Plant(Attempt._adopt, "self._gate.enter(self.id)", "self._gate._unstarted.add(self.id)"), "while c")
@@ -224,3 +262,14 @@ def test_a_script_passes_only_without_its_bug(function, undone, symptom, shape):
         assert perform(function, seed, **shape) is None, f"seed {seed}"
     failure = perform(function, 1, undone, **shape)
     assert failure and symptom in failure.message
+
+
+async def the_next_try_comes_before_the_shard_hears_of_that(stage):
+    (client := await dropped_twice(stage, settles_in_s=3)).send()
+    if await client.generations() > 1:
+        stage.world.fail("again", "It was generated again.")
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The shard takes the dropped retry to have it.")
+def test_a_generation_outlasts_a_retry_that_is_dropped_as_it_arrives_and_settled_late():
+    play(the_next_try_comes_before_the_shard_hears_of_that, "again")

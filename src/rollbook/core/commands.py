@@ -146,6 +146,8 @@ class Settle(Message):
     cause: str
     orphaned: Interruption | None = None
     """The worker has kept the generation, since this may be why the client left. `Keep` confirms that."""
+    unheard: bool = False
+    """The worker never heard that it may generate or adopt."""
 
 
 class Begin(Message):

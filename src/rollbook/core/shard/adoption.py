@@ -50,6 +50,13 @@ def leave_orphan(entry: Entry, call: Call, interruption: Interruption) -> None:
         entry.add(facts.Orphaned(call.rollout, call.id))
 
 
+def hand_back(entry: Entry, call: Call) -> None:
+    """It has ended before its worker heard of the generation that it was given, so that still waits."""
+    if not call.stored and (given := source(entry.book, call)):
+        entry.add(facts.Adopted(call.rollout, call.id, None))
+        entry.add(facts.Orphaned(call.rollout, given.call))
+
+
 def give_up(entry: Entry, call: Call) -> bool:
     """For the trainer's abandon or ending. Returns whether the call had left an orphan.
 

@@ -324,6 +324,8 @@ class Decision(Entry):
                 self._end_claim(call, UNSENT, "ledger_lost")
             if command.orphaned:
                 adoption.leave_orphan(self, call, command.orphaned)
+            if command.unheard:
+                adoption.hand_back(self, call)
         elif not self._knows(command.rollout, command.attempt):
             self.add(facts.Withdrawn(command.rollout, command.attempt))
         return adoption.verdict(self.book, command) if command.orphaned else Done()

@@ -165,7 +165,8 @@ class Attempt:
         if outcome is TAKEN:
             self._gate.taken(self.id)
             self._progressed.fire()
-        settle = commands.Settle(self._request.rollout, self.id, outcome, cause, self._orphaned)
+        unheard = not (self._told or self.replays)
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause, self._orphaned, unheard)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
             answer = await self._ledger.insist(self._shard, settle, self.timeline)
             if self._orphaned:
