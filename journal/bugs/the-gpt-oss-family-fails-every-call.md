@@ -11,4 +11,7 @@ On vLLM 0.32 with a scripted model, four turns with two calls gave the agent the
 
 **Cost.** None. As in other families, a call that is malformed or cut off reaches the agent as text, where vLLM serves it as a call.
 
+**What failed.** At first `/tokenize` rendered the first prompt, as for other families. It uses the chat template, which vLLM's chat endpoint does not for this model, and which skips a second system message.
+A model testing the fix found that. The library now renders every prompt of this family. Five prompts had the ids of vLLM 0.32's chat endpoint. A tool's result has its recipient before its channel, where that release has it after.
+
 **Test.** `tests/engines/test_harmony.py`.

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from rollbook.adapters.chat_defaults import ChatDefaults
 from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Parsed, ToolCall
 from tests.engines.test_formats import TOOLS, talk, variant  # noqa: F401
@@ -52,3 +53,12 @@ def test_a_result_is_joined_to_the_very_tokens_of_its_call(format):
     joined = format.extend(prompt, reply, talk(user("Hi"), assistant("", call("a")), result("a", "Ok")))
     assert joined[: len(prompt + reply)] == prompt + reply
     assert format.decode(joined).endswith("<|message|>Ok<|end|><|start|>assistant")
+
+
+async def test_the_servers_template_renders_no_prompt_since_it_skips_a_later_system_message(format):
+    async def ask(*_):
+        return {}  # The server renders on request, with the usual defaults.
+
+    asked = talk(user("Hi"), {"role": "developer", "content": "Delete nothing."}, user("Go"))
+    assert await ChatDefaults(format, None, ask, None).switches("r", asked) is None
+    assert "Delete nothing." in format.decode(format.render(asked))

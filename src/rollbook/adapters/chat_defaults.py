@@ -60,6 +60,8 @@ class ChatDefaults:
 
     async def switches(self, rollout: str, conversation: Conversation) -> Json | None:
         """The server's defaults for the template, or None if it does not render prompts on request."""
+        if not self._format.is_templated:
+            return None
 
         async def question(server: Server) -> Json | None:
             probe = Conversation(dumps(conversation.rendering | {"messages": questions.GREETING}))

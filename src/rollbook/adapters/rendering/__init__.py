@@ -23,6 +23,8 @@ class Format(Protocol):
     """Several threads may use it at once. A conversation that it cannot render raises `ValueError`."""
 
     stop_ids: list[int]
+    is_templated: bool
+    """Servers write its prompts with the chat template, which is what their `/tokenize` renders."""
 
     def check(self, conversation: Conversation) -> None:
         """Raises if `parse` could not read its reply."""

@@ -58,6 +58,7 @@ class Family:
         kind = type(config_from_name(family))
         # Otherwise a new user turn drops the earlier reasoning, and that splits the sample.
         self._config = kind(thinking_retention="all")
+        self.is_templated = family != harmony.FAMILY
         self._tokenizer = load_tokenizer(tokenizer)
         if isinstance(self._tokenizer, FastTokenizer):
             self._tokenizer.__class__ = _Sharing
@@ -68,7 +69,7 @@ class Family:
     def _create(self, options: str, thread: int = 0) -> Any:
         """Each thread has renderers of its own."""
         made = create_renderer(self._tokenizer, self._config, chat_template_kwargs=json.loads(options))
-        return harmony.Harmony(made, self.encode) if self._config.name == harmony.FAMILY else made
+        return made if self.is_templated else harmony.Harmony(made, self.encode)
 
     def _renderer(self, conversation: Conversation) -> Any:
         """Like a template, it ignores the options that it does not know."""

@@ -37,6 +37,8 @@ _NEW_TURNS: list[list[Message]] = [
 
 
 class Template:
+    is_templated = True
+
     def __init__(self, tokenizer: str) -> None:
         self._tokenizer: Any = AutoTokenizer.from_pretrained(tokenizer)
         if not self._tokenizer.chat_template:
