@@ -392,6 +392,54 @@ def test_a_half_loaded_checkpoint_whose_live_rollouts_are_lost_is_not_restored_u
     assert listing(arrived.cluster, arrived.path + ROWS) == listing(original.cluster, original.path + ROWS)
 
 
+def stuck_load(new_scene, location):
+    """Of a checkpoint with nothing live, and with ended and deleted rollouts that no digest counts."""
+    old, new = new_scene(), new_scene()
+    spoke, mute, deleted = (old.agents(8) for _ in range(3))
+    for agent in spoke + deleted:
+        agent.tell("finish", last_call=agent.turn()).ok()
+    for agent in mute:
+        agent.tell("cancel").ok()
+    old.cluster.post("/v1/rollouts/delete", rollouts=[each.rollout for each in deleted]).ok()
+    original = old.checkpoint().take()
+
+    def has_graves():
+        shutil.rmtree(location, ignore_errors=True)
+        save(original, location).ok()
+        [file] = files(location, "checkpoints/*.manifest")
+        parts = Archive(str(location)).decode(file.name, file.read_bytes(), Manifest).parts
+        return sum(len(list(forecast.digests_in(part))) for part in parts) == len(spoke + mute)
+
+    until(has_graves, "the deleted rollouts to be buried")
+    for pack in files(location, "data/*.pack"):
+        rot(pack)
+    keep_disk(new.cluster)
+    new.cluster.post(f"{original.path}/load", **{"from": str(location)}, whole=False).ok()
+    return Checkpoint(new, original.name), original, [each.rollout for each in spoke + mute + deleted]
+
+
+def served(cluster, rollouts):
+    body = {"model": "stub", "messages": [{"role": "user", "content": "late"}]}
+    return [each for each in rollouts if cluster.post(f"/r/{each}/v1/chat/completions", **body).status != 410]
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_load_that_outlasts_a_loss_brings_back_every_ended_id(new_scene, tmp_path, restored):
+    arrived, original, ended = stuck_load(new_scene, location := tmp_path / "archive")
+    if restored:
+        arrived.restore().ok()
+    lose_the_rest(arrived.cluster)
+    for pack in files(location, "data/*.pack"):
+        rot(pack)  # Back.
+    if restored:
+        load(arrived.scene, original, location).ok()
+    until(lambda: not arrived.show()["loading"], arrived.show)
+    arrived.restore().ok()
+    assert served(arrived.cluster, ended) == []
+    assert listing(arrived.cluster, arrived.path + ROWS) == listing(original.cluster, original.path + ROWS)
+    save(arrived.scene.checkpoint().take(), location).ok()
+
+
 @pytest.mark.parametrize("lost", ["ending", "call"])
 def test_a_save_takes_nothing_over_from_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path, lost):
     scene, location = new_scene(), tmp_path / "archive"

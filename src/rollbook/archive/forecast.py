@@ -26,6 +26,11 @@ def digests_in(part: Part) -> Iterator[bytes]:
     return (digests[at : at + DIGEST_BYTES] for at in range(0, len(digests), DIGEST_BYTES))
 
 
+def may_have_uncounted(part: Part) -> bool:
+    """Whether any of its ended rollouts may add nothing to its tally."""
+    return part.shares is None or not all(rows for rows, _ in _SHARE.iter_unpack(part.shares))
+
+
 def says(manifest: Manifest, part: Part, shards: int) -> bool:
     """Whether the manifest alone shows how the part's calls divide among this many shards."""
     return part.ended is not None and (part.shares is not None or len(manifest.checkpoint.cuts) % shards == 0)

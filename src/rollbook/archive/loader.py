@@ -37,6 +37,7 @@ WAITED_CALLS = 50_000
 """By default, a load with no more ended calls than this answers only once it has them all."""
 _RETRY_S = 5
 _ROUNDS_NOTED = 8
+_LOST = "checkpoint_lost"
 
 
 class Loader:
@@ -81,6 +82,7 @@ class Loader:
         reading = await self._view.read(name, timeline=timeline)
         found = _present(manifest, reading.run, reading.stored)
         lost = found if found and not found.rest and not await self._is_sound(found) else None
+        was_loading = found and found.rest
 
         def begin(run: Run, stored: Checkpoint | None) -> Change | None:
             latest = _present(manifest, run, stored)
@@ -98,7 +100,10 @@ class Loader:
             )
         reading = await self._view.update(begin, name, timeline=timeline)
         if (found := _present(manifest, reading.run, reading.stored)) and found != lost:
-            return await self._load_rest(found) if whole else found
+            found = await self._load_rest(found) if whole else found
+            if was_loading and not found.rest and _LOST in await self._answers(commands.FindCut(found.scope)):
+                return await self._load(job)
+            return found
         begun = retention.load_under_way(reading.run, manifest.loaded)
         assert begun
         metadata = (await archive.checkpoint(manifest)).metadata
@@ -111,8 +116,8 @@ class Loader:
         return await self._seal(manifest, begun, location, lost)
 
     async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
-        cuts = await self._cuts(commands.CountLoaded(begun.scope)) if begun else ()
-        rows_in, live_first = files.total(cuts).rows, bool(begun and begun.rest)
+        counts = await self._answers(commands.CountLoaded(begun.scope)) if begun else []
+        rows_in, live_first = _total(counts).rows, bool(begun and begun.rest)
         await fitting.require_room(self._worker.process, archive, manifest, rows_in, live_first=live_first)
 
     async def _is_sound(self, checkpoint: Checkpoint) -> bool:
@@ -134,6 +139,22 @@ class Loader:
         ledger = (await self._worker.enrolled()).ledger
         answers = await every(ledger.ask(shard, command, 0) for shard in ledger.shards)
         return tuple(cut for cut in answers if isinstance(cut, commands.Cut))
+
+    async def _answers(self, command: commands.Command) -> list[commands.Cut | str]:
+        """Each shard's cut, or the code by which it says that it has lost it or has it still to come."""
+        ledger = (await self._worker.enrolled()).ledger
+
+        async def ask(shard: int) -> commands.Cut | str:
+            try:
+                cut = await ledger.ask(shard, command, 0)
+            except ApiError as error:
+                if error.code not in (_LOST, commands.LOADING.code):
+                    raise
+                return error.code
+            assert isinstance(cut, commands.Cut)
+            return cut
+
+        return await every(map(ask, ledger.shards))
 
     async def _load_live(self, manifest: Manifest, loaded: Checkpoint, location: str) -> Checkpoint:
         await self._import(loaded, location, [part for part in manifest.parts if part.ended is None])
@@ -182,6 +203,11 @@ class Loader:
                 further = replace(rest, loaded=rest.loaded + len(parts), problem=None)
                 loaded = await self._note(manifest, replace(loaded, rest=further))
                 continue
+            if _LOST in await self._answers(commands.CountLoaded(loaded.scope)):
+                if rest.all_parts:
+                    return await self._seal_as_lost(manifest, loaded)
+                return await self._start_again(manifest, loaded, rest)
+            await self._import_uncounted(manifest, loaded, rest.location, errands)
             try:
                 loaded = await self._seal(manifest, loaded, rest.location)
             except Damaged:  # `rollbook recover` may have lost parts that were in.
@@ -189,6 +215,24 @@ class Loader:
                 if rest.all_parts:
                     raise
         return loaded
+
+    async def _import_uncounted(
+        self, manifest: Manifest, loaded: Checkpoint, location: str, errands: Errands
+    ) -> None:
+        """No digest would show that `rollbook recover` had lost these. `Expect` follows the live parts."""
+        parts = list(filter(forecast.may_have_uncounted, _ended(manifest)))
+        if _LOST in await self._answers(commands.FindCut(loaded.scope)):
+            parts += [part for part in manifest.parts if part.ended is None]
+        await self._import(loaded, location, parts, len(self._view.run.hosts), errands, uncounted=True)
+
+    async def _seal_as_lost(self, manifest: Manifest, loaded: Checkpoint) -> Checkpoint:
+        """A shard that lost the load and then followed a restore of it takes no more. Only a new load can."""
+        logger.error("A shard has lost checkpoint %s. Load it again.", loaded.name)
+        answers = await self._answers(commands.Freeze(loaded.scope))
+        cuts = [each if isinstance(each, commands.Cut) else commands.Cut(0, Tally()) for each in answers]
+        # The total still tells which checkpoint it is.
+        cuts[answers.index(_LOST)] = commands.Cut(0, files.total(manifest.checkpoint.cuts) + -_total(answers))
+        return await self._note(manifest, replace(loaded, cuts=tuple(cuts), rest=None))
 
     async def _start_again(self, manifest: Manifest, loaded: Checkpoint, rest: Rest) -> Checkpoint:
         """The shards pass over what they have."""
@@ -202,8 +246,11 @@ class Loader:
         parts: list[Part],
         width: int | None = None,
         errands: Errands | None = None,
+        *,
+        uncounted: bool = False,
     ) -> None:
-        jobs = [LoadPart(location, (files.manifest_file(loaded.name),), loaded.scope, part) for part in parts]
+        witness = (files.manifest_file(loaded.name),)
+        jobs = [LoadPart(location, witness, loaded.scope, part, uncounted) for part in parts]
         errands = errands or Errands(self._worker)
         try:
             await errands.share(jobs, width)
@@ -296,6 +343,10 @@ def _present(manifest: Manifest, run: Run, stored: Checkpoint | None) -> Checkpo
         message = f"This cluster has another checkpoint named {name}, which is {latest.state}."
         raise ApiError(409, "name_taken", message)
     return latest
+
+
+def _total(answers: list[commands.Cut | str]) -> Tally:
+    return files.total(each for each in answers if isinstance(each, commands.Cut))
 
 
 def _ahead(found: Checkpoint, loaded: Checkpoint) -> bool:

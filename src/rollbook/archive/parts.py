@@ -85,6 +85,8 @@ class SaveGraves(Job):
 class LoadPart(Job):
     scope: Scope
     part: Part
+    uncounted: bool = False
+    """Only the rollouts that add nothing to its tally."""
 
 
 class SaveWhole(Job):
@@ -277,7 +279,10 @@ async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes
 
 async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
     archive, timeline = Archive(job.location), job.scope.timeline
-    pieces = [piece for rollout in await archive.rollouts(job.part) for piece in _pieces(rollout)]
+    rollouts = await archive.rollouts(job.part)
+    if job.uncounted:
+        rollouts = [each for each in rollouts if all(call.unconfirmed for call in each.calls)]
+    pieces = [piece for rollout in rollouts for piece in _pieces(rollout)]
 
     async def send(shard: int, own: list[SavedRollout], rows: dict[str, bytes]) -> None:
         for batch in batches(own, _weight, COMMAND_BYTES, COMMAND_CALLS):

@@ -28,9 +28,9 @@ def answer(book: Book, query: commands.Query) -> Answer:
     if isinstance(query, commands.ListReplies):
         return replies.sent(book, query)
     if isinstance(query, commands.CountLoaded):
-        frozen = book.summary.timelines.get(query.scope.timeline) or Timeline()
-        gone = missing_seal(book, query.scope) if frozen.released else None
-        return gone or commands.Cut(0, frozen.tally(query.scope.epoch))
+        frozen = book.summary.timelines.get(query.scope.timeline)
+        gone = missing_seal(book, query.scope) if frozen and not frozen.loading else None
+        return gone or commands.Cut(0, (frozen or Timeline()).tally(query.scope.epoch))
     refusal = missing_seal(book, query.scope) if query.scope else None
     if refusal is commands.LOADING and _needs_no_ended(book, query):
         refusal = None
