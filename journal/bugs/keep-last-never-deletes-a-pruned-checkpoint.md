@@ -6,11 +6,13 @@
 
 **Cause.** The newest checkpoint in the archive stands in for a pruned one. There was a newer one at every request, whose reading had only just begun.
 
-**Fix.** A stand-in whose reading has begun is tried first. That is enough if the prune keeps two, or comes after `keep_last`.
+**Fix.** A stand-in whose reading has begun is tried first. That is enough if the prune keeps two, or comes after `keep_last`. Otherwise the one copy that has been read is gone by the
+next request. The answer then says `outrun`, and the client's `keep_last` asks again until the new reading has ended.
+
+**Cost.** In that order of steps, every other `keep_last` waits for one reading, as the prune before it does.
 
 **What failed.** A prune's note named the checkpoint that it had just read, and that counted for an hour. It [lost a checkpoint](old-reading-overrules-damage.md), and was undone.
 
-**What is left.** The case above is open: the one copy that has been read is gone by the next request. The reading of a stand-in that has gone must not count. Keeping results by part would
-put day-old readings under every new checkpoint, and a `keep_last` that waited would hold up training.
+Nor may the reading of a stand-in that has gone count, and keeping results by part would put day-old readings under every new checkpoint.
 
-**Test.** `tests/archives/test_custody.py`, `test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one`. `test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one` is expected to fail.
+**Test.** `tests/archives/test_custody.py`: `test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one` and `test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one`.

@@ -7,7 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -167,17 +167,6 @@ async def test_a_prunes_reading_does_not_stand_for_a_deletions(new_scene, tmp_pa
     assert [await archive.verdict() for _ in range(2)] == ["archive_damaged", "archive_unread"]
 
 
-@pytest.mark.xfail(strict=True, reason="Each prune drops the only copy that has been read.")
-async def test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one(new_scene, tmp_path, monkeypatch):
-    archive, verdicts = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch), []
-    for _ in range(3):
-        archive.take()
-        await archive.prune("--keep", 1)
-        verdicts.append(await archive.verdict())
-        await archive.finish()
-    assert "saved" in verdicts
-
-
 async def test_damage_voids_an_earlier_reading_of_the_same_files(new_scene, tmp_path, monkeypatch):
     slow = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
     await slow.prune("--drop", slow.taken[0])
@@ -201,7 +190,7 @@ async def test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one(new_sc
     newest = archive.take()
     assert await archive.verdict() == "saved"
     await archive.prune("--drop", archive.taken[2], "--drop", archive.taken[1])
-    assert await archive.verdict() == "archive_unread", f"Nobody has read {newest}."
+    assert await archive.verdict() == "reading_outrun", f"Nobody has read {newest}."
 
 
 def asking(slow, monkeypatch, first):
@@ -368,3 +357,31 @@ async def test_the_client_waits_for_a_slow_reading_of_what_it_deletes(new_scene,
     else:
         await book.delete_checkpoint(checkpoint.name)
     assert len(told) == 2 and scene.cluster.get(checkpoint.path).status == 404
+
+
+@pytest.mark.timeout(300)
+async def test_a_checkpoint_goes_though_each_prune_keeps_only_an_unread_one(new_scene, tmp_path):
+    """No reading can end before the client has had an answer. It waits only once that has been in vain."""
+    location = tmp_path / "archive"
+    scene = new_scene(options=["--archive", location])
+    book, taken, outcomes = (
+        AsyncRollbook(scene.cluster.workers, token=scene.cluster.token),
+        [saved(scene, location).name],
+        [],
+    )
+    request, leases = book._transport.request, ExitStack()
+
+    async def releasing(method, path, *rest, **options):
+        try:
+            return await request(method, path, *rest, **options)
+        finally:
+            if path.endswith("/delete"):
+                leases.close()
+
+    book._transport.request = releasing
+    for _ in range(2):
+        taken.append(saved(scene, location).name)
+        rollbook("archive", "prune", location, "--keep", 1)
+        leases.enter_context(unopenable(*files(location, "data/*.metadata")))
+        outcomes.append({each.name: each.reason or each.state for each in await book.keep_last(1)})
+    assert outcomes == [{taken[0]: "archive_unread"}, dict.fromkeys(taken[:2], "deleted")]

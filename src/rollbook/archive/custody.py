@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import DAMAGE, Archive, Manifest, manifest_file
 from rollbook.archive.parts import FindSaved, ListDamage, Moved
-from rollbook.archive.readback import UNREAD, has_begun, is_stuck, read_back
+from rollbook.archive.readback import UNREAD, begun, has_begun, is_stuck, read_back
 from rollbook.archive.upkeep import survey
 from rollbook.core import commands
 from rollbook.core.cluster import retention
@@ -24,6 +24,8 @@ _LOOK_S = 3
 _REQUEST_S, _ERRAND_S = 20, 8
 """How long a request, and another host that helps it, wait for readings. A client waits 35 s."""
 _OUTAGE, _DAMAGED, _STUCK = "archive_unavailable", "archive_damaged", "reading_stuck"
+_OUTRUN = "reading_outrun"
+_READING = _OUTRUN, UNREAD
 
 
 class Custody:
@@ -38,6 +40,8 @@ class Custody:
         self._began = now()
         self.unread: set[str] = set()
         """The checkpoints whose copies are still being read."""
+        self.outrun = False
+        """A prune has dropped a copy that was read for one of those, as the next may do to this one."""
 
     async def why_unsaved(self, run: Run, checkpoint: Checkpoint) -> str:
         """It looks in the archive, which may have been lost since the run's record was written.
@@ -52,7 +56,7 @@ class Custody:
         if isinstance(first := await self._ask_first(run, job), Ran):
             return ""
         heard = [first.error()] if first else []
-        if first and first.code == UNREAD:
+        if first and first.code in _READING:
             error = first.error()
         if not error:
             try:
@@ -62,19 +66,20 @@ class Custody:
                 error = failure
                 self._outage = error if error.code == _OUTAGE else None
         heard.append(error)
-        if not self._others_fail and error.code != UNREAD and now() < self._began + _REQUEST_S:
+        if not self._others_fail and error.code not in _READING and now() < self._began + _REQUEST_S:
             replies = (await self._errands.ask_others(_doubting(job, heard), _ERRAND_S + _LOOK_S)).values()
             refusals = [each.error() for each in replies if isinstance(each, commands.Refused)]
             found = any(isinstance(reply, Ran) for reply in replies)
-            if found and not any(each.code in (_DAMAGED, UNREAD) for each in refusals):
+            if found and not any(each.code in (_DAMAGED, *_READING) for each in refusals):
                 return ""
             if not found and (len(refusals) < len(replies) or any(each.code == _OUTAGE for each in refusals)):
                 self._others_fail = True
             heard += refusals
-        error = next((e for code in (_DAMAGED, UNREAD, _STUCK) for e in heard if e.code == code), error)
-        if error.code in (UNREAD, _STUCK):
+        error = next((e for code in (_DAMAGED, *_READING, _STUCK) for e in heard if e.code == code), error)
+        self.outrun |= error.code == _OUTRUN
+        if error.code in (*_READING, _STUCK):
             self.unread.add(checkpoint.name)
-        if error.code in ("not_saved", _DAMAGED, UNREAD, _STUCK):
+        if error.code in ("not_saved", _DAMAGED, *_READING, _STUCK):
             return error.message
         return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {error.message}"
 
@@ -128,9 +133,18 @@ async def find_saved(
         except ApiError as error:
             if error.code == UNREAD and was_stuck and is_stuck(archive):
                 raise ApiError(409, _STUCK, error.message) from error
+            if error.code == UNREAD and _was_outrun(job.checkpoint, manifests, archive):
+                raise ApiError(409, _OUTRUN, error.message) from error
             raise
     what = f"Checkpoint {job.checkpoint.name} cannot be found whole in the cluster's archive."
     raise ApiError(409, _DAMAGED, f"{what} {errors[0].message} Save it again.")
+
+
+def _was_outrun(checkpoint: Checkpoint, stand_ins: list[Manifest], archive: Archive) -> bool:
+    """Whether it was pruned, and so was a newer one that this worker had begun to read."""
+    names = {each.checkpoint.name for each in stand_ins}
+    gone = (each.checkpoint for each in begun(archive) if each.checkpoint.name not in names)
+    return checkpoint.name not in names and any(_date(each) > _date(checkpoint) for each in gone)
 
 
 async def _damaged_after(moment: float, errands: Errands, archive: Archive, manifest: Manifest) -> bool:

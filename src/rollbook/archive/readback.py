@@ -79,6 +79,11 @@ def has_begun(archive: Archive, manifest: Manifest) -> bool:
     return _key(manifest) in _readers[archive.location].readings
 
 
+def begun(archive: Archive) -> list[Manifest]:
+    """All of which `has_begun` is true, including any that have since left the archive."""
+    return [each.manifest for each in _readers[archive.location].readings.values()]
+
+
 def damage_met(location: str) -> dict[str, float]:
     """By file, how many seconds ago. It is kept until no reading from before it can be."""
     reader = _readers[location]

@@ -517,11 +517,21 @@ class AsyncRollbook(ClientBase):
         if dry_run:
             return await self._delete("checkpoints", [body])
         # They are deleted by name, since a repeat after a lost answer would no longer find them.
-        epochs, planned = await self._epochs(), await self._delete("checkpoints", [body])
+        epochs, planned = await self._epochs(), await self._plan_deletion(body)
         spare = {each.name: each for each in planned if each.state == "deleted" and each.name in epochs}
         done = await self._delete_checkpoints(list(spare), epochs, force, dry_run)
         outcomes = spare | {each.name: each for each in (*planned, *done) if each.state == "kept"}
         return [outcomes[each.name] for each in planned if each.name in outcomes]
+
+    async def _plan_deletion(self, body: dict[str, Any]) -> list[Deletion]:
+        """It waits for a reading of the archive only if a prune has already made one useless."""
+        for _ in range(_READ_BACK_TRIES):
+            _, answer = await self._transport.request(
+                "POST", "/v1/checkpoints/delete", body | {"request_id": uuid.uuid4().hex}
+            )
+            if not answer.get("outrun"):
+                break
+        return [parse(Deletion, each) for each in answer["results"]]
 
     async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
         bodies = (body | {"request_id": uuid.uuid4().hex} for body in bodies)

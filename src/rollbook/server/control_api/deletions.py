@@ -16,23 +16,24 @@ from rollbook.server.control_api.request import Request
 
 async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
-    deleter, unread = await _checkpoint_deleter(request, body)
+    deleter, custody = await _checkpoint_deleter(request, body)
     outcome = await deleter.delete(Target(request.checkpoint, body.epoch))
     await deleter.conclude()
-    _unless_kept(_told(outcome, unread))
+    _unless_kept(_told(outcome, custody))
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
 async def checkpoints(request: Request) -> dict[str, Any]:
     body = await request.body(forms.DeleteCheckpoints)
-    deleter, unread = await _checkpoint_deleter(request, body)
+    deleter, custody = await _checkpoint_deleter(request, body)
     if body.keep_last:
         outcomes = await deleter.keep_last(body.keep_last, body.prefix)
     else:
         names = _distinct("checkpoint", body.names or [])
         outcomes = [await deleter.delete(Target(name, body.epochs.get(name))) for name in names]
     await deleter.conclude()
-    return {"results": [_told(each, unread) for each in outcomes], "dry_run": body.dry_run}
+    answer = {"results": [_told(each, custody) for each in outcomes], "dry_run": body.dry_run}
+    return answer | {"outrun": True} if custody and custody.outrun else answer
 
 
 async def rollout(request: Request) -> dict[str, Any]:
@@ -49,8 +50,7 @@ async def rollouts(request: Request) -> dict[str, Any]:
 
 async def _checkpoint_deleter(
     request: Request, body: forms.DeleteCheckpoint | forms.DeleteCheckpoints
-) -> tuple[CheckpointDeleter, set[str]]:
-    """With the set that will have those whose copies are still being read."""
+) -> tuple[CheckpointDeleter, Custody | None]:
     await request.worker.enrolled()  # Until then, the control store may be an old one.
     location = request.config.archive
     custody = Custody(request.worker, location) if location and not body.force else None
@@ -61,12 +61,12 @@ async def _checkpoint_deleter(
         timeline=body.timeline,
         request=request.identity(body),
     )
-    return deleter, custody.unread if custody else set()
+    return deleter, custody
 
 
-def _told(outcome: Outcome, unread: set[str]) -> Outcome:
+def _told(outcome: Outcome, custody: Custody | None) -> Outcome:
     """A client can tell that it need only ask again."""
-    waits = outcome.reason == "not_saved" and outcome.name in unread
+    waits = outcome.reason == "not_saved" and custody and outcome.name in custody.unread
     return replace(outcome, reason=UNREAD) if waits else outcome
 
 

@@ -60,6 +60,7 @@ class RolloutDeleted(Deleted):
 class Deletions(Struct):
     results: list[records.Deletion]
     dry_run: bool
+    outrun: bool = False
 
 
 class Unreached(records.Checkpoint):
