@@ -260,6 +260,20 @@ def test_verl_keeps_a_prompt_that_ends_after_its_queue_was_saved(new_job, model)
     assert graded <= finished
 
 
+def test_verl_keeps_the_ending_of_a_prompt_that_ends_before_its_queue_is_saved(new_job, model):
+    job = new_job("verl", 8)
+    settings = "trainer.total_training_steps=2", "++rollbook.save_every_s=6000"
+    command = verl(job, model, "trainer.v1.trainer_mode=colocate_async", *settings)
+
+    job.start(*command, stuck=range(3, 8), GRADED="[0]", SLOW_WEIGHTS="1")
+    job.wait_for(lambda: saved_step(job) == "1")
+    job.kill()
+    job.book.restore(json.loads((job.checkpoints / "global_step_1/rollbook.json").read_text())["checkpoint"])
+    graded = {each["rollout"] for each in job.notes(0, "grading")}
+    assert len(graded) == GROUP
+    assert graded <= {each.rollout for each in job.book.endings() if each.state == "finished"}
+
+
 def test_verl_stops_if_its_reward_function_raises(new_job, model):
     job = new_job("verl", 8)
     rewards = f"reward.custom_reward_function.path={PROGRAMS / 'watched_agent.py'}"

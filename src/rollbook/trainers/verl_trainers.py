@@ -102,7 +102,19 @@ class _WithRunner(PPOTrainer):
         self._waiting_at_save = set(_waiting())
         self._forget_finished()
         self._tell("save", self._folder(), self.global_steps)
-        super()._save_checkpoint()
+        save_queue = transfer_queue.save_checkpoint
+
+        def save_queue_and_endings(*arguments: Any, **options: Any) -> None:
+            """A resumed job never asks again for a prompt that ended while the weights were written."""
+            save_queue(*arguments, **options)
+            if self.config.rollbook.get("keep_rollouts"):
+                self._tell("save", self._folder(), self.global_steps)
+
+        transfer_queue.save_checkpoint = save_queue_and_endings  # Before verl marks its checkpoint as whole.
+        try:
+            super()._save_checkpoint()
+        finally:
+            transfer_queue.save_checkpoint = save_queue
         saved.forget_starts(self._directory)
         if paths.exists(self._folder() / "actor"):  # Of an old step, verl removes only the weights.
             for folder in paths.inside(self._directory, "global_step_*"):

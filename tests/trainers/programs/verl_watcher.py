@@ -13,7 +13,7 @@ from watched_agent import GRADED, note
 FIELDS = ["input_ids", "response_mask", "rollout_log_probs", "old_log_probs", "rm_scores", "advantages"]
 FIELDS += ["extra_fields"]
 update_actor, warm_up = PPOTrainer._update_actor, PPOTrainer._add_async_warmup_batches
-dispatch = AgentLoopManagerTQ.generate_sequences
+dispatch, save_queue = AgentLoopManagerTQ.generate_sequences, transfer_queue.save_checkpoint
 
 
 def noted_update(trainer, batch, metrics):
@@ -55,15 +55,27 @@ def noted_warm_up(trainer, batches):
     return warm_up(trainer, batches)
 
 
+def end_first_prompt():
+    Path(os.environ["NOTES"], "graded").touch()
+    deadline = time.monotonic() + 600
+    while prompts()["step1-0"]["status"] != "finished":
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def save_queue_late(*arguments, metadata):
+    if metadata["global_steps"] == 1:
+        end_first_prompt()
+    return save_queue(*arguments, metadata=metadata)
+
+
 class Watcher(CheckpointCallback):
     def __init__(self, config):
         PPOTrainer._update_actor, PPOTrainer._add_async_warmup_batches = noted_update, noted_warm_up
         AgentLoopManagerTQ.generate_sequences = noted_dispatch
+        if "SLOW_WEIGHTS" in os.environ:  # The first prompt ends while they are written.
+            transfer_queue.save_checkpoint = save_queue_late
 
     def on_save(self, global_step, **_):
         if GRADED and global_step == 1:  # The first prompt ends between the save and the end of the step.
-            Path(os.environ["NOTES"], "graded").touch()
-            deadline = time.monotonic() + 600
-            while prompts()["step1-0"]["status"] != "finished":
-                assert time.monotonic() < deadline
-                time.sleep(0.1)
+            end_first_prompt()
