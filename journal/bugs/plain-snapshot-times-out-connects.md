@@ -10,5 +10,6 @@ With 100 agents, snapshots of 7 s and `snapshots_at_once` of 1, 2 or 8, no call 
 **Fix.** Open. The SDK's retry covers it.
 
 **What failed.** [Threads](plain-snapshots-refuse-every-save.md) saved the wrong state. Stopping the loop's clock was considered and not built: uvloop, which a trainer may install, keeps its timers in libuv.
+Nor does a loop know a timeout from a heartbeat. In a roll of such snapshots its clock would stand nearly still for minutes, and an agent that renews its sandbox's lease would lose it.
 
 **Test.** `tests/trainers/test_saving.py`, `test_a_connect_outlasts_a_plain_snapshot`, is expected to fail.

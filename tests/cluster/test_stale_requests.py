@@ -235,6 +235,22 @@ def test_a_late_copy_of_a_refused_load_loads_nothing(scene, tmp_path, refused, l
     assert load(late).ok()["state"] == "committed"
 
 
+@pytest.mark.parametrize(("first", "late"), [("first", "first"), ("after::repeat", "after::first")])
+def test_a_late_copy_of_a_load_brings_back_no_deleted_checkpoint(scene, tmp_path, first, late):
+    checkpoint, archive = scene.checkpoint().take(), str(tmp_path / "archive")
+
+    def load(request_id):
+        return scene.cluster.post(f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
+
+    scene.cluster.post(f"{checkpoint.path}/save", to=archive).ok()
+    scene.cluster.request("DELETE", checkpoint.path).ok()
+    assert [load(each).ok()["state"] for each in (first, late)] == ["committed"] * 2
+    scene.cluster.request("DELETE", checkpoint.path).ok()
+    assert load(late).error == (409, "request_spent")
+    assert scene.cluster.get(checkpoint.path).status == 404
+    assert Rollbook.from_dir(scene.cluster.dir).load(checkpoint.name, archive).state == "committed"
+
+
 def uncut_roll(scene):
     """Returns its checkpoint, and a function that cuts every rollout."""
     checkpoint, cluster = scene.checkpoint(), scene.cluster

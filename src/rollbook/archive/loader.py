@@ -24,7 +24,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.tally import Tally
 from rollbook.protocol.control import records
 from rollbook.protocol.control.metadata import Metadata
-from rollbook.protocol.control.restoring import note_refusal
+from rollbook.protocol.control.restoring import note_refusal, spend
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
@@ -63,6 +63,8 @@ class Loader:
             elif request_id:
                 await note_refusal(self._view, guard, error, timeline)
             raise
+        if request_id:  # Or a late copy would undo the checkpoint's deletion.
+            await spend(self._view, guard, timeline)
         assert moved.loaded
         return moved.loaded
 
@@ -86,7 +88,7 @@ class Loader:
 
         def begin(run: Run, stored: Checkpoint | None) -> Change | None:
             latest = _present(manifest, run, stored)
-            if not latest or latest == lost or latest.rest:
+            if not latest or latest == lost or _redirected(run, latest, location):
                 job.guard.require(run)
             if latest and latest != lost:
                 return _redirected(run, latest, location)

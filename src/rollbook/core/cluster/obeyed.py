@@ -26,13 +26,13 @@ _ORDERED = re.compile(r"after:([0-9a-f]*):(.*)", re.DOTALL)
 class Spent(ApiError):
     def __init__(self, next_id: str | None = None) -> None:
         which = "like this one, since its id was drawn," if next_id else "with this `request_id`"
-        super().__init__(409, "request_spent", f"A request {which} has been refused.")
+        super().__init__(409, "request_spent", f"A request {which} has had its answer.")
         self.next_id = next_id
         """A sender that still waits asks again with this. Nobody does so for a late copy."""
 
 
 class Guard(Struct, frozen=True):
-    """Keeps a commit, a restore or a load from acting once it has been refused.
+    """Keeps a commit, a restore or a load from acting once it has been refused, or a load once it is done.
 
     Its repeat may come from another program, with another id. So an ordered id is spent by any later refusal
     about the same subject.
@@ -55,7 +55,7 @@ class Guard(Struct, frozen=True):
         """It is noted right after the subject's latest refusal."""
         return f"latest refusal {self.subject}"
 
-    def refusing(self, run: Run) -> Change | None:
+    def spending(self, run: Run) -> Change | None:
         if not (noted := obeying(run, self.refusal)):
             return None
         assert noted.run

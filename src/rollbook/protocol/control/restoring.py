@@ -58,7 +58,11 @@ async def restore(
 async def note_refusal(view: View, guard: Guard, error: ApiError, timeline: int | None) -> None:
     """Before the answer, so that no other copy acts after it."""
     if error.status != 503 and not isinstance(error, Spent):
-        await view.update(lambda run, _: guard.refusing(run) if timeline in (None, run.timeline) else None)
+        await spend(view, guard, timeline)
+
+
+async def spend(view: View, guard: Guard, timeline: int | None) -> None:
+    await view.update(lambda run, _: guard.spending(run) if timeline in (None, run.timeline) else None)
 
 
 def _require_new(run: Run, name: str, request_id: str | None) -> None:

@@ -271,7 +271,7 @@ class Roller:
         def note(run: Run, _: object) -> Change | None:
             nonlocal held
             held = holds(run)
-            return guard.refusing(run) if held else None
+            return guard.spending(run) if held else None
 
         await self._view.update(note)
         return held
