@@ -8,11 +8,14 @@ A save had always done so, but slime's jobs lost nothing before [they swept](job
 **Cause.** Every rollout of the directory that no task had was taken for a killed job's. Nothing recorded that one was to be kept.
 
 **Fix.** A job that keeps nothing ends its rollouts' ids in `.tmp`, and later jobs delete only those. They still end every live one. A job that keeps its rollouts, and resumes one with such an id,
-cancels an empty rollout with that id and `.kept`. Every job that can see the one sees the other, and checkpoints, restores and archives carry both. A sweep that fails is tried again in the background, as a save is.
+lists it in `_rollbook-kept`, in its own directory and the folder's. It also cancels an empty rollout whose id goes on with `.kept-`, at the restore and again once the rollout has ended. Every job that can see the one sees the other, and checkpoints, restores and archives carry both. A sweep that fails is tried again in the background, as a save is.
 
-**Cost.** What a killed job of an earlier release left is ended, but not deleted. `follow` and `endings` show the marks, as cancelled rollouts with no sample.
+**Cost.** What a killed job of an earlier release left is ended, but not deleted. `follow` and `endings` show the marks, as cancelled rollouts with no sample. A job that keeps its rollouts may write the list outside its own directory.
 
-**What failed.** The resumed ids were first listed in a file, `_rollbook-kept`, in the job's directory, and then in the folder's directory too. After a move, neither is the one that began them. That file is still read.
+**What failed.** The lists alone: after a move, neither directory is the one that began the rollouts. One mark alone: a tester's `rollout delete --ended` took it while its rollout was live.
+
+**Still open.** If the folder was moved, the first mark is deleted and the job is killed before the rollout ends, nothing is left to spare it. Anything in the ledger that is ended can be deleted,
+and a live mark would hold up every roll (`test_so_are_those_whose_marks_were_deleted_with_the_ended_rollouts`).
 
 **Not chosen.** Sparing only finished rollouts, or marking an ending's metadata, would still delete the kept ones that were stopped, had failed or had ended before the checkpoint.
 

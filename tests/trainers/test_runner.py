@@ -455,7 +455,33 @@ def test_so_are_those_that_it_resumed_and_never_finished(small_cluster, book, tm
     assert [known(book, old.episodes[name][0].rollout) for name in names] == [True, True, True]
 
 
-def test_so_are_those_that_an_earlier_release_listed(launch, book, tmp_path):
+UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither a mark nor a list is left.")
+
+
+@pytest.mark.parametrize(
+    ("moved", "end"),
+    [(False, "killed"), (True, "finished"), (True, "released"), pytest.param(True, "killed", marks=UNMARKED)],
+)
+def test_so_are_those_whose_marks_were_deleted_with_the_ended_rollouts(
+    small_cluster, book, tmp_path, moved, end
+):
+    first, folder = tmp_path / "first", tmp_path / "first" / "1"
+    with Runner(small_cluster.dir, old := Chatter(stuck=["slow"]), first) as runner:
+        get_stuck(runner, old, "slow")
+        runner.save(folder, 1)
+    with Runner(small_cluster.dir, Chatter(), tmp_path / "second", keep_rollouts=True) as runner:
+        runner.restore(folder.rename(tmp_path / "1") if moved else folder, 1)
+        book().delete_rollouts([each.rollout for each in book().endings()])
+        if end == "finished":
+            run(runner, "slow")
+        elif end == "released":
+            runner.release(["slow"])
+    with Runner(small_cluster.dir, Chatter(), first) as runner:
+        runner.sweep()
+    assert known(book, old.episodes["slow"][0].rollout)
+
+
+def test_so_are_those_that_the_directory_lists(launch, book, tmp_path):
     with launch(old := Chatter(stuck=["listed", "other"])) as runner:
         get_stuck(runner, old, "listed", "other")
     listed, other = (old.episodes[name][0].rollout for name in ("listed", "other"))

@@ -173,7 +173,9 @@ class Runner:
         await stopped
         ended = {task.progress.rollout for task in tasks if task.ended}
         ended.update(rollout for task in tasks for rollout in task.failed)
-        await self._job.discard({task.progress.rollout for task in tasks} - ended, ended)
+        live = {task.progress.rollout for task in tasks} - ended
+        await self._job.discard(live, ended)
+        await self._job.keep(live)
 
     async def _close(self) -> None:
         async with self._saver.lock:  # Or a checkpoint under way would leave the gate closed until its limit.

@@ -2,7 +2,7 @@
 
 import hashlib
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
@@ -18,7 +18,7 @@ FILE = "rollbook.json"
 START = "_rollbook-start-"
 """Opens the name of a folder that stands in for the checkpoint of step 0, which no trainer writes."""
 KEPT = "_rollbook-kept"
-"""An earlier release listed there, one on each line, the rollouts that a job had resumed to keep them."""
+"""Lists the rollouts that are to be kept, though the job that began and named them kept none."""
 
 
 class Progress(Struct, omit_defaults=True):
@@ -78,6 +78,11 @@ def kept(directory: Path) -> set[str]:
         return set((directory / KEPT).read_text().split())
     except FileNotFoundError:
         return set()
+
+
+def keep(directory: Path, rollouts: Iterable[str]) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    durable.write_private(directory / KEPT, "\n".join(sorted(kept(directory).union(rollouts))).encode())
 
 
 def start_folder(directory: Path, origin: Any) -> Path:

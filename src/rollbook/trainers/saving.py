@@ -249,7 +249,8 @@ class Saver:
             wanted = {task.progress.rollout for task in self._tasks.values()}
             strays = {each for each in {*live, *ended} - wanted if each.startswith(prefix)}
             kept = await asyncio.to_thread(saved.kept, self._directory)
-            kept.update(each for each in strays if not each.endswith(DISPOSABLE) or each + KEPT in ended)
+            kept.update(each for each in strays if not each.endswith(DISPOSABLE))
+            kept.update(each.partition(KEPT)[0] for each in ended if KEPT in each)
             await self._job.discard(strays - ended, strays & ended, kept)
             self._sweep_owed = False
 
@@ -271,6 +272,12 @@ class Saver:
             if found is None:
                 log.warning("%s has no %s, so unfinished tasks start again.", folder, saved.FILE)
                 return set()
+            begun = [each.rollout for each in found.tasks.values() if each.rollout.endswith(DISPOSABLE)]
+            if begun and self._job.keep_rollouts:  # The lists outlast a deletion of the marks.
+                await asyncio.to_thread(saved.keep, self._directory, begun)
+                if folder.parent != self._directory:
+                    with suppress(OSError):  # No job runs in one that is read-only.
+                        await asyncio.to_thread(saved.keep, folder.parent, begun)
             try:
                 await self._job.book.restore(found.checkpoint)
             except RequestRejected as error:
@@ -278,7 +285,7 @@ class Saver:
                     raise
                 log.warning("The cluster lacks %s, so unfinished tasks start again.", found.checkpoint)
                 return set()
-            await self._job.keep(each.rollout for each in found.tasks.values())
+            await self._job.keep(begun)
             self._restored = await self._live(found.checkpoint)
             self._last = _Cut(found, self._restored)
             for key, progress in found.tasks.items():

@@ -28,8 +28,8 @@ SNAPSHOT_RETRY_S = 0.5
 AT_ONCE_S = 0.1
 """A function that gives an awaitable within this counts as async, as a lambda may."""
 DISPOSABLE = ".tmp"
-KEPT = ".kept"
-"""An empty rollout whose id is another's with this ending says that the other is to be kept after all."""
+KEPT = ".kept-"
+"""An empty rollout whose id goes on so from another's says that the other is to be kept after all."""
 
 
 @dataclass
@@ -53,9 +53,14 @@ class Job:
         return self.new_name() + ("" if self.keep_rollouts else DISPOSABLE)
 
     async def keep(self, resumed: Iterable[str]) -> None:
-        """The marks are in the ledger, so every job that can see these rollouts sees them too."""
+        """The marks are in the ledger, so every job that can see these rollouts sees them too.
+
+        Whoever deletes ended rollouts takes the marks with them, so each is marked again once it has ended.
+        """
         if self.keep_rollouts:
-            await self._cancel(each + KEPT for each in resumed if each.endswith(DISPOSABLE))
+            await self._cancel(
+                f"{each}{KEPT}{uuid4().hex[:8]}" for each in resumed if each.endswith(DISPOSABLE)
+            )
 
     async def _cancel(self, rollouts: Iterable[str]) -> None:
         async def cancel(rollout: str) -> None:
@@ -123,6 +128,7 @@ class Task:
                 async with job.requests:
                     await job.book.cancel(failed)
             self.failed.append(failed)
+            await job.keep([failed])
             if failures >= job.tries:
                 raise AgentFailed(f"Try {failures}, {failed}, failed too: {error!r}") from error
             log.warning("The agent of %s failed, so its task starts again.", failed, exc_info=error)
@@ -140,6 +146,7 @@ class Task:
                 raise _FailedTry from error
             self.ended = True
             samples = await job.book.samples(rollout)
+        await job.keep([rollout])
         samples.sort(key=lambda each: any(s.trained and s.call == outcome.last_call for s in each.spans))
         result = Result(rollout, outcome.reward, samples)
         if job.check:
