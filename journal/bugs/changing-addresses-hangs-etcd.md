@@ -6,9 +6,11 @@
 
 **Cause.** As with [`workers`](changing-workers-hangs-etcd.md), its members look for one another where they were.
 
-**Fix.** `rollbook node` refuses in words if the file moves its own member and another, and the others have no quorum. It compares with `etcd-seats.json`, so nothing new is stored.
+**Fix.** `rollbook node` refuses in words if the file moves every member, and the others have no quorum. It compares with `etcd-seats.json`, so nothing new is stored.
 Moving one host at a time still works.
 
 **Cost.** None. Such a cluster still cannot move all at once.
+
+**What failed.** At first it refused if two had moved. One member that stays is enough for etcd to find the others.
 
 **Test.** `tests/host/test_etcd_member.py`, `test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in`.

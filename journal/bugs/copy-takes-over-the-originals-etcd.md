@@ -6,9 +6,9 @@
 
 **Cause.** The copied `etcd-seats.json` led each copy to the original's quorum, which it joined in place of the member of its name, as a host that has moved does.
 
-**Fix.** A node whose address or port has changed refuses to start while its keepers' old port takes connections. With the original stopped, [the members refuse too](changing-addresses-hangs-etcd.md).
+**Fix.** A node whose address or port has changed refuses to start while its keepers' old port takes connections, unless its file gives that port to a host, as when two swap places. With the original stopped, [the members refuse too](changing-addresses-hangs-etcd.md).
 
-**Cost.** A host cannot move while another program has its keepers' old port.
+**Cost.** While another program has that port, a host moves only once its `etcd-seats.json` is deleted.
 
 **What is left.** The copy of a host that is down, in a cluster that is up, is just what a move looks like, and takes its place.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import socket
 import subprocess
 from contextlib import aclosing, nullcontext
 from random import Random
@@ -27,6 +28,7 @@ from rollbook.protocol.waiting import beside
 from tests.control.support import put_when_up, read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
 from tests.host.support import ROLLBOOK, eventually, is_listening, make_config
+from tests.support.ports import port_block
 
 
 @pytest.fixture
@@ -270,7 +272,7 @@ async def test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out(tmp_pat
     Member(config, "h0", "etcd", -1)._require_no_loss(run)
 
 
-@pytest.mark.parametrize(("moved", "stopped"), [(3, 3), (3, 1), (1, 3)])
+@pytest.mark.parametrize(("moved", "stopped"), [(3, 3), (3, 1), (2, 3)])
 async def test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in(cluster, moved, stopped):
     config = cluster.config
     async with open_control(config) as store:
@@ -283,6 +285,18 @@ async def test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in(clust
     refusal = pytest.raises(ConfigError, match=f"h0 at port {config.site('h0')[1]} of")
     with refusal if moved == stopped else nullcontext():
         await asyncio.to_thread(etcd_member.require_same_sites, replace(config, hosts=hosts), "h0")
+
+
+def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):
+    with port_block() as port:
+        config = make_config(tmp_path, port, 4)
+        config.host_dir("h3").mkdir()
+        known = {"seats": HOSTS, "sites": config.sites() | {"h2": config.site("h3"), "h3": config.site("h2")}}
+        (config.host_dir("h3") / "etcd-seats.json").write_bytes(msgspec.json.encode(known))
+        with socket.create_server(config.peer_endpoint("h2/k")):
+            etcd_member.require_same_sites(config, "h3")
+            with pytest.raises(ConfigError, match="still runs"):
+                etcd_member.require_same_sites(replace(config, hosts=config.hosts[::3]), "h3")
 
 
 @pytest.mark.parametrize("said", ["etcd forgets the other members", "etcd has pid"])

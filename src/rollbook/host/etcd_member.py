@@ -106,25 +106,35 @@ def require_same_ports(config: Config, host: str) -> None:
 
 
 def require_same_sites(config: Config, host: str) -> None:
-    """A member can move only by joining the others afresh, so most of them must stay where they were."""
+    """A member can move only by joining the others afresh, so one of them must stay where it was."""
     seats = Seats(config, host)
     if not (was := seats.readdressed.get(host)):
         return
-    if asyncio.run(listens(config.peer_endpoint(keeper_name(host), was), if_silent=False)):
+    old = config.peer_endpoint(keeper_name(host), was)
+    reused = any(
+        at == old[0] and 0 <= old[1] - port < config.ports_per_host for at, port in config.sites().values()
+    )
+    if not reused and asyncio.run(listens(old, if_silent=False)):
         raise ConfigError(
             f"Host {host} still runs at port {was[1]} of {was[0]}, where this directory was last used. "
             "If this is a copy, it would take that host's place: save a checkpoint to an archive, and load "
-            "that into a new cluster. To move the host, stop it there first."
+            "that into a new cluster. To move the host, stop it there first. If something else has "
+            "that place now, delete etcd-seats.json from this directory."
         )
     moved = {each: site for each, site in seats.readdressed.items() if each in seats.members}
     recovering = paths.exists(survivor_marker(config, host))
-    if host not in moved or len(moved) < 2 or not has_data(config, host) or recovering:
+    if (
+        host not in moved
+        or len(moved) < max(2, len(seats.members))
+        or not has_data(config, host)
+        or recovering
+    ):
         return
     urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]
     if not asyncio.run(_have_quorum(config, urls)):
         places = ", ".join(f"{each} at port {port} of {address}" for each, (address, port) in moved.items())
         raise ConfigError(
-            f"The file moves {len(moved)} hosts that run etcd, whose members know one another as {places}. "
+            f"The file moves all the hosts that run etcd, whose members know one another as {places}. "
             "Set those back. To change them, restart one host at a time with the new file while the others "
             "run, or save a checkpoint to an archive and load that into a new cluster."
         )

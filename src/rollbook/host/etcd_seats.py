@@ -55,9 +55,8 @@ class _Known(Struct):
 
 
 class _Out(NamedTuple):
-    """The only member that was out of the quorum, at each of the latest looks."""
+    """A member was out of the quorum at each of the latest looks at which the store could be read."""
 
-    host: str
     since: float
     looks: int
 
@@ -72,7 +71,7 @@ class Seats:
             self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
         self._seen: dict[str, float] = {}
         """When each holder was last found alive, by this host while it has no seat."""
-        self._out: _Out | None = None
+        self._out: dict[str, _Out] = {}
         self._open: tuple[EtcdStore, View] | None = None
 
     async def aclose(self) -> None:
@@ -131,7 +130,7 @@ class Seats:
 
     def _forget_looks(self) -> None:
         self._seen.clear()
-        self._out = None
+        self._out.clear()
 
     async def wait_for_one(self, peers: Peers) -> None:
         self._forget_looks()
@@ -147,7 +146,7 @@ class Seats:
                 urls = list(self.others)
             except ControlUnavailable as error:
                 trouble.failed(error)
-                self._forget_looks()  # In an outage, nobody is to blame.
+                self._seen.clear()  # In an outage, nobody is to blame.
                 urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or list(self.others)
             await asyncio.sleep(LOOK_S)
 
@@ -167,17 +166,17 @@ class Seats:
 
     async def _stuck(self, run: Run, out: list[str]) -> str | None:
         """This host must reach a worker there, or the fault may lie only between the two."""
-        if len(out) != 1 or out[0] not in hosts.running(run):
-            self._out = None
+        earlier = {host: self._out.get(host, _Out(now(), 0)) for host in hosts.running(run) if host in out}
+        self._out = {host: _Out(since, looks + 1) for host, (since, looks) in earlier.items()}
+        if len(out) != 1 or (host := out[0]) not in earlier:
             return None
-        host, since, looks = self._out if self._out and [self._out.host] == out else _Out(out[0], now(), 0)
-        self._out = _Out(host, since, looks + 1)
+        since, looks = earlier[host]
         if looks < STUCK_LOOKS or now() - since < self._config.rebuild_after_s:
             return None
         worker = min(each for each in run.roster if host_of(each) == host)
         if await listens(self._config.peer_endpoint(worker, run.sites.get(host)), if_silent=False):
             return host
-        self._out = None
+        self._out.clear()
         return None
 
     @property
