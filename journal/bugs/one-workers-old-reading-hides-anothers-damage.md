@@ -7,11 +7,11 @@ or had already refused the deletion for that damage while the first had lost its
 
 **Cause.** The first helping host to say "sound" decided, and a kept result always comes first. And only the worker that met the damage forgot its results.
 
-**Fix.** Before a worker answers from a kept result, it asks every worker what damage it has met, and reads again if any is in those files and newer. A helping host's kept result
+**Fix.** Before a worker answers from a kept result, it asks every worker what damage it has met, in a reading, a save or a load, and reads again if any is in those files and newer. A helping host's kept result
 counts only once the other helpers have answered, and none has found damage or is still reading.
 
 **Cost.** One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
 
-**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. Neither `archive verify` nor a load tells the workers.
+**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. `archive verify` tells no worker. A save or a load counts only for damage in a part, under the same spelling of the location.
 
-**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one` and `test_a_worker_that_was_away_learns_of_damage_since_its_reading`.
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading` and `test_so_does_damage_that_a_transfer_meets`.

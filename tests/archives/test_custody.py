@@ -12,7 +12,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rollbook.archive import custody
+from rollbook.archive import custody, parts
 from rollbook.archive.files import Archive
 from rollbook.archive.parts import FindSaved
 from rollbook.archive.readback import read_back
@@ -179,6 +179,27 @@ async def test_damage_voids_an_earlier_reading_of_the_same_files(new_scene, tmp_
     archive = Archive(str(slow.location))
     with pytest.raises(ApiError, match="damaged row"):
         await read_back(archive, await archive.manifest(slow.taken[1]), now(), now() + 60)
+    assert await slow.verdict() != "saved"
+
+
+@pytest.mark.parametrize("reader", ["save", "load"])
+async def test_so_does_damage_that_a_transfer_meets(new_scene, tmp_path, monkeypatch, reader):
+    slow, where = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch), str(tmp_path / "archive")
+    await slow.prune("--drop", slow.taken[0])
+    assert await slow.verdict() == "archive_unread"
+    await slow.finish()
+    assert await slow.verdict() == "saved"
+    for pack in files(slow.location, "data/*.pack"):
+        rot(pack)
+    slow.go.set()
+    manifest = await Archive(where).manifest(slow.taken[2])
+    if reader == "save":
+        assert not (await parts.check_part(parts.CheckPart(where, (), manifest.parts[0]))).parts
+    else:
+        with pytest.raises(ApiError, match="damaged row"):
+            await parts.load_part(
+                Mock(), Mock(), parts.LoadPart(where, (), manifest.loaded.scope, manifest.parts[0])
+            )
     assert await slow.verdict() != "saved"
 
 

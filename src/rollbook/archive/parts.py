@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from rollbook.archive import files, forecast
 from rollbook.archive.files import DAMAGE, Archive, Part
+from rollbook.archive.readback import noting_damage
 from rollbook.core import commands
 from rollbook.core.batches import batches
 from rollbook.core.cluster.obeyed import Guard
@@ -140,7 +141,8 @@ def calls_of(rollouts: list[SavedRollout]) -> list[Owned]:
 
 async def check_part(job: CheckPart) -> Moved:
     try:
-        await Archive(job.location).check(job.part)
+        with noting_damage(job.location, job.part):
+            await Archive(job.location).check(job.part)
     except DAMAGE as error:
         logger.warning("%s A save writes what it needs of that again.", error)
         return Moved()
@@ -279,7 +281,8 @@ async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes
 
 async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
     archive, timeline = Archive(job.location), job.scope.timeline
-    rollouts = await archive.rollouts(job.part)
+    with noting_damage(job.location, job.part):
+        rollouts = await archive.rollouts(job.part)
     if job.uncounted:
         rollouts = [each for each in rollouts if all(call.unconfirmed for call in each.calls)]
     pieces = [piece for rollout in rollouts for piece in _pieces(rollout)]
@@ -291,7 +294,9 @@ async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
             await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
 
     for batch in batches(pieces, _weight, 2 * PACK_BYTES, len(pieces)):
-        rows, shards = await archive.rows(job.part, (call for _, call in calls_of(batch))), defaultdict(list)
+        with noting_damage(job.location, job.part):
+            rows = await archive.rows(job.part, (call for _, call in calls_of(batch)))
+        shards = defaultdict(list)
         for piece in batch:
             shards[ledger.shard_of(piece.id)].append(piece)
         await every(send(shard, own, rows) for shard, own in shards.items())

@@ -3,10 +3,11 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Set
+from collections.abc import Awaitable, Iterator, Set
+from contextlib import AbstractContextManager, contextmanager
 from typing import NamedTuple
 
-from rollbook.archive.files import DAMAGE, Archive, Manifest
+from rollbook.archive.files import DAMAGE, Archive, Manifest, Part
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 
@@ -52,10 +53,18 @@ class _Reader:
                     self._read_at[part.index] = began
 
     async def _step(self, step: Awaitable[object], files: Set[str]) -> None:
-        """Damage in these files voids what earlier readings said of them."""
         self.waiting_since = now()
         try:
-            await step
+            with self.noting_damage(files):
+                await step
+        finally:
+            self.waiting_since = None
+
+    @contextmanager
+    def noting_damage(self, files: Set[str]) -> Iterator[None]:
+        """Damage in these files voids what earlier readings said of them."""
+        try:
+            yield
         except DAMAGE:
             self._read_at.clear()
             self.damaged_at |= dict.fromkeys(files, now())
@@ -63,8 +72,6 @@ class _Reader:
                 if each.is_sound and not files.isdisjoint(each.manifest.files):
                     del self.readings[key]
             raise
-        finally:
-            self.waiting_since = None
 
 
 _readers: dict[str, _Reader] = defaultdict(_Reader)
@@ -82,6 +89,11 @@ def has_begun(archive: Archive, manifest: Manifest) -> bool:
 def begun(archive: Archive) -> list[Manifest]:
     """All of which `has_begun` is true, including any that have since left the archive."""
     return [each.manifest for each in _readers[archive.location].readings.values()]
+
+
+def noting_damage(location: str, part: Part) -> AbstractContextManager[None]:
+    """For a save or a load that reads the part."""
+    return _readers[location].noting_damage(part.files.keys())
 
 
 def damage_met(location: str) -> dict[str, float]:
