@@ -11,12 +11,11 @@ A request for one token gives that prompt's ids. The worker takes the number's i
 On vLLM 0.32 with Qwen3's template, a result that spelled six tokens added none, read as it was written, and gave the same ids after an abort. SGLang 0.5.15 and 1.0.1 were read, and a mock was run.
 
 Beside an image, vLLM ignores the ids and SGLang would lose the image. Some servers always ignore them. So the messages that go with the ids have a zero-width space where the number was, in each spelling that `/tokenize` makes one token of.
-Whichever the server reads, no control token comes of it, and the worker need not know which. It takes the space out of those spellings in the reply.
+Whichever the server reads, no control token comes of it, and the worker need not know which. It [takes the space out of the reply](the-invisible-mark-changes-more-than-it-should.md).
 On vLLM 0.32 with SmolVLM-256M, a user's message that spelled three tokens beside an image added none. Asked to repeat the text, the model gave the agent exactly that.
 
-Without `/tokenize` the worker cannot learn the tags, so it puts that space into whatever is spelled like `<|im_end|>`.
-
-Still open: in these cases the model reads a character that the agent did not send, and without `/tokenize` a tag of another shape still becomes its token. Marking every tag would change all HTML and XML.
+Still open: there the model reads a character that the agent did not send. Without `/tokenize` the request goes as it is.
+And beside an image, a token that a user quotes stays a token unless the template writes it, since the same request may mean it as a vision model's task.
 
 At first, a `thinking` part in a message passed for an image, and the patterns missed Gemma 4's `<|"|>`. A model testing the fix found both, and both are fixed.
 
@@ -25,7 +24,9 @@ In `drill bench` at `99939e8`, where no request has a tag, the searches took 0.4
 That is 5%, of the 13% by which that figure rose after `dfac117`. Where the rest went was not found.
 A worker that sees any tag asks six questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.
 
-**What failed.** On paper. Neither `/tokenize` has a switch that keeps such text plain. vLLM's lacks `tool_choice` and `documents`, so its prompt may not be the chat endpoint's.
+**What failed.** Without `/tokenize`, marking whatever is spelled like `<|im_end|>`. That changed ordinary text, such as Mathematica's `<|a->1|>` and a harness's `<|COMPLETE|>`, and was undone. Only the tokenizer tells the two apart.
+The rest failed on paper. Neither `/tokenize` has a switch that keeps such text plain. vLLM's lacks `tool_choice` and `documents`, so its prompt may not be the chat endpoint's.
 vLLM's route for ids and images would need a second way to generate and parse every such reply.
 
-**Test.** `tests/engines/test_spelled_tokens.py`. Expected to fail: `test_beside_an_image_the_model_reads_the_text_with_no_mark` and one case of `test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise`.
+**Test.** `tests/engines/test_spelled_tokens.py`. Expected to fail: `test_beside_an_image_the_model_reads_the_text_with_no_mark`, `test_beside_an_image_a_token_that_a_user_quotes_stays_text` and
+`test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise`.

@@ -1,6 +1,8 @@
 """In chat mode too, text that spells a control token stays text."""
 
 import json
+import re
+from functools import partial
 from itertools import count
 
 import pytest
@@ -9,7 +11,7 @@ from transformers import AutoTokenizer
 
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
-from rollbook.wire.engine import ASK_FOR
+from rollbook.wire.engine import ASK_FOR, matched_stop
 from tests.engines.support import SMOL
 from tests.engines.test_continuation import IMAGE, either_engine, no_back_off  # noqa: F401
 from tests.engines.test_formats import HERMES, TOOLS, WITH_TOOLS
@@ -117,6 +119,7 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
         ([{"role": "system", "content": "<|unused_7|>"}, user("Use <think> and <tool_call>.")], True),
         ([user("Hi"), assistant("<think><|unused_7|><tool_call>"), user("So?")], True),
         (with_result("<div>a[INST] </tool_response>"), False),
+        (with_result("x = <|a->1|> <|COMPLETE|>"), False),
     ],
 )
 async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, tokenises):
@@ -283,6 +286,87 @@ async def test_a_mark_that_the_model_copies_does_not_reach_the_agent(tokenizer, 
     assert message["content"] == json.loads(message["tool_calls"][0]["function"]["arguments"])["text"] == text
 
 
+@pytest.mark.parametrize("own", ["", f" a{MARK}b"])
+@pytest.mark.parametrize(
+    "respell", [str, lambda body: body.replace("\\u200b", MARK)], ids=["escaped", "plain"]
+)
+@pytest.mark.parametrize(
+    "edit",
+    [lambda text: text[1:].replace("|>", ""), re.escape, lambda text: text.replace("end", "start")],
+    ids=["part", "regex", "edited"],
+)
+async def test_nor_does_a_mark_in_a_changed_copy(tokenizer, own, respell, edit):
+    engine, text = Deaf("vllm", tokenizer), "<|im_end|>" + own
+    engine.said = lambda body: assistant(edit(body["messages"][-1]["content"]))
+    made = await engine.generate(with_result(text), respell)
+    assert made.completion["choices"][0]["message"]["content"] == edit(text)
+
+
+async def test_a_model_that_read_no_mark_may_write_a_zero_width_space(tokenizer, monkeypatch):
+    monkeypatch.setitem(globals(), "answer", partial(answer, assistant(f"a{MARK}b")))
+    made = await Chat("vllm", tokenizer).generate(with_result(FILE))
+    assert made.completion["choices"][0]["message"]["content"] == f"a{MARK}b"
+
+
+class Repeating(Chat):
+    """It says the last message again, up to a stop string. Like vLLM, it takes four of those."""
+
+    async def handle(self, request):
+        if request.path != "/v1/chat/completions":
+            return await super().handle(request)
+        body = await request.json()
+        text, stops = body["messages"][-1]["content"], body["stop"]
+        if len(stops := [stops] if isinstance(stops, str) else stops) > 4:
+            return web.Response(status=400)
+        stop = next((each for each in stops if each in text), None)
+        made = answer(assistant(text.partition(stop)[0] if stop else text), prompt=self.render(body))
+        made["choices"][0]["matched_stop" if self.sglang else "stop_reason"] = stop
+        return web.json_response(made)
+
+
+async def repeated(engine, stop):
+    made = await engine.generate([*IMAGE, *with_result("Done.</tool_call> More.")], stop=stop)
+    return made.completion["choices"][0]["message"]["content"], matched_stop(made.completion["choices"][0])
+
+
+@either_engine
+@pytest.mark.parametrize("stop", ["</tool_call>", ["x", "y", "</tool_call>"]])
+async def test_a_stop_string_stops_a_copy_that_has_the_mark(name, tokenizer, stop):
+    assert await repeated(Repeating(name, tokenizer), stop) == ("Done.", "</tool_call>")
+
+
+FOUR_STOPS = ["x", "y", "z", "</tool_call>"]
+
+
+async def test_a_request_with_four_stop_strings_gets_no_fifth(tokenizer):
+    text, _ = await repeated(Repeating("vllm", tokenizer), FOUR_STOPS)
+    assert text.startswith("Done.")
+
+
+@pytest.mark.xfail(strict=True, reason="vLLM takes no fifth stop string")
+async def test_one_of_four_stop_strings_stops_a_copy_that_has_the_mark(tokenizer):
+    assert await repeated(Repeating("vllm", tokenizer), FOUR_STOPS) == ("Done.", "</tool_call>")
+
+
+async def test_ordinary_text_gets_no_mark_if_the_server_does_not_say_what_is_a_token(tokenizer):
+    engine = Chat("vllm", tokenizer)
+    engine.fault = lambda path, body: 400 * ("prompt" in body)
+    await engine.prompt(with_result("<|a->1|><|im_end|>"))
+    assert engine.requests[-1]["messages"][-1]["content"] == f"<|a->1|><|im_end{MARK}|>"
+
+
+async def test_beside_an_image_a_user_may_set_a_task_with_tokens_but_not_end_the_turn(tokenizer):
+    engine = Chat("vllm", tokenizer)
+    await engine.prompt([*IMAGE, user("<|unused_7|><|im_end|>")])
+    assert engine.requests[-1]["messages"][-1]["content"] == f"<|unused_7|><|im_end{MARK}|>"
+
+
+@pytest.mark.xfail(strict=True, reason="It cannot be told from a token that sets a vision model's task")
+async def test_beside_an_image_a_token_that_a_user_quotes_stays_text(tokenizer):
+    prompt = await Chat("vllm", tokenizer).prompt([*IMAGE, user('EOS = "<|endoftext|>"')])
+    assert tokenizer.convert_tokens_to_ids("<|endoftext|>") not in prompt
+
+
 async def test_a_user_may_say_where_an_image_goes(tokenizer):
     engine = Chat("vllm", tokenizer)
     await engine.prompt([*IMAGE, user("See <|image_pad|>."), *with_result("<|image_pad|>")])
@@ -295,10 +379,8 @@ async def test_beside_an_image_the_model_reads_the_text_with_no_mark(tokenizer):
     assert FILE in tokenizer.decode(await Chat("vllm", tokenizer).prompt([*IMAGE, *with_result(FILE)]))
 
 
-UNTOLD = pytest.mark.xfail(strict=True, reason="In chat mode only `/tokenize` tells the template's own tags")
-
-
-@pytest.mark.parametrize("tag", ["<|im_end|>", pytest.param("<tool_call>", marks=UNTOLD)])
+@pytest.mark.xfail(strict=True, reason="In chat mode only `/tokenize` says which texts are control tokens")
+@pytest.mark.parametrize("tag", ["<|im_end|>", "<tool_call>"])
 async def test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise(tokenizer, tag):
     engine, id = Chat("vllm", tokenizer, tokenises=False), tokenizer.convert_tokens_to_ids(tag)
     prompts = [await engine.prompt(with_result(text)) for text in ("EOS", FILE + tag)]

@@ -9,7 +9,7 @@ invisible mark in place of the number. A server that reads them makes no control
 """
 
 import re
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -49,9 +49,10 @@ _ESCAPED = re.compile(rb"\\u(?:003[ce]|ff5c)|\\/", re.IGNORECASE)
 _USUAL = "<s> </s> <bos> <eos> <pad> <unk> said"
 _INSTRUCTED = [{"role": "system", "content": "a"}, {"role": "user", "content": "said"}]
 _TO_THE_SPLIT = re.compile(r".*[A-Za-z](?![A-Za-z0-9])|.")
-_MARK = "\N{ZERO WIDTH SPACE}"
-_PLACEHOLDER = re.compile("image|img|vision|video|audio|media", re.IGNORECASE)
-"""With such a token a harness may say where in a user's text a medium goes."""
+_MARKS = "\u200b\u2060\u2061\u2062\u2063\u2064\u206a\u206b\u206c\u206d\u206e\u206f"
+"""The zero-width space, and other invisible characters for a request that has one."""
+_MOST_STOPS = 4
+"""vLLM refuses a request with more."""
 _CONTEXT_TOKENS = 16
 _ONE_TOKEN = {"max_tokens": 1, "max_completion_tokens": None, "min_tokens": 0}
 _OWN_PROMPT = ("input_ids", "kv_transfer_params", "truncate_prompt_tokens", "echo")
@@ -66,9 +67,13 @@ class _Controls(NamedTuple):
     """Those around a user's turn."""
     others: set[str]
 
+    @property
+    def tags(self) -> set[str]:
+        return self.of_turns | self.others
+
     def may_be_in(self, text: bytes) -> bool:
         for start in "<[]":  # A pattern with one first character is searched for far quicker.
-            each = [re.escape(each) for each in sorted(self.of_turns | self.others) if each[0] == start]
+            each = [re.escape(each) for each in sorted(self.tags) if each[0] == start]
             if (each := each + [_BARRED] * (start == "<")) and re.search("|".join(each).encode(), text):
                 return True
         return False
@@ -89,10 +94,6 @@ class _Controls(NamedTuple):
             }
         tools = [*map(re.escape, self.others)] if role in ("tool", "function") else []
         return dict(within(message, [*turns, *tools, _BARRED]))
-
-
-_UNKNOWN = _Controls(set(), set())
-"""Of a server that does not tokenise on request. Only the usual shape of a special token is then known."""
 
 
 class _Retried(NamedTuple):
@@ -155,33 +156,33 @@ class SpelledTokens:
     """All of a cluster's servers are taken to have the same tokenizer and template."""
 
     def __init__(self) -> None:
-        self._known: TTLCache[str, _Controls] = TTLCache(256, questions.KNOWN_S)
+        self._known: TTLCache[str, _Controls | None] = TTLCache(256, questions.KNOWN_S)
 
     async def generate(
         self, rollout: str, body: bytes, ask: Ask, generate: Callable[[bytes], Awaitable[Generation]]
     ) -> Generation:
-        body, marked = await self._as_text(rollout, body, ask, generate)
+        body, mark, ids = await self._as_text(rollout, body, ask, generate)
         made = await generate(body)
-        if marked:  # A model that saw the mark may copy it into a file.
-            choice, found = made.completion["choices"][0], re.compile("|".join(map(re.escape, marked)))
-            plain = partial(found.sub, lambda spelling: spelling[0].replace(_MARK, ""))
-            choice["message"] = replaced(plain, choice["message"])
+        if mark and made.prompt != ids:  # A model that saw the mark may copy it into a file.
+            choice = made.completion["choices"][0]
+            for key in choice.keys() & {"message", "stop_reason", "matched_stop"}:
+                choice[key] = replaced(lambda text: text.replace(mark, ""), choice[key])
         return made
 
     async def _as_text(
         self, rollout: str, body: bytes, ask: Ask, generate: Callable[[bytes], Awaitable[Generation]]
-    ) -> tuple[bytes, Collection[str]]:
-        """What to send for the chat completion `body`, and the spellings that have a mark in that."""
+    ) -> tuple[bytes, str, bytes | None]:
+        """What to send for the chat completion `body`, and the mark and the prompt of ids that are in it."""
         text = dumps(loads(body)) if _ESCAPED.search(body) else body
         if not any(tag.search(text) for tag in _TAGS_IN_JSON):
-            return body, ()
+            return body, "", None
         asked = _Asked(body, model := _model(body), ask, generate)
         try:
             controls = self._known[str(model)]
         except KeyError:
             controls = self._known[str(model)] = await _controls(asked)
-        if not controls.may_be_in(text):
-            return body, ()
+        if not controls or not controls.may_be_in(text):
+            return body, "", None
         del text
         number = next(each for each in map(partial(_number, rollout), count()) if each.encode() not in body)
         spellings: set[str] = set()
@@ -192,13 +193,20 @@ class SpelledTokens:
 
         split = _split(body, controls, with_number)
         if not spellings:
-            return body, ()
-        separator = None if controls is _UNKNOWN else await _ids_of(asked, number)
-        fields = await _prompt_fields(asked, split, number, separator)
+            return body, "", None
+        separator = await _ids_of(asked, number)
+        ids = await _prompt_ids(asked, split, number, separator)
+        tokens = await _tokens_among(asked, spellings, number, separator)
+        mark = _mark_for(body)
         marked = {
-            each: _with(_MARK, each) for each in await _tokens_among(asked, spellings, number, separator)
+            each: _with(mark, each) for each in (spellings & controls.tags if tokens is None else tokens)
         }
-        return dumps(_split(body, controls, lambda each: marked.get(each, each)) | fields), marked.values()
+        request = _stopping_at(marked, _split(body, controls, lambda each: marked.get(each, each)))
+        if ids:
+            request |= (
+                {"input_ids": ids} if asked.is_sglang else {"kv_transfer_params": {"prompt_token_ids": ids}}
+            )
+        return dumps(request), mark if marked else "", rows.ids_text(ids) if ids else None
 
 
 class _Named(msgspec.Struct):
@@ -217,6 +225,23 @@ def _number(rollout: str, attempt: int) -> str:
     return str(10**11 + int.from_bytes(sha256(f"{attempt} {rollout}".encode()).digest()) % (9 * 10**11))
 
 
+def _mark_for(body: bytes) -> str:
+    """One that the request lacks, so that any in the reply is a copy of the worker's."""
+    text = body.lower()
+    lacked = (each for each in _MARKS if each.encode() not in text and b"\\u%04x" % ord(each) not in text)
+    return next(lacked, _MARKS[-1])
+
+
+def _stopping_at(marked: dict[str, str], request: Json) -> Json:
+    """The request, which also stops at each of its stop strings as the model reads that."""
+    stops = [stop] if isinstance(stop := request.get("stop"), str) else stop
+    if not marked or not isinstance(stops, list):
+        return request
+    as_read = partial(re.compile("|".join(map(re.escape, marked))).sub, lambda found: marked[found[0]])
+    more = [each for each in replaced(as_read, stops) if each not in stops]
+    return request | {"stop": (stops + more)[: max(_MOST_STOPS, len(stops))]} if more else request
+
+
 def _with(inserted: str, spelling: str) -> str:
     return _TO_THE_SPLIT.sub(lambda start: start[0] + inserted, spelling, count=1)
 
@@ -231,7 +256,8 @@ def _split(body: bytes, controls: _Controls, change: Callable[[str], str]) -> Js
     shows, media = request.get("skip_special_tokens") is False, _shows_media(request)
 
     def in_message(role: str, spelling: str) -> str:
-        return spelling if media and role == "user" and _PLACEHOLDER.search(spelling) else change(spelling)
+        """With other tokens than the template's, a user places a medium or sets a task, such as a box."""
+        return spelling if media and role == "user" and spelling not in controls.tags else change(spelling)
 
     messages = [
         controls.split(each, partial(in_message, each["role"]), shows_special=shows)
@@ -246,26 +272,27 @@ async def _ids_of(asked: _Asked, number: str) -> bytes | None:
     return b"," + rows.ids_text(after[len(before) :]) if before and after[len(before) :] else None
 
 
-async def _tokens_among(asked: _Asked, spellings: set[str], number: str, separator: bytes | None) -> set[str]:
-    """All of them, if the server does not say."""
+async def _tokens_among(
+    asked: _Asked, spellings: set[str], number: str, separator: bytes | None
+) -> set[str] | None:
+    """None if the server does not say."""
     if separator and (ids := await asked.tokens({"prompt": number.join(["a", *spellings])})):
         _, *written = rows.ids_text(ids).split(separator)
         firsts = [int(each.partition(b",")[0]) for each in written if each]
         if len(firsts) == len(spellings) and (text := await asked.text(firsts)):
             return {each for each in spellings if each in text}
-    return spellings
+    return None
 
 
-async def _prompt_fields(asked: _Asked, split: Json, number: str, separator: bytes | None) -> Json:
-    """Those that give the server the prompt of `split` without its numbers. Empty if ids cannot do that."""
+async def _prompt_ids(asked: _Asked, split: Json, number: str, separator: bytes | None) -> list[int]:
+    """The prompt of `split` without its numbers. Empty if ids cannot stand for it."""
     if not separator or any(map(split.get, _OWN_PROMPT)) or _shows_media(split):
-        return {}
+        return []
     if not (numbered := await _numbered_prompt(asked, dumps(split))):
-        return {}
+        return []
     ids = rows.prompt_ids((b"," + numbered).replace(separator, b",")[1:])
-    if not (text := await asked.text(ids)) or number in text:
-        return {}
-    return {"input_ids": ids} if asked.is_sglang else {"kv_transfer_params": {"prompt_token_ids": ids}}
+    text = await asked.text(ids)
+    return ids if text and number not in text else []
 
 
 async def _numbered_prompt(asked: _Asked, split: bytes) -> bytes | None:
@@ -296,13 +323,15 @@ def _alike(one: list[int], other: list[int]) -> int:
     return sum(takewhile(bool, map(eq, one, other)))
 
 
-async def _controls(asked: _Asked) -> _Controls:
+async def _controls(asked: _Asked) -> _Controls | None:
+    """None if the server does not tokenise on request."""
+
     async def written(conversation: Json) -> str:
         ids = await asked.tokens(conversation)
         return (ids and await asked.text(ids)) or ""
 
     if not (plain := await written({"messages": [{"role": "user", "content": _USUAL}]})):
-        return _UNKNOWN
+        return None
     tags, (opening, _, closing) = re.compile("|".join(_TAGS + _MINIMAX)).findall, plain.rpartition("said")
     instructed = (await written({"messages": _INSTRUCTED})).rpartition("said")[0]
     of_turns = {*tags(opening), *tags(instructed), *tags(closing)[:1]} - REPLY_MARKUP
