@@ -7,7 +7,7 @@
 **Cause.** As with [`workers`](changing-workers-hangs-etcd.md), its members look for one another where they were.
 
 **Fix.** `rollbook node` refuses in words if the file moves every member, and the others have no quorum. It compares with `etcd-seats.json`, so nothing new is stored.
-Moving one host at a time still works.
+Moving one host at a time still works, and a disk from before that now looks for the members at the file's addresses too.
 
 **Cost.** None. Such a cluster still cannot move all at once.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A spare host took a seat only from a host that had no workers, and workers outlive a hung disk.
 
-**Fix.** A spare host also takes the seat of the only member that has failed every read for `rebuild_after_s`, and for at least 30 looks. It must reach a worker of that host, so that a
+**Fix.** A spare host also takes the seat of the one member of three that has failed every read for `rebuild_after_s`, and for at least 30 looks. It must reach a worker of that host, so that a
 link of its own is not to blame. It joins as a learner, and removes the old member only once it has caught up. So a sound member behind a cut link is never lost for one that cannot serve.
 
 **Cost.** Each spare host reads from each member once a second. With `rebuild_after_s` at 20 and syncs held up by `strace`, the move ended after 82 s, and checkpoints went on meanwhile.

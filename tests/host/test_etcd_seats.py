@@ -3,6 +3,7 @@
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.cluster.run import Run
 from rollbook.host import etcd_seats
@@ -84,3 +85,15 @@ async def test_a_spare_that_stood_still_blames_nobody_for_that_time(spare):
 async def test_a_spare_with_a_cut_link_of_its_own_takes_no_seat(spare, lacks):
     spare.reaches, spare.out = (False, {"h2"}) if lacks == "that host" else (True, {"h1", "h2"})
     assert await spare.look(300, 1) == HOSTS[:3]
+
+
+async def test_the_only_member_keeps_its_seat_however_slow_it_is(spare):
+    spare.run = replace(spare.run, seats=("h2",), draining=("h0", "h1"))
+    await spare.member._seats.read([])
+    assert await spare.look(300, 1) == ("h2",)
+
+
+async def test_an_old_disk_looks_for_the_members_where_the_file_has_them_too(spare):
+    spare.run = replace(spare.run, sites=dict.fromkeys(HOSTS, ("127.0.0.2", 20_000)))
+    await spare.member._seats.read([])
+    assert spare.member._seats.elsewhere == [spare.urls[host][0] for host in HOSTS[:3]]

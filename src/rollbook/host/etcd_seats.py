@@ -97,9 +97,10 @@ class Seats:
 
     @property
     def elsewhere(self) -> list[str]:
-        """Those of the remaining hosts."""
+        """Those of the remaining hosts, and those that the file now gives to any other."""
         holders = {*self._known.seats, *self._known.unseated, self._host}
-        return [client for host, (client, _) in self._urls().items() if host not in holders]
+        moved = [self._config.etcd_urls(host)[0] for host in self.readdressed if host != self._host]
+        return [client for host, (client, _) in self._urls().items() if host not in holders] + moved
 
     @property
     def readdressed(self) -> dict[str, Site]:
@@ -168,7 +169,7 @@ class Seats:
         """This host must reach a worker there, or the fault may lie only between the two."""
         earlier = {host: self._out.get(host, _Out(now(), 0)) for host in hosts.running(run) if host in out}
         self._out = {host: _Out(since, looks + 1) for host, (since, looks) in earlier.items()}
-        if len(out) != 1 or (host := out[0]) not in earlier:
+        if len(run.seats) < hosts.SEATS or len(out) != 1 or (host := out[0]) not in earlier:
             return None
         since, looks = earlier[host]
         if looks < STUCK_LOOKS or now() - since < self._config.rebuild_after_s:
