@@ -16,7 +16,7 @@ Now a copy notes whose replies waited in the entries that it read late, as it lo
 The same run had its reply after 27 to 28 s. Runs that killed or froze one host, or killed only keepers, were as before.
 
 That hold can lapse early, which costs one snapshot. In that run, one whose first client had left for good kept another reply for 4 s, and not 26.
-The simulator's oracle and the drill therefore allow an early lapse once an unanswered request of that rollout has lost its worker.
+The simulator's oracle therefore allows an early lapse once an unsent reply has lost its worker and a keeper has restarted, if neither was long before the hold.
 Dates in the log would be exact, but need a new format and hosts whose dates agree.
 
 **Test.** `tests/sim/test_held_replies.py`, from `every_keeper_restarts_before_the_retry` to `word_of_one_holds_time_comes_in_the_next`, and from `its_worker_restarts_with_every_keeper` on.

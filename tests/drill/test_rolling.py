@@ -7,8 +7,6 @@ from msgspec.structs import replace
 from rollbook.drill import record as records
 from rollbook.drill import roll_figures, runner
 from rollbook.drill.checks import History, check
-from rollbook.drill.checks.rolls import check_holds
-from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Rolling, Settings
@@ -97,12 +95,6 @@ def a_hold_lapses_early(run):
     return "lapsed early"
 
 
-def a_hold_lapses_early_though_the_lost_worker_kept_none_of_its_replies(run):
-    hold = run.held()[1]
-    run.record.faults.append(records.Fault("kill", hold.began, hold.ended, killed=["another worker"]))
-    return a_hold_lapses_early(run)
-
-
 def another_try_s_snapshot_is_kept(run):
     run.held()[1].snapshot = "an earlier one"
     return "wrong snapshot"
@@ -125,12 +117,6 @@ def test_a_roll_and_its_restore_keep_every_promise_and_each_lie_about_them_is_ca
         violation = lie(run := Run(tmp_path))
         found = {kind for verdict in check(History(run.record)) for kind in verdict.violations}
         assert violation in found, lie.__name__
-
-    attempt, hold = (run := Run(tmp_path)).held()
-    hold.outcome, attempt.call = "lapsed", None
-    run.record.faults.append(records.Fault("kill", hold.answered, hold.ended, killed=[attempt.worker]))
-    check_holds(run.history, run.roll, verdict := Verdict("5", "holds cut"))
-    assert "lapsed early" not in verdict.violations, "Its reply's worker was lost."
 
 
 def test_a_trainer_that_is_lost_in_a_roll_releases_nothing(tmp_path):

@@ -379,17 +379,44 @@ async def a_hold_lasts_its_time(connection, stage, kept_since):
     assert stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Kept.is_undated, "earliest < span.since - timing.HEARTBEAT", "False"), "cut short")
-async def a_host_is_lost_and_comes_back_to_lead(stage):
+@script(Plant(Replica.append, "request.kept is not None", "False"), "cut short")
+async def a_host_is_lost_and_is_back_in_the_lead_before_the_retry(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since, home = stage.world.now, stage.leader
     await asyncio.sleep(2)
     start_again = stage.faults.crash(keeper_name(home), first.exchange.worker)
-    await asyncio.sleep(4)
-    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await stage.until(lambda: stage.leader != home)
     start_again()
     await stage.until(lambda: stage.leader == home)
-    assert stage.world.now < kept_since + 20
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await a_hold_lasts_its_time(retry, stage, kept_since)
+
+
+@script(Plant(Kept.learn, "min(span.until, now() + left_s)", "span.until"), "cut short")
+async def a_host_restarts_in_a_break_between_two_waits(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    home, prompt = stage.leader, first.exchange.prompt
+    await asyncio.sleep(3)
+    first.leave("close")
+    break_over = asyncio.ensure_future(asyncio.sleep(12))
+    await asyncio.sleep(4)
+    start_again = stage.faults.crash(keeper_name(home), first.exchange.worker)
+    await stage.until(lambda: stage.leader != home)
+    start_again()
+    await stage.until(lambda: stage.leader == home and break_over.done())
+    other = stage.send(stage.workers[1], prompt._replace(digest=b"other"))
+    await a_hold_lasts_its_time(other, stage, stage.world.now)
+
+
+@script(Plant(Kept.is_undated, "earliest < span.since - timing.HEARTBEAT", "False"), "cut short")
+async def every_keeper_restarts_once_a_lost_workers_retry_is_waiting(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    stage.faults.crash(first.exchange.worker)
+    await asyncio.sleep(5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await asyncio.sleep(5)
+    stage.faults.crash(*map(keeper_name, stage.cluster.store.run.hosts))()
     await a_hold_lasts_its_time(retry, stage, kept_since)
 
 

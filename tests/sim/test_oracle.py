@@ -3,7 +3,10 @@
 import asyncio
 from functools import partial
 
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.rules import Decision
+from rollbook.protocol.ports import Presence
+from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Start
 from rollbook.sim.oracle.evidence import Evidence, Moment
 from rollbook.sim.plants import Plant
@@ -152,6 +155,30 @@ async def a_replays_client_leaves_unanswered_and_another_reply_is_held(stage):
 def test_it_does_so_though_the_replays_worker_never_hears_the_answer():
     story = a_replays_client_leaves_unanswered_and_another_reply_is_held
     assert perform(story, 1, pause_limit_s=28, clock_skew=0) is None
+
+
+async def a_reply_is_held_long_after_an_unsent_one_lost_its_host(stage):
+    prompt = (await stage.call(stage.workers[1])).prompt
+    old = stage.send(stage.workers[0], prompt._replace(digest=b"old"))
+    await stage.until(lambda: old.exchange.call)
+    old.presence = lambda: Presence.GONE
+    await old.over
+    assert old.exchange.generated_at < old.exchange.written_at == NEVER
+    stage.faults.crash(stage.workers[0], keeper_name(stage.leader))()
+    await asyncio.sleep(40)
+    roll = await opened(stage)
+    assert await state_of_hold(roll, prompt.rollout) == "held"
+    await stage.send(stage.workers[1], prompt._replace(digest=b"other")).over
+    await roll.release({prompt.rollout: True})
+    assert await state_of_hold(roll, prompt.rollout) == "held"
+    await roll.release({prompt.rollout: True})
+    await committed(stage, roll)
+
+
+def test_faults_from_before_a_hold_excuse_no_early_lapse():
+    play = partial(perform, a_reply_is_held_long_after_an_unsent_one_lost_its_host, 1, pause_limit_s=28)
+    assert play() is None
+    assert play(Plant(Hold.lifted, "self._left_s < _TIMER_ERROR_S", "True")).check == "silence"
 
 
 def test_a_calm_cluster_is_not_sure_of_an_unanswered_request_to_the_one_before_it():

@@ -285,6 +285,8 @@ class Append(Message):
     """Answer once all is on disk, and not at once."""
     yields: bool = False
     """The leader is cut off or has a bad disk, and wants a follower to take over."""
+    kept: dict[str, tuple[float, float] | None] | None = None
+    """For a copy that is catching up, how long each hold has kept replies, and how long until a break."""
 
 
 class Appended(Message):

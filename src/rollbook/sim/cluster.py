@@ -51,6 +51,7 @@ class Cluster:
         """The longest prefix of each shard's log that any copy has called confirmed."""
         self.drives = {host: Drive(world, host, self.confirmed) for host in self.hosts}
         self.store.on_placement = Moves(world, self.drives).witness
+        self._have_died: set[str] = set()
         self.lives: dict[str, Life] = {}
         self._rates = {host: 1 + shape.clock_skew * world.random.uniform(-1, 1) for host in self.hosts}
 
@@ -91,6 +92,7 @@ class Cluster:
                 worker.run_errand = errand_runner(worker)
                 loop.call_soon(lambda: process.crew.spawn(Loader(worker).finish_loads()))
         else:
+            world.history.keeper_starts += [world.now] if name in self._have_died else []
             mount, shape = Mount(self.drives[host], loop), world.shape
             keeper = Keeper(
                 process, mount, self._share(name), self._founders, shape.rebuild_after_s, shape.shards
@@ -115,6 +117,7 @@ class Cluster:
     def kill(self, name: str) -> None:
         if life := self.lives.pop(name, None):
             self._world.note(name, "dies")
+            self._have_died.add(name)
             life.loop.kill()
             self.network.close(life.endpoint)
             for tell in list(life.on_death.values()):

@@ -240,6 +240,8 @@ class History:
     doubted: set[str] = field(default_factory=set)
     """The rollouts that any checkpoint has named so."""
     left_roster: dict[Incarnation, float] = field(default_factory=dict)
+    keeper_starts: list[float] = field(default_factory=list)
+    """Of those that had run before."""
 
     def given_up(self, exchange: Exchange) -> bool:
         """Its rollout may be deleted, or the checkpoint whose restore discarded it is."""

@@ -9,23 +9,6 @@ from rollbook.drill.record import Attempt, Hold, Pause
 LAPSE_S = 28.0
 
 
-def _shortest_s(history: History, roll: Pause, hold: Hold) -> float:
-    """If one of its replies loses its worker, a leader that cannot date that wait takes the time to be up."""
-    end, attempts = hold.ended or roll.ended, history.of_rollout.get(hold.rollout, ())
-    unanswered = [each for each in attempts if not each.call and each.sent < end]
-    if any(hold.began < each.ended for each in unanswered) and history.record.start.outside_faults:
-        return 0.0
-    losses = (
-        fault.began - hold.began
-        for fault in history.record.faults
-        for each in unanswered
-        if each.worker in fault.killed + fault.frozen
-        and each.sent < fault.ended
-        and hold.began - RECOVERY_S < each.ended
-    )
-    return min([LAPSE_S, *losses])
-
-
 def check_silence(history: History, roll: Pause, verdict: Verdict) -> None:
     """No reply reaches a held rollout. Only a hold that did not count may have let go by itself."""
     for hold in history.cuts(roll).holds:
@@ -33,9 +16,7 @@ def check_silence(history: History, roll: Pause, verdict: Verdict) -> None:
             continue
         until = hold.released or roll.released or roll.ended
         if hold.outcome != "cut":
-            until = min(
-                until, hold.began + _shortest_s(history, roll, hold) - 0.1, roll.began + roll.limit_s - 0.1
-            )
+            until = min(until, hold.began + LAPSE_S - 0.1, roll.began + roll.limit_s - 0.1)
         verdict.count("silent holds")
         for attempt in history.of_rollout.get(hold.rollout, ()):
             if attempt.call and hold.answered < attempt.arrived < until:
@@ -60,8 +41,7 @@ def check_listed(history: History, roll: Pause, verdict: Verdict) -> None:
 def check_holds(history: History, roll: Pause, verdict: Verdict) -> None:
     for hold in history.cuts(roll).holds:
         verdict.count(f"holds {(hold.outcome if hold.ok else 'failed') or hold.state or 'unanswered'}")
-        lapsed = hold.ok and hold.outcome == "lapsed"
-        if lapsed and hold.ended - hold.began < _shortest_s(history, roll, hold):
+        if hold.ok and hold.outcome == "lapsed" and hold.ended - hold.began < LAPSE_S:
             verdict.violate("lapsed early", f"{roll.name} let go of {hold.rollout} within {LAPSE_S:g} s")
         if hold.state == "in_doubt" and not history.follows_a_fault(hold.answered):
             verdict.violate(

@@ -62,6 +62,23 @@ class Kept:
     def since(self, roll: Roll, rollout: str) -> float:
         return span.since if (span := self._current(roll, rollout)) else now()
 
+    def ages(self, roll: Roll | None) -> dict[str, tuple[float, float] | None] | None:
+        """For a copy that reads these waits late. One that this copy read late too has no age."""
+        if not roll:
+            return None
+        spans = ((id, span) for id in roll.holds if (span := self._current(roll, id)))
+        return {
+            id: None if span.witnesses else (now() - span.since, span.until - now()) for id, span in spans
+        }
+
+    def learn(self, ages: dict[str, tuple[float, float] | None]) -> None:
+        for rollout, span in list(self._spans.items()):
+            if span.witnesses and rollout not in ages:
+                del self._spans[rollout]
+            elif span.witnesses and (age := ages[rollout]):
+                kept_s, left_s = age
+                span.since, span.until, span.witnesses = now() - kept_s, min(span.until, now() + left_s), None
+
     def is_undated(self, roll: Roll, rollout: str, run: Run, earliest: float) -> bool:
         """This copy read the wait's start late, a worker that saw it is lost, and no other has told more."""
         span = self._current(roll, rollout)

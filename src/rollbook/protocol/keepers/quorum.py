@@ -316,11 +316,13 @@ class Quorum:
                 self._unreadable.succeeded()
             pacer.sent(len(data) * paced)
             filling.sent(len(data) * paced)
+            kept = log.kept.ages(log.book.summary.roll) if follower.durable < goal else None
             sync, sent = follower.durable < max(goal, self._synced.pushed), now()
             self._sent[host] = max(self._sent[host], start + len(data) if data else 0)
             yields = bool(self._process.reach.problem) or self.burdened
             reply = await self._tell(
-                host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync, yields)
+                host,
+                Append(self.shard, self.term, boot, goal, start, data, start == first, sync, yields, kept),
             )
             if not isinstance(reply, Appended):
                 return

@@ -199,6 +199,8 @@ class Replica:
         log.kept.late = log.end < request.goal
         if not log.backlogged and not self.copy(request.start, request.data, first=request.first):
             return Declined(self.term)
+        if request.kept is not None and log.end >= request.goal:
+            log.kept.learn(request.kept)
         end = log.end if request.sync else 0
         if log.durable >= end:
             return self._appended(request, end)

@@ -9,6 +9,8 @@ from rollbook.core.commands import Row
 from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, History, Hold, Pause, Word
 
+_LINGERS_S = 10.0
+"""How long a shard may take to hear that a request is over, or a keeper to catch up."""
 _TIMER_ERROR_S = 0.01
 
 
@@ -107,28 +109,31 @@ class Evidence:
         lapse_s = timing.HOLD_LAPSE / (1 + self.clock_skew) - _TIMER_ERROR_S
 
         lapse, first_hold = NEVER, roll.first_holds[rollout]
+        starts = (at for at in self.history.keeper_starts if at > first_hold - _LINGERS_S)
+        restarted_at = min(starts, default=NEVER)
         for each in self.by_rollout[roll.timeline, rollout]:
-            since = self._kept_since(each, first_hold)
+            lost_at = self._worker_lost_at(each)
+            unsent = each.written_at == NEVER and min(each.served_until, lost_at) > first_hold - _LINGERS_S
+            since = self._kept_since(each, first_hold, unsent=unsent)
             if each.written_at > since + lapse_s:
                 lapse = min(lapse, since + lapse_s)
-            if each.written_at == NEVER:  # A leader that cannot date its wait takes the time to be up.
-                lapse = min(lapse, max(since, first_hold, self._worker_lost_at(each)))
+            if unsent:  # A restarted leader that cannot date its wait takes the time to be up.
+                lapse = min(lapse, max(since, first_hold, lost_at, restarted_at))
         later = min(each.release_asked_at for each in roll.holds[rollout] if each.token == hold.token)
         return min(later, lapse, roll.commit_asked_at, roll.ended_at)
 
-    def _kept_since(self, exchange: Exchange, first_hold: float) -> float:
+    def _kept_since(self, exchange: Exchange, first_hold: float, *, unsent: bool) -> float:
         """A replay's reply is there already, so it is kept from when its shard hears of the request."""
-        asked_at = max(exchange.sent_at, first_hold) if self._may_be_replayed(exchange) else NEVER
+        replay = exchange.replay or (unsent and self._may_be_replayed(exchange))
+        since = min(max(exchange.sent_at, first_hold) if replay else NEVER, exchange.generated_at)
         if exchange.withheld:
-            return min(asked_at, exchange.generated_at)
-        unheard = not self.calm and exchange.written_at == NEVER  # Its shard may not know that it is over.
-        return max(min(asked_at, exchange.generated_at), first_hold) if unheard else NEVER
+            return since
+        return max(since, first_hold) if unsent and not self.calm else NEVER
 
     def _may_be_replayed(self, exchange: Exchange) -> bool:
         """Its shard may have said so, in an answer that never came."""
-        if exchange.admitted_at < NEVER or exchange.arrived_at == NEVER:
-            return exchange.replay
-        return any(made.exchange.prompt[:2] == exchange.prompt[:2] for made in self.history.calls.values())
+        made = (each.exchange.prompt[:2] for each in self.history.calls.values())
+        return exchange.arrived_at < exchange.admitted_at == NEVER and exchange.prompt[:2] in made
 
     def _worker_lost_at(self, exchange: Exchange) -> float:
         lost = (at for each, at in self.history.left_roster.items() if each.worker == exchange.worker)
