@@ -12,6 +12,6 @@ counts only once the other helpers have answered, and none has found damage or i
 
 **Cost.** One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
 
-**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. `archive verify` tells no worker. A save or a load counts only for damage in a part, under the same spelling of the location.
+**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. `archive verify` tells no worker. A save or a load counts only under the same location, give or take a last slash. Telling all workers at once was not tried.
 
-**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading` and `test_so_does_damage_that_a_transfer_meets`.
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading` and `test_so_does_damage_that_a_transfer_meets`. `test_damage_is_remembered_though_those_that_met_it_restart` is expected to fail.

@@ -198,7 +198,7 @@ async def test_so_does_damage_that_a_transfer_meets(new_scene, tmp_path, monkeyp
     else:
         with pytest.raises(ApiError, match="damaged row"):
             await parts.load_part(
-                Mock(), Mock(), parts.LoadPart(where, (), manifest.loaded.scope, manifest.parts[0])
+                Mock(), Mock(), parts.LoadPart(f"{where}/", (), manifest.loaded.scope, manifest.parts[0])
             )
     assert await slow.verdict() != "saved"
 
@@ -348,6 +348,21 @@ def test_a_worker_that_was_away_learns_of_damage_since_its_reading(new_scene, tm
     assert "damaged row" in mounts.delete(1).json["error"]["message"]
     mounts.mount("h0")
     mounts.refuses_until_it_is_mended()
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.xfail(strict=False, reason="Only the workers that met the damage know of it.")
+def test_damage_is_remembered_though_those_that_met_it_restart(new_scene, tmp_path, monkeypatch):
+    mounts = Mounts(new_scene, tmp_path, monkeypatch)
+    mounts.read_slowly_and_rot()
+    mounts.unmount("h0")
+    assert "damaged row" in mounts.delete(1).json["error"]["message"]
+    mounts.mount("h0")
+    for host in mounts.cluster.hosts[1:]:
+        host.kill()
+        host.restart()
+        mounts.cluster.wait_until_healthy()
+    assert mounts.delete(0).status == 409
 
 
 @pytest.mark.timeout(300)

@@ -16,6 +16,7 @@ from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import DAMAGE, Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import CheckPart, Moved, SaveGraves, SavePart, SaveWhole
+from rollbook.archive.readback import noting_damage
 from rollbook.archive.stores import unusable
 from rollbook.archive.turns import turn
 from rollbook.core import commands
@@ -97,7 +98,8 @@ class Save:
 
     async def _is_sound(self, manifest: Manifest) -> bool:
         try:
-            await self._archive.checkpoint(manifest)
+            with noting_damage(self._archive.location, manifest):
+                await self._archive.checkpoint(manifest)
         except DAMAGE:
             return False
         return await self._sound_among(manifest.parts) == manifest.parts

@@ -14,6 +14,7 @@ from rollbook.archive import files, fitting, forecast
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import DescribePart, FinishLoad, Load, LoadPart, Moved
+from rollbook.archive.readback import noting_damage
 from rollbook.core import commands
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import filled
@@ -108,7 +109,8 @@ class Loader:
             return found
         begun = retention.load_under_way(reading.run, manifest.loaded)
         assert begun
-        metadata = (await archive.checkpoint(manifest)).metadata
+        with noting_damage(location, manifest):
+            metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
         if not whole and not found:
             return await self._load_live(manifest, begun, location)

@@ -30,6 +30,13 @@ class _Reading(NamedTuple):
         return self.task.done() and not self.task.cancelled() and not self.task.exception()
 
 
+def _files_of(read: Part | Manifest) -> Set[str]:
+    """Of a manifest, only its metadata."""
+    if isinstance(read, Part):
+        return read.files.keys()
+    return {read.metadata[0]} if read.metadata else set()
+
+
 class _Reader:
     """Of one archive, in this process. It takes checkpoints one at a time, since they share most parts."""
 
@@ -44,8 +51,7 @@ class _Reader:
     async def read(self, archive: Archive, manifest: Manifest, since: float) -> None:
         async with self._turn:
             self._read_at = {index: at for index, at in self._read_at.items() if at >= since}
-            metadata = {manifest.metadata[0]} if manifest.metadata else set()
-            await self._step(archive.checkpoint(manifest), metadata)
+            await self._step(archive.checkpoint(manifest), _files_of(manifest))
             for part in manifest.parts:
                 if part.index not in self._read_at:
                     began = now()
@@ -77,35 +83,39 @@ class _Reader:
 _readers: dict[str, _Reader] = defaultdict(_Reader)
 
 
+def _reader(location: str) -> _Reader:
+    return _readers[location.rstrip("/")]
+
+
 def _key(manifest: Manifest) -> tuple[str, str]:
     return manifest.checkpoint.name, f"{manifest.division} {manifest.metadata}"
 
 
 def has_begun(archive: Archive, manifest: Manifest) -> bool:
     """Whether a reading of it is under way, or its result is kept."""
-    return _key(manifest) in _readers[archive.location].readings
+    return _key(manifest) in _reader(archive.location).readings
 
 
 def begun(archive: Archive) -> list[Manifest]:
     """All of which `has_begun` is true, including any that have since left the archive."""
-    return [each.manifest for each in _readers[archive.location].readings.values()]
+    return [each.manifest for each in _reader(archive.location).readings.values()]
 
 
-def noting_damage(location: str, part: Part) -> AbstractContextManager[None]:
-    """For a save or a load that reads the part."""
-    return _readers[location].noting_damage(part.files.keys())
+def noting_damage(location: str, read: Part | Manifest) -> AbstractContextManager[None]:
+    """For a save or a load that reads the part, or the manifest's metadata."""
+    return _reader(location).noting_damage(_files_of(read))
 
 
 def damage_met(location: str) -> dict[str, float]:
     """By file, how many seconds ago. It is kept until no reading from before it can be."""
-    reader = _readers[location]
+    reader = _reader(location)
     reader.damaged_at = {file: at for file, at in reader.damaged_at.items() if now() - at < 2 * _KEPT_S}
     return {file: now() - at for file, at in reader.damaged_at.items()}
 
 
 def is_stuck(archive: Archive) -> bool:
     """Whether this process has long been waiting for one part, which holds up all of its readings."""
-    since = _readers[archive.location].waiting_since
+    since = _reader(archive.location).waiting_since
     return since is not None and now() - since > _STUCK_S
 
 
@@ -119,7 +129,7 @@ async def read_back(
     unless that one asks `afresh`.
     """
     await archive.require_files(manifest)
-    reader, name, key = _readers[archive.location], manifest.checkpoint.name, _key(manifest)
+    reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
     unread = ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
     if afresh and key in reader.readings:
         if not reader.readings[key].task.done():
