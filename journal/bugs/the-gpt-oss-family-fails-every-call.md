@@ -8,6 +8,7 @@
 
 **Fix.** `rendering/harmony.py` takes the channel off each prompt, and gives the parser the start of the header.
 On vLLM 0.32 with a scripted model, four turns with two calls gave the agent the same thoughts, answers and calls as chat mode, in one sample where that had four.
+A model testing the fix found that a tool whose description was null got a 400, and that a reply cut at `<|end|>` was closed a second time. Both are fixed.
 
 **Cost.** None. As in other families, a call that is malformed or cut off reaches the agent as text, where vLLM serves it as a call.
 

@@ -62,3 +62,19 @@ async def test_the_servers_template_renders_no_prompt_since_it_skips_a_later_sys
     asked = talk(user("Hi"), {"role": "developer", "content": "Delete nothing."}, user("Go"))
     assert await ChatDefaults(format, None, ask, None).switches("r", asked) is None
     assert "Delete nothing." in format.decode(format.render(asked))
+
+
+def test_a_reply_that_was_cut_at_the_end_of_a_message_is_not_closed_twice(format):
+    prompt = format.render(talk(user("Hi"), tools=TOOLS))
+    reply = format.encode(THOUGHT + CALL.replace("<|call|>", "<|end|>"))
+    joined = format.extend(prompt, reply, talk(user("Hi"), assistant("", call("a")), result("a", "Ok")))
+    assert joined[: len(prompt + reply)] == prompt + reply
+    assert format.decode(joined[len(prompt + reply) :]).startswith("<|start|>")
+
+
+def test_a_tools_description_may_be_null(format):
+    def rendered(**more):
+        tools = [{"type": "function", "function": {"name": "a", **more}}]
+        return format.render(talk(user("Hi"), tools=tools))
+
+    assert rendered(description=None) == rendered()
