@@ -177,6 +177,20 @@ def a_rollout_whose_snapshot_failed(story):
     story.restore(ended="cancelled")
 
 
+@answers(
+    ("a:quoted b:quoted", {"c": "unproven"}, None),
+    ("a:quoted b:quoted c:socket", {}, UNREAD),
+    state="cancelled",
+)
+def an_uncut_rollout_that_goes_on_while_its_roll_is_committed(story):
+    first = story.call("a")
+    story.call("b", "a")
+    story.call("c", "b", read=False)
+    opened = {"began": first.ended + 1, "prepared": first.ended + 2}
+    story.checkpoint(rolling=True, without=["only"], listed={}, released=first.ended + 3, **opened)
+    story.restore(ended="cancelled")
+
+
 @answers(("a:quoted", {"b": "abandoned"}, None), ("a:quoted b:socket", {}, "undelivered call trained on"))
 def a_reply_that_was_cut_off(story):
     story.call("a")

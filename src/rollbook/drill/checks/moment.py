@@ -91,7 +91,8 @@ class Moment:
             if not (origin := history.origins.get(timeline)):
                 return calls
             origin = history.as_seen_by(rollout, origin)
-            timeline, until = origin.timeline, origin.released or origin.ended
+            # A rollout that a roll did not cut closes after the commit was sent, and reads until then.
+            timeline, until = origin.timeline, max(origin.released or origin.ended, origin.prepared or 0)
 
 
 def _close(pause: Pause) -> _Until:
