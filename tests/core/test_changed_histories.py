@@ -343,7 +343,6 @@ def test_nor_does_it_where_no_header_names_the_model(opener):
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="The prompt less its opener ends before the role.")
 def test_nor_for_a_reply_behind_an_opener():
     run, turns = Run("ledger"), ["Fix it.", ">I list the folder.", "It has a parser and its tests."]
     framed(run, "first", turns[:1], f"Hmm.{turns[1]}", [7])
@@ -353,7 +352,6 @@ def test_nor_for_a_reply_behind_an_opener():
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="The prompt goes on from the first one's last turn.")
 def test_nor_for_a_first_reply_under_a_clock():
     run, task = Run("ledger"), "Fix the failing test in the parser."
     framed(run, "unread", ["It is 10:01.", task], ">I read the parser.")
@@ -372,10 +370,7 @@ def test_nor_does_a_turn_that_the_harness_wrote_behind_the_same_reminder():
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.parametrize(
-    "result",
-    ["It passed.", pytest.param("It failed.", marks=pytest.mark.xfail(strict=True, reason="It may be cut."))],
-)
+@pytest.mark.parametrize("result", ["It passed.", "It failed.", "It failed, for many reasons. " * 4])
 def test_a_turn_that_the_harness_wrote_costs_a_second_call_no_link(result):
     run, turns = Run("ledger"), ["Fix it.", "I edit the parser.", "It is saved.", "Running the linter."]
     said(run, "ids", "first", turns[:1], turns[1])
@@ -401,7 +396,6 @@ def test_a_cut_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor():
     assert said(run, "ids", "fork", [*start, "It is stuck."], "Push.").id == "first"
 
 
-@pytest.mark.xfail(strict=True, reason="So short a header could be any turn's text.")
 def test_nor_is_one_behind_a_header_of_one_id():
     run, start = Run("ledger"), [*FIRST, 3, 20, 21, 2]
     tokens(run, "first", [*FIRST, 3], [20, 21, 2])

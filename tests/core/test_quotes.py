@@ -44,8 +44,8 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     return serve(run, id, request.fingerprint, mark, outcome=outcome, timeline=timeline)
 
 
-def tokens(run, id, prompt, reply, key=None):
-    made = Generation({}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
+def tokens(run, id, prompt, reply, key=None, stop=None):
+    made = Generation({"choices": [{"stop_reason": stop}]}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
     if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
         known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))

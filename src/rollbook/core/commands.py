@@ -468,6 +468,8 @@ class SentReply(Struct, frozen=True, array_like=True, gc=False):
     after: tuple[str, ...] = ()
     """The calls that it may go on from, whether or not its link is verified."""
     inherited: bool = False
+    first: bool = False
+    """It goes on from no reply, though it may be no `root`."""
 
 
 class Replies(Message):

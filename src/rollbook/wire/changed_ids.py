@@ -7,7 +7,7 @@ from the back, and the line that agrees with the most of it wins. This is eviden
 
 from collections.abc import Iterable, Iterator
 from hashlib import sha256
-from itertools import islice, takewhile
+from itertools import islice, pairwise, takewhile
 from zlib import crc32
 
 from rollbook.core import limits
@@ -17,11 +17,11 @@ from rollbook.core.lineage import Gist
 from rollbook.wire import rows
 
 SOUGHT_REPLIES = 16
-_LAST_IDS, _LEAST_IDS = 12, 4
+_LAST_IDS, LEAST_IDS = 12, 4
 """They end in the end token, as only a whole turn does. Fewer than the least could be anything's."""
-_OPENER_IDS = 4
+OPENER_IDS = 4
 """A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
-_HEADER_IDS, _LONG_HEADER_IDS = 2, 5
+HEADER_IDS = 2
 _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
@@ -35,7 +35,7 @@ class TooMany(Exception):
 
 def last_ids(prompt: bytes, ids: list[int]) -> bytes:
     """One id alone may be the end token, which every turn has, so it comes with the one before it."""
-    before = prompt[_before(prompt, len(prompt), 1) :] if len(ids) == 1 else b""
+    before = prompt[start_of_last(prompt, len(prompt), 1) :] if len(ids) == 1 else b""
     return b"," + before + rows.ids_text(ids[-_LAST_IDS:]) if ids else b""
 
 
@@ -46,44 +46,53 @@ def sketch(reply: bytes) -> bytes:
 def _blocks(text: bytes, stop: int, size: int) -> Iterator[bytes]:
     """Digests of the `size` bytes before `stop`, from the back. Each block adds an eighth to those before."""
     done = 0
-    while done < size:
-        reach = min(size, max(_FIRST_BLOCK, done + done // 8))
+    for reach in _reaches(size):
         yield crc32(text[max(0, stop - reach) : max(0, stop - done)]).to_bytes(4)[:_DIGEST_BYTES]
         done = reach
 
 
+def _reaches(size: int) -> Iterator[int]:
+    done = 0
+    while done < size:
+        yield (done := min(size, max(_FIRST_BLOCK, done + done // 8)))
+
+
 def stem(prompt: bytes) -> bytes:
     """The size and a digest of the prompt less its opener."""
-    size = _before(prompt, len(prompt), _OPENER_IDS)
+    size = start_of_last(prompt, len(prompt), OPENER_IDS)
     return size.to_bytes(_SIZE_BYTES) + rows.prefix_digests(prompt, [size])[size][: Gist.BYTES]
 
 
 def asked(prompt: bytes) -> bytes:
     """The last ids before its opener, which are those of the turn that is to be answered."""
-    stop = _before(prompt, len(prompt), _OPENER_IDS)
-    return prompt[_before(prompt, stop, _ASKED_IDS) : stop]
+    stop = start_of_last(prompt, len(prompt), OPENER_IDS)
+    return prompt[start_of_last(prompt, stop, _ASKED_IDS) : stop]
 
 
 def asked_sketch(prompt: bytes) -> bytes:
-    stop = _before(prompt, len(prompt), _OPENER_IDS)
+    stop = start_of_last(prompt, len(prompt), OPENER_IDS)
     return b"".join(_blocks(prompt, stop, min(stop, _ASKED_BYTES)))
 
 
-def _before(text: bytes, stop: int, count: int) -> int:
+def start_of_last(text: bytes, stop: int, count: int) -> int:
     """Where the last `count` ids before `stop` begin."""
     ids = text[max(0, stop - _ID_BYTES * count) : stop].split(b",")[-count - 1 : -1]
     return stop - len(ids) - sum(map(len, ids))
 
 
+def _stem_size(call: SentReply) -> int:
+    return int.from_bytes(call.mark.stem[:_SIZE_BYTES])
+
+
 def with_stem_of(prompt: bytes, calls: list[SentReply]) -> tuple[SentReply | None, int]:
     """The call whose turns the prompt has and goes beyond, and where they end."""
-    stems = [(int.from_bytes(call.mark.stem[:_SIZE_BYTES]), call) for call in _latest(calls)]
+    stems = [(_stem_size(call), call) for call in _latest(calls)]
     digests = rows.prefix_digests(prompt, [size for size, _ in stems if size])
     found = [
         (call, size)
         for size, call in reversed(stems)
         if size in digests and digests[size].startswith(call.mark.stem[_SIZE_BYTES:])
-        if prompt.count(b",", size) >= _OPENER_IDS + _LEAST_IDS
+        if prompt.count(b",", size) >= OPENER_IDS + LEAST_IDS
     ]
     return max(found, key=lambda each: each[1], default=(None, 0))
 
@@ -104,14 +113,17 @@ def last_in(
             rooted.add(call.id)
     thread = thread if after else [call for call in thread if call.id in rooted]
     asked_to, whole_to = (p.size for p in decode_basis(after.basis[1:]).prefixes[-2:]) if after else (0, 0)
-    header = _header(prompt, asked_to)
+    header = header_at(prompt, asked_to)
     # If a call's prompt ends at `start`, its reply belongs between there and the next header.
-    opening = _header(prompt, start) if start > whole_to else b""
+    opening = header_at(prompt, start) if start > whole_to else b""
     next_turn = prompt.find(opening, start) if opening else 0
 
     def is_only_alike(call: SentReply) -> bool:
         """What lies there is more likely that call's reply with an edit, unless it is all this one's."""
-        if (end := layout.end_of(call, start, len(prompt))) > next_turn:
+        end, task = layout.end_of(call, start, len(prompt)), call.mark.asked
+        if call.root and task and prompt.count(task) == 1 and 0 < end - prompt.find(task) <= len(task):
+            return True  # It ends like the task that it answered.
+        if end > next_turn:
             return False
         return call.discarded or _depth(call, prompt, end) < len(list(_blocks(prompt, end, end - start))) - 1
 
@@ -143,30 +155,23 @@ def last_in(
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
 
 
-def has_later_reply(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
-    """Whether a whole turn of the model's follows this reply, which another call has gone on from."""
-    asked_to, whole_to = (p.size for p in decode_basis(call.basis[1:]).prefixes[-2:])
-    header = _header(prompt, asked_to, range(_LONG_HEADER_IDS, _HEADER_IDS, -1))
-    if not (header and any(call.id in each.after and not each.discarded for each in calls)):
-        return False
-    end_token = b"," + prompt[_before(prompt, whole_to, 1) : whole_to]
-    return 0 <= prompt.find(header, whole_to) <= prompt.rfind(end_token) - len(header)
+def had(call: SentReply, prompt: bytes, start: int, end: int) -> bool:
+    """Whether that part of the prompt was in this call's too, as far back as its sketch goes."""
+    stop, own = _stem_size(call), call.mark.asked_sketch
+    size = min(stop, _ASKED_BYTES)
+    blocks = zip(_blocks(prompt, stop, size), pairwise([0, *_reaches(size)]), strict=True)
+    same = [
+        own.startswith(block, at * _DIGEST_BYTES)
+        for at, (block, (done, reach)) in enumerate(blocks)
+        if stop - reach < end and start < stop - done
+    ]
+    return end <= stop and bool(same) and all(same)
 
 
-def _header(prompt: bytes, end: int, counts: Iterable[int] = range(_HEADER_IDS, 0, -1)) -> bytes:
+def header_at(prompt: bytes, end: int, counts: Iterable[int] = range(HEADER_IDS, 0, -1)) -> bytes:
     """The ids that end both this prompt and an earlier one that it has up to `end`. They open a reply."""
-    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in counts if end)
+    tails = (b"," + prompt[start_of_last(prompt, end, count) : end] for count in counts if end)
     return next((tail for tail in tails if prompt.endswith(tail)), b"")
-
-
-def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:
-    """Whether only first prompts have been answered, and this one goes on from the end of none of them."""
-    tail = _before(prompt, len(prompt), _OPENER_IDS + _LEAST_IDS)
-    present = (call for call in calls if not call.discarded)
-    header = b"," + prompt[_before(prompt, len(prompt), _HEADER_IDS) :]
-    return prompt.find(header, 0, tail) < 0 and all(
-        call.root and call.mark.asked and prompt.find(call.mark.asked, 0, tail) < 0 for call in present
-    )
 
 
 def ending_like(discarded: SentReply, calls: list[SentReply]) -> SentReply | None:
@@ -223,7 +228,7 @@ class _Layout:
         ids = call.mark.last_ids
         if (end := self._end(ids, start, stop)) or wholly:
             return end
-        return self._end(b"," + b",".join(ids.split(b",")[-_LEAST_IDS - 1 :]), start, stop)
+        return self._end(b"," + b",".join(ids.split(b",")[-LEAST_IDS - 1 :]), start, stop)
 
     def _end(self, ids: bytes, start: int, stop: int) -> int:
         if (ids, start, stop) not in self._found:
@@ -261,12 +266,13 @@ class _Layout:
         First of its last ids, and then of all that came before, which only breaks a tie.
         """
         (call, end), earlier = line[0], next((end for _, end in line[1:] if end), 0)
-        farthest = end - rows.reply_size(call.basis) - _ID_BYTES * _OPENER_IDS
+        farthest = end - rows.reply_size(call.basis) - _ID_BYTES * OPENER_IDS
         start, asked = max(earlier, farthest), call.mark.asked
         parts = (
-            asked[_before(asked, len(asked), count) :] for count in (_LEAST_IDS, _ASKED_IDS // 2, _ASKED_IDS)
+            asked[start_of_last(asked, len(asked), count) :]
+            for count in (LEAST_IDS, _ASKED_IDS // 2, _ASKED_IDS)
         )
-        stop = _before(self._prompt, end, _LEAST_IDS)
+        stop = start_of_last(self._prompt, end, LEAST_IDS)
         ends = [self._end(part, start - len(part) + 1, stop) if part else 0 for part in parts]
         far = _agreeing(call.mark.asked_sketch, _blocks(self._prompt, ends[-1], min(ends[-1], _ASKED_BYTES)))
         return sum(map(bool, ends)), far

@@ -13,7 +13,7 @@ from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark, Quote
 from rollbook.core.shard import graves
-from rollbook.wire import changed_ids, rows
+from rollbook.wire import changed_ids, id_turns, rows
 from rollbook.wire.engine import Generation
 
 _LEAST_TURN_TOKENS = 16
@@ -100,13 +100,16 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         before = begun or (longest and longest.call)
         quote = Quote(before.id) if before else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(later.id,))
+    if not later and begun and id_turns.only_adds_a_turn(prompt, begun):
+        quote = Quote(*begun.after[-1:]) if begun.after or begun.first else None
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote)
     if later := later or begun:
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):
             return Fingerprint(request, None)
-        anew = _too_short_to_quote(prompt, known.calls) or changed_ids.begins_anew(prompt, known.calls)
+        anew = _too_short_to_quote(prompt, known.calls) or id_turns.begins_anew(prompt, known.calls)
         first = Quote() if anew and not known.some else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
     if longest.call.discarded and (slid := changed_ids.ending_like(longest.call, known.calls)):
@@ -115,7 +118,7 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
             request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(longest.call.id,)
         )
     others = [call for call, (start, _) in zip(known.calls, found, strict=True) if start < len(prompt)]
-    if not longest.call.discarded and changed_ids.has_later_reply(prompt, longest.call, others):
+    if not longest.call.discarded and id_turns.has_later_reply(prompt, longest.call, others):
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(longest.call.id))
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))

@@ -38,9 +38,8 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
 
 def _reply(call: Call, discarded: bool, after: tuple[str, ...]) -> SentReply:
     assert call.mark
-    return SentReply(
-        call.id, call.mark, call.basis, call.parent.link == "root", discarded, after, call.inherited
-    )
+    root, first = call.parent.link == "root", call.quoted_history == "root"
+    return SentReply(call.id, call.mark, call.basis, root, discarded, after, call.inherited, first)
 
 
 class _Search:
