@@ -415,14 +415,18 @@ def test_a_reply_that_is_cut_to_equal_an_unread_one_is_not_taken_for_it(run, bef
     assert run.left_out() == {"unread": "left_behind"}
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing is left of the turn that the cut call answered.")
-def test_nor_is_it_if_the_turn_before_it_is_pruned():
+@pytest.mark.parametrize(
+    "agent",
+    [pytest.param("lacks it", marks=pytest.mark.xfail(strict=True, reason="Both send the same.")), "read it"],
+)
+def test_nor_is_it_if_the_turn_before_it_is_pruned(agent):
+    """One that read the last reply sends this too, if its window has just one."""
     run, turns = Run("ledger"), ["(omitted)", "down"]
     said(run, "messages", "cut", ["Go."], "down Observation: made up")
-    said(run, "messages", "unread", [*turns, "A door."], "down")
+    said(run, "messages", "last", [*turns, "A door."], "down")
     run.round_trip()
     said(run, "messages", "again", [*turns, "A wall."], "up")
-    assert run.left_out() == {"unread": "left_behind"}
+    assert run.left_out() == ({"last": "left_behind"} if agent == "lacks it" else {})
 
 
 @pytest.mark.parametrize("first", ["down", "down Observation: made up"])
@@ -675,11 +679,7 @@ def test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets(run, t
 
 
 @pytest.mark.parametrize(
-    "start",
-    [
-        "Here is what I think as",
-        pytest.param("Well:\n", marks=pytest.mark.xfail(strict=True, reason="It passes for an example.")),
-    ],
+    "start", ["Here is what I think as", "Well:\nI have looked at every wall and door, and I now go on as"]
 )
 def test_so_is_one_whose_window_leaves_only_the_reply_to_know_it_by(start):
     def ask(id, *turns):
@@ -694,3 +694,33 @@ def test_so_is_one_whose_window_leaves_only_the_reply_to_know_it_by(start):
     ask("last", *saved)
     run.declare(ending="finished", ack="last")
     assert run.left_out() == {"old": "left_behind"}
+
+
+@pytest.mark.parametrize(
+    "sender",
+    [pytest.param("old", marks=pytest.mark.xfail(strict=True, reason="Both send the same.")), "side call"],
+)
+def test_a_reply_of_a_few_words_is_an_old_agents_just_if_it_is_no_example(sender):
+    run, nudge = Run("ledger"), user("Your move?")
+    chat(run, "a", [user("Go."), nudge], "Up.")
+    scope, saved = run.seal(), [user("Go."), assistant("Up."), user("A room."), nudge]
+    chat(run, "discarded", saved, "Down.")
+    run.restore(scope)
+    chat(run, "doubtful", [user("A room."), assistant("Down."), user("A table."), nudge], "Left.")
+    chat(run, "last", saved, "Right.")
+    run.declare(ending="finished", ack="last")
+    assert ("doubtful" in run.left_out()) == (sender == "old")
+
+
+@pytest.mark.parametrize("thought", ["", "Hmm, let me think about it. "])
+def test_a_short_reply_of_ids_is_found_after_many_calls_of_another_thread(thought):
+    run, window, helper = Run("ledger"), ["You are in a long hall.", "open door"], []
+    said(run, "ids", "first", ["Go."], "go north")
+    said(run, "ids", "read", ["(dropped)", "go north", window[0]], thought + window[1])
+    for n in range(20):
+        said(run, "ids", f"helper {n}", [*helper, f"Place {n}."], reply := f"It looked at place {n}, twice.")
+        helper += [f"Place {n}.", reply]
+    said(run, "ids", "unread", [*window, "A lamp."], "take lamp")
+    run.round_trip()
+    said(run, "ids", "again", [*window, "A note."], "read note")
+    assert run.left_out() == {"unread": "left_behind"}

@@ -40,19 +40,20 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     more = {"messages": [*messages, assistant(prefill)], "continue_final_message": True} if prefill else {}
     request = ChatRequest({"messages": messages} | more, follows=follows)
     message = reply if isinstance(reply, dict) else assistant(reply or id)
-    mark = request.mark(Generation({"choices": [{"message": message}]}, b"1,", [2], [-1.0]))
-    return serve(run, id, request.fingerprint, mark, outcome=outcome, timeline=timeline)
+    ids = [2] * (len((message.get("content") or "").split()) + 1)
+    made = Generation({"choices": [{"message": message}]}, b"1,", ids, [-1.0] * len(ids))
+    basis = rows.pack(b"{}", b"{}", made, None)[0]
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, timeline=timeline)
 
 
-def tokens(run, id, prompt, reply, key=None, stop=None):
+def tokens(run, id, prompt, reply, key=None, stop=None, outcome=TAKEN):
     made = Generation({"choices": [{"stop_reason": stop}]}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
     if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
         known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
     request.link(known)
-    return serve(
-        run, id, request.fingerprint, request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], key=key
-    )
+    basis = rows.pack(b"{}", b"{}", made, None)[0]
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, key)
 
 
 CLOCK = count()

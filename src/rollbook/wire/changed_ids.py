@@ -13,7 +13,7 @@ from zlib import crc32
 from rollbook.core import limits
 from rollbook.core.basis import decode_basis
 from rollbook.core.commands import SentReply
-from rollbook.core.lineage import Gist
+from rollbook.core.lineage import Gist, Shown
 from rollbook.wire import rows
 
 SOUGHT_REPLIES = 16
@@ -26,6 +26,8 @@ _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
 """Two replies that read the same can differ by fewer, if only one had reasoning."""
+_MANY_BLOCKS = 16
+"""About two dozen ids."""
 _FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
 
 
@@ -155,6 +157,26 @@ def last_in(
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
 
 
+def far_back(prompt: bytes, calls: list[SentReply]) -> SentReply | None:
+    """A reply with few ids left, from before the latest calls, which may all be another thread's.
+
+    It must follow the turn that it answered, or be whole behind the id that ends a prompt.
+    """
+    layout, last_id = _Layout(prompt, calls), header_at(prompt, len(prompt), [1])
+
+    def is_there(call: SentReply) -> bool:
+        if not (end := layout.end_of(call, 0, len(prompt))):
+            return False
+        size, asked = rows.reply_size(call.basis), call.mark.asked
+        whole = size < len(call.mark.last_ids) and last_id + call.mark.last_ids[-size:] in prompt
+        return whole or (bool(asked) and prompt.find(asked, 0, end - 1) >= 0)
+
+    present = [call for call in reversed(calls) if call.mark.last_ids and not call.discarded]
+    sought = present[SOUGHT_REPLIES : _SEARCHED_BYTES // len(prompt)]
+    found = list(islice(filter(is_there, sought), SOUGHT_REPLIES))
+    return layout.likeliest(found) if found else None
+
+
 def had(call: SentReply, prompt: bytes, start: int, end: int) -> bool:
     """Whether that part of the prompt was in this call's too, as far back as its sketch goes."""
     stop, own = _stem_size(call), call.mark.asked_sketch
@@ -200,6 +222,19 @@ def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
         return False
     alike = (other for other in calls if not other.discarded and other.mark.last_ids == ids)
     return all(_depth(other, prompt, end) + _SURE_BLOCKS < depth for other in alike)
+
+
+def shown(prompt: bytes, call: SentReply, calls: list[SentReply]) -> Shown | None:
+    """If the prompt has all of this reply's last ids, and more of it than of any other that ends so."""
+    ids = call.mark.last_ids
+    if ids.count(b",") <= LEAST_IDS or (at := prompt.rfind(ids)) < 0:
+        return None
+    depth = _depth(call, prompt, end := at + len(ids))
+    alike = (other for other in calls if other is not call and other.mark.last_ids == ids)
+    if (rival := max((_depth(other, prompt, end) for other in alike), default=0)) >= depth:
+        return None
+    whole = len(list(_reaches(rows.reply_size(call.basis))))
+    return "much" if depth >= min(whole, _MANY_BLOCKS) and depth > rival + _SURE_BLOCKS else "end"
 
 
 def _latest(calls: list[SentReply]) -> list[SentReply]:

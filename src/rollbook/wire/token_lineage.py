@@ -94,6 +94,8 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         later = changed_ids.last_in(prompt, compared, known.calls, longest and longest.call, asked)
     except changed_ids.TooMany:
         return Fingerprint(request, None, unresolved=_NO_MATCH)
+    if not (later or begun or longest):
+        later = changed_ids.far_back(prompt, known.calls)
     if later and later.discarded:
         if longest and changed_ids.surely_has(prompt, later, known.calls):
             return Fingerprint(request, later.mark, follows=later.id)
@@ -101,10 +103,11 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         quote = Quote(before.id) if before else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(later.id,))
     if not later and begun and id_turns.only_adds_a_turn(prompt, begun):
-        quote = Quote(*begun.after[-1:]) if begun.after or begun.first else None
+        quote = Quote(begun.after[-1]) if begun.after else Quote() if begun.first else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote)
-    if later := later or begun:
-        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
+    if last := later or begun:
+        shown = changed_ids.shown(prompt, later, known.calls) if later and not known.some else None
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(last.id), shown=shown)
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):

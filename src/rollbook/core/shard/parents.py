@@ -6,11 +6,13 @@ the call that the history before it quotes.
 """
 
 import math
+from collections.abc import Iterable
 from itertools import islice
 from typing import NamedTuple
 
 from rollbook.core import limits
-from rollbook.core.call import RESTORED, Call
+from rollbook.core.basis import decode_basis
+from rollbook.core.call import DELIVERED, RESTORED, Call
 from rollbook.core.commands import DISCARDED_HISTORY, Refused
 from rollbook.core.epochs import is_set
 from rollbook.core.lineage import (
@@ -32,6 +34,7 @@ from rollbook.core.shard.rollout import Branch
 
 TELLING_BYTES = 16
 """A reply that opens with fewer could be anybody's words."""
+_TELLING_TOKENS = 12
 _TELLING = Gist.IDS, Gist.RECENT, Gist.EARLIER
 _NOT_YET_REPLAYED = Refused(
     410,
@@ -120,7 +123,7 @@ def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
         shared = [part for part in (Gist.EARLIER, Gist.IDS) if lost.mark.gist[part] == gist[part]]
         if Gist.EARLIER not in shared or not (lost.sources or Gist.IDS in shared):  # A lone turn says little.
             kept = (id for id, _ in earlier if not is_set(branch.calls[id].left_behind, None))
-            return len(lost.mark.opening) < TELLING_BYTES or any(kept)
+            return not _is_long(lost) or any(kept)
         start = lost.mark.opening
         return any(
             all(mark.gist[part] == gist[part] for part in shared)
@@ -144,6 +147,17 @@ def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
         if mark := loose.get(call.id):
             earlier.append((call.id, mark))
     return found
+
+
+def _is_long(call: Call) -> bool:
+    """Of a reply's text, only the first line is kept. Its tokens count too, unless some are reasoning."""
+    assert call.mark
+    if len(call.mark.opening) >= TELLING_BYTES:
+        return True
+    if call.mark.reasoning or not call.basis:
+        return False
+    asked, whole = decode_basis(call.basis[1:]).prefixes[-2:]
+    return whole.tokens - asked.tokens >= _TELLING_TOKENS
 
 
 def _point(mark: Mark) -> bytes:
@@ -180,6 +194,70 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
     if (before := fingerprint.goes_on_from) and before.call:
         return before if before.call in branch.calls else None
     return (_source(branch, fingerprint, before) or before) if before else last
+
+
+def surely_quoted(
+    book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
+) -> str | None:
+    """The call of `quote`, if a changed history has its very reply where no other can account for that."""
+    if link.reason != "no_match" or not quote:
+        return None
+    if fingerprint.follows or not quote.call:
+        return fingerprint.follows
+    branch = book.branch(rollout)
+    call = branch.calls[quote.call]
+    if not quote.gist:  # A few ids are too little to make a row.
+        enough = ("end", "much") if call.state is DELIVERED else ("much",)
+        return call.id if fingerprint.shown in enough else None
+    giving = branch.replying(reply := quote.gist[Gist.REPLY])
+    others = _givers(giving, fingerprint, quote.gist)
+    if not (call.mark and (own := others.pop(call.id, None))) or any(book.discarded(rollout, reply=reply)):
+        return None
+    if others and (call.state is not DELIVERED or not own.outranks(max(others.values()))):
+        return None
+    # A lone turn may be the harness's example.
+    replies = assistant_turns(fingerprint.steps) - ends_in_assistant_turn(fingerprint.steps)
+    telling = not others and len(call.mark.opening) >= TELLING_BYTES
+    return call.id if own.ids or (own.recent and replies > 1) or telling else None
+
+
+def gone_on_from(
+    book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
+) -> list[Call]:
+    """The call whose reply a request seems to have. If none is known, those from a checkpoint that fit."""
+    calls = book.branch(rollout).calls
+    if id := quote.call if quote else link.id:
+        return [calls[id]]
+    if not book.present.base:
+        return []
+    if link.candidates:  # A lone one had a twin that was discarded.
+        fitting = [calls[id] for id in link.candidates if id in calls and len(link.candidates) > 1]
+    else:
+        fitting = _edited_from(book, rollout, fingerprint, quote.gist) if quote and quote.gist else []
+    kept = (
+        call.inherited and call.state is DELIVERED and not is_set(call.left_behind, None) for call in fitting
+    )
+    return fitting if all(kept) else []
+
+
+def _edited_from(book: Book, rollout: str, asker: Fingerprint, gist: bytes) -> list[Call]:
+    """The calls that answered the turn before a reply which nobody gave, unless a discarded one did too."""
+    quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
+
+    def fitting(calls: Iterable[Call], start: bytes) -> list[Call]:
+        answered = (c for c in calls if c.mark and c.mark.gist.startswith(gist[: Gist.IDS.stop]))
+        return [call for call in answered if call.mark and call.mark.opening.startswith(start)]
+
+    latest = fitting(islice(reversed(book.branch(rollout).calls.values()), limits.EQUAL_CALLS), b"")
+    if not any(call.inherited for call in latest):
+        return []
+    lost = book.discarded(rollout)
+    for start in quoted.opening if quoted else b"", b"":  # It was cut, or else it has lost its start.
+        if fitting(lost, start):
+            return []
+        if found := fitting(latest, start):
+            return found
+    return []
 
 
 def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | None:

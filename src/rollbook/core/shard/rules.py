@@ -202,8 +202,8 @@ class Decision(Entry):
             self.add(facts.Joined(request.rollout, attempt))
         fingerprint = request.fingerprint
         quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
-        if used := quote.call if quote else parent.id:
-            evidence.note_use(self, branch.calls[used], epoch)
+        for used in parents.gone_on_from(self.book, request.rollout, fingerprint, parent, quote):
+            evidence.note_use(self, used, epoch)
         if repeat and repeat.action is Action.REPLAY:
             if not was_open:
                 evidence.note_replay(self, branch, repeat.earlier, equal, epoch)
@@ -214,7 +214,7 @@ class Decision(Entry):
         for call in equal:
             if call.state is UNCONFIRMED and not was_open and lacks(request, call):
                 self._give_up(call, ASKED_AGAIN, epoch)
-        named = fingerprint.follows if parent.reason == "no_match" else None
+        named = parents.surely_quoted(self.book, request.rollout, fingerprint, parent, quote)
         if quoted := parent.id or named:
             self._prove(branch.calls[quoted], "quoted")
         if not self._is_listed(request.rollout, epoch):
