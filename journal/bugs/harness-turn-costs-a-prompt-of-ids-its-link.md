@@ -8,8 +8,10 @@
 
 **Fix.** A call with the very same prompt no longer counts, since the prompt cannot have its reply. That mends best-of-n.
 
-**Still open** where the two prompts differ. The ledger's list of replies does not say whether the other call's prompt had that turn too. No fix was tried. The rule stays, since the wrong links that it prevents are worse than a split sample.
+Nor does a call whose prompt had that turn too. Its mark has digests of the prompt's last 8 KiB of text, in blocks, and those up to the turn's header must all agree with the new prompt at the same places.
 
-**Cost.** None.
+**Still open** where those digests do not reach the turn, which is about 1,400 ids back, or where one block has both its header and the changed result. Only the stored row has more. The rule stays, since the wrong links that it prevents are worse than a split sample.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_a_turn_that_the_harness_wrote_costs_a_second_call_no_link`. Its second case is expected to fail.
+**Cost.** About 50 checksums for each such call.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_a_turn_that_the_harness_wrote_costs_a_second_call_no_link`. In `tests/core/test_id_turns.py`, the long case of `test_a_restored_agent_keeps_its_link_past_a_turn_that_the_harness_wrote` is expected to fail.

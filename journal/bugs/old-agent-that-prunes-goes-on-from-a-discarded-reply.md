@@ -21,7 +21,8 @@ A tester then got such an agent trained on after a second restore, and after its
 A draw that the agent passed over counts as the source of an edit only if it begins like the discarded reply, and an edit can only be of an earlier reply. The price is that a fork is left out if it strips
 such a draw's reasoning and is left with the very discarded reply. In 30,000 random stories this mended 138 and harmed none.
 
-**Still open.** With a window and a closing turn that the loop drops, only the reply itself shows the old agent. It is believed if its first line has 16 bytes, since the ledger keeps no more of its text, and a shorter one may be an example.
-One case of `test_so_is_one_whose_window_leaves_only_the_reply_to_know_it_by` is expected to fail.
+With a window and a closing turn that the loop drops, only the reply itself shows the old agent. It is believed if its first line has 16 bytes, or if it has 12 tokens and no reasoning, since the ledger keeps no more of its text.
+
+**Still open.** A reply of a few words may be a side call's example, and both send the same: `test_a_reply_of_a_few_words_is_an_old_agents_just_if_it_is_no_example` has the two runs. A reply with reasoning and a short first line counts as such a one.
 
 **Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets`, `test_one_that_speaks_before_its_copy_goes_on_is_left_behind`, and `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.

@@ -6,7 +6,7 @@
 
 | Kind | Cause | Test, which is expected to fail |
 | --- | --- | --- |
-| A reply in messages is edited to equal an unread one | Only the unread call gave it as it is quoted. It is open if the reply has lost its start, or the turn before it is pruned or recurs | `test_nor_is_it_if_the_turn_before_it_is_pruned` |
+| A reply in messages is edited to equal an unread one | Only the unread call gave it as it is quoted. It is open if the reply has lost its start, or the turn before it is pruned or recurs. No whole fix is possible, since an agent that read the last reply and keeps a window of one sends the very same: the test has both runs | `test_nor_is_it_if_the_turn_before_it_is_pruned` |
 | A side thread's window recurs with its results | A discarded call's history ends so too, and fits better behind a worked example. Where both threads have one system prompt no fix is possible, since the old agent sends the very same: the test has both runs. Leaving it out is the safer error | `test_a_side_thread_whose_window_recurs_with_its_results_is_not_taken_for_an_old_agent` |
 | Each prompt of ids ends in a turn that the loop does not keep | Equal replies are told apart by the end of their prompts, which no later prompt has | The two with `closing` in `tests/core/test_recurring_ids.py` |
 | A window's turns have fewer than 8 ids | The end of a prompt then reaches into the reply that the window dropped. | `test_a_window_with_short_results_loses_no_reply`, in that file |

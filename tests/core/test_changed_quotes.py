@@ -40,6 +40,24 @@ def test_of_two_draws_the_one_that_the_agent_went_on_from_is_trained_on(kind, ch
     assert run.left_out() == {"dropped": "superseded"}
 
 
+@pytest.mark.parametrize(
+    "reply",
+    [
+        f"{GOOD} Observation: made up",
+        pytest.param(
+            f"<think>Hmm.</think>{GOOD}", marks=pytest.mark.xfail(strict=True, reason="It lost its start.")
+        ),
+    ],
+)
+def test_so_it_is_if_the_agent_edits_it(reply):
+    run = Run("ledger")
+    said(run, "messages", "used", ["Fix the bug."], reply)
+    said(run, "messages", "dropped", ["Fix the bug."], BAD)
+    said(run, "messages", "last", ["Fix the bug.", GOOD, "The tests pass."], "Done.")
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"dropped": "superseded"}
+
+
 @every_loop
 def test_a_cancelled_rollout_loses_only_its_last_reply(kind, change):
     run, turns = Run("ledger"), ["Fix the bug."]

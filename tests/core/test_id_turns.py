@@ -65,6 +65,13 @@ def test_nor_do_two(name):
     assert run.left_out() == {"last": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="No past turn shows which id is the model's role.")
+def test_nor_do_two_after_a_first_reply():
+    run = restored_after(CHATML, [TASK], "I read the code.")
+    CHATML.ask(run, "again", [TASK, "The sandbox was restarted.", NOTE], "Done.")
+    assert run.left_out() == {"last": "left_behind"}
+
+
 @pytest.mark.parametrize("name", ["DeepSeek", "Mistral"])
 def test_nor_does_a_note_at_the_end_of_the_last_turn(name):
     run = restored_after(TEMPLATES[name], HISTORY, "I read the code.")
@@ -103,10 +110,29 @@ def test_a_cut_reply_behind_a_pruned_result_is_verified_to_no_ancestor(name, rem
     assert ask(run, "fork", [*start, f"It is stuck.{reminder}", f"Push.{reminder}"], "No.").id == "first"
 
 
+@pytest.mark.parametrize(
+    "rest",
+    [
+        pytest.param("a cut reply", marks=pytest.mark.xfail(strict=True, reason="Both send the same.")),
+        "output",
+    ],
+)
+def test_nor_is_one_that_has_lost_its_end_token_too(rest):
+    run, start = Run("ledger"), [*words(TASK), LINE, *words("Open the door."), END]
+    tokens(run, "first", [*words(TASK), LINE], [*words("Open the door."), END])
+    tokens(run, "cut", [*start, *words("It opens."), LINE], [*words("Walk in. Observation: made up"), END])
+    prompt = [*start, *words("(omitted)"), LINE, *words("Walk in. A hall."), LINE]
+    assert tokens(run, "next", prompt, [END]).id == ("first" if rest == "output" else None)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [1, pytest.param(999, marks=pytest.mark.xfail(strict=True, reason="No digest goes so far back."))],
+)
 @pytest.mark.parametrize("name", ["ChatML", "Llama", "Mistral"])
-def test_a_restored_agent_keeps_its_link_past_a_turn_that_the_harness_wrote(name):
+def test_a_restored_agent_keeps_its_link_past_a_turn_that_the_harness_wrote(name, lines):
     turns = [*HISTORY, ">Now I run the linter on all of the files that I changed."]
-    run = restored_after(TEMPLATES[name], [*turns, "It passed."], "I run the tests.")
+    run = restored_after(TEMPLATES[name], [*turns, "It passed." * lines], "I run the tests.")
     assert TEMPLATES[name].ask(run, "again", [*turns, "It failed. " * 10], "Done.").id == "first"
     assert run.left_out() == {"last": "left_behind"}
 

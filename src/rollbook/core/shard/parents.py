@@ -203,7 +203,7 @@ def surely_quoted(
     if link.reason != "no_match" or not quote:
         return None
     if fingerprint.follows or not quote.call:
-        return fingerprint.follows
+        return fingerprint.follows or _surely_cut_from(book, rollout, fingerprint, quote.gist)
     branch = book.branch(rollout)
     call = branch.calls[quote.call]
     if not quote.gist:  # A few ids are too little to make a row.
@@ -219,6 +219,23 @@ def surely_quoted(
     replies = assistant_turns(fingerprint.steps) - ends_in_assistant_turn(fingerprint.steps)
     telling = not others and len(call.mark.opening) >= TELLING_BYTES
     return call.id if own.ids or (own.recent and replies > 1) or telling else None
+
+
+def _surely_cut_from(book: Book, rollout: str, asker: Fingerprint, gist: bytes) -> str | None:
+    """The one delivered call that answered the turn before the quoted reply, and began with the same words."""
+    quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
+    if not (gist and quoted and len(start := quoted.opening) >= TELLING_BYTES):
+        return None
+
+    def is_alike(call: Call) -> bool:
+        mark = call.mark
+        return bool(mark and mark.gist[Gist.IDS] == gist[Gist.IDS] and mark.opening.startswith(start))
+
+    latest = islice(reversed(book.branch(rollout).calls.values()), limits.EQUAL_CALLS)
+    found = list(filter(is_alike, latest))
+    if len(found) != 1 or found[0].state is not DELIVERED or any(map(is_alike, book.discarded(rollout))):
+        return None
+    return found[0].id
 
 
 def gone_on_from(
