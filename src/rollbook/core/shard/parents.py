@@ -222,7 +222,7 @@ def surely_quoted(
 
 
 def _surely_cut_from(book: Book, rollout: str, asker: Fingerprint, gist: bytes) -> str | None:
-    """The one delivered call that answered the turn before the quoted reply, and began with the same words."""
+    """The one delivered call that answered the turn before the quoted reply, and began alike."""
     quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
     if not (gist and quoted and len(start := quoted.opening) >= TELLING_BYTES):
         return None
