@@ -23,7 +23,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from rollbook import tls
+from rollbook import paths, tls
 from rollbook.adapters.etcd import EtcdStore, Unopened
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import Peers
@@ -67,8 +67,9 @@ class Seats:
         self._host = host
         self._file = config.host_dir(host) / "etcd-seats.json"
         self._known = _Known(tuple(config.etcd_members()))
-        with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
-            self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
+        if self._file in paths.inside(self._file.parent):  # It raises if the disk cannot be read.
+            with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The note alone may be damaged.
+                self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
         self._seen: dict[str, float] = {}
         """When each holder was last found alive, by this host while it has no seat."""
         self._out: dict[str, _Out] = {}
