@@ -298,3 +298,14 @@ def test_a_parallel_sample_leaves_that_claim_alone(run):
     run.arrive("one", "q", retry=1)
     assert isinstance(run.call("two", "q", retry=1), commands.Replay)
     assert run.fates() == {"unread": "delivered", "owed": "owed"}
+
+
+def test_samples_wait_for_a_replay_that_would_bring_its_call_back(run):
+    run.call("a", "q", key=b"1")
+    run.call("child", after="a")
+    run.round_trip()
+    run.arrive("again", "q", key=b"1")
+    run.ask(commands.Record("r", "again", None, Stamp(run.epoch)))
+    assert [step.id for step in run.steps() if step.sending] == ["a"]
+    run.settle("again", TAKEN)
+    assert run.left_out() == {"child": "left_behind"}

@@ -226,7 +226,7 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
 
 
 def _step(call: Call, scope: Scope | None, verdict: verdicts.Verdict | None) -> commands.Step:
-    """Only a delivered call has a verdict. Any other is left out for its fate."""
+    """Only a delivered call has a verdict. Any other is left out for its fate. A send may change either."""
     fate = call.state.fate
     return commands.Step(
         call.id,
@@ -237,7 +237,7 @@ def _step(call: Call, scope: Scope | None, verdict: verdicts.Verdict | None) -> 
             or verdicts.Verdict("socket", fate, call.cause if fate in ("abandoned", "in_doubt") else None)
         ),
         reasoned=bool(call.mark and call.mark.reasoning),
-        sending=call.state is not DELIVERED and call.sending is not None,
+        sending=call.sending is not None and (not verdict or bool(verdict.left_out)),
         held=bool(scope and call.held_in(scope.epoch)),
         size=call.stored.size if call.stored else 0,
         weight_version=call.weight_version,
