@@ -67,6 +67,18 @@ def test_a_roll_that_never_held_the_rollout_leaves_no_orphan(shard):
     assert shard.arrive("b", retry=1) is None
 
 
+@pytest.mark.parametrize("cut", [False, True])
+def test_a_rollout_that_is_named_in_without_keeps_the_orphan_of_its_hold(shard, cut):
+    shard.arrive("a")
+    shard.decide(lambda decision: decision.add(facts.RollOpened(1)))
+    (held,) = shard.ask(commands.Hold(1, ["r"], "refuse")).outcomes
+    if cut:
+        shard.ask(commands.Release(1, [commands.Released("r", held.token, True)]))
+    shard.ask(commands.Exclude(1, ["r"]))
+    assert shard.leave("a", "roll")
+    assert shard.arrive("b", retry=1) == "a"
+
+
 def test_a_worker_may_not_have_heard_that_the_roll_has_ended(shard):
     for id in "ab":
         shard.arrive(id, key=id.encode())

@@ -25,6 +25,13 @@ def note_lapse(entry: Entry, rollout: str) -> None:
             entry.add(facts.Interrupted(rollout, call.id))
 
 
+def note_exclusion(entry: Entry, rollout: str) -> None:
+    """A roll forgets that it held a rollout which it goes without, so the calls have to remember."""
+    for call in list(entry.book.branch(rollout).calls.values()) if entry.book.summary.roll else ():
+        if call.state is OPEN and not _is_marked(call) and was_held(entry.book, call):
+            entry.add(facts.Interrupted(rollout, call.id))
+
+
 def _is_marked(call: Call) -> bool:
     return bool(call.adoption and call.adoption.interrupted)
 

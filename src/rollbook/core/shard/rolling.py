@@ -136,6 +136,7 @@ def _overrule(entry: Entry, roll: Roll, command: commands.Overrule, cancel: Canc
     for call, id in command.calls.items() if roll.epoch not in book.present.seals else ():
         _doubt(entry, roll, id, [call], "cancel" if command.cancel else "keep", cancel)
         if command.cancel and id in roll.cuts:
+            adoption.note_exclusion(entry, id)
             entry.add(facts.Excluded(id, roll.epoch))
     return commands.Done()
 

@@ -408,6 +408,7 @@ class Decision(Entry):
                 message = f"An earlier commit of this attempt did not name rollout {id} in `without`."
                 return Refused(409, "without_changed", message)
             if epoch >= book.summary.open_epoch:  # Otherwise that attempt is long over.
+                adoption.note_exclusion(self, id)
                 self.add(facts.Excluded(id, epoch))
         return Done()
 
