@@ -9,4 +9,6 @@
 **Fix.** The text now comes with the reply, in the `bytes` of its logprobs. `/detokenize` is asked only if that text settles nothing, and if it fails too, the reply is [drawn again](a-call-that-cannot-be-read-is-trained-on.md).
 With the same proxy and a real vLLM, three samples of three had one call.
 
+**Cost.** A second generation, if neither the logprobs nor `/detokenize` settle it.
+
 **Test.** `tests/engines/test_dropped_calls.py`, `test_a_second_call_is_cut_off_though_the_server_does_not_detokenise`.

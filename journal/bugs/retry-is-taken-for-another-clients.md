@@ -22,4 +22,5 @@ retry of a try that was turned away.
   even after a client has left was built and measured: it spared 2 rows in 40,000, and left 10 more clients with no reply.
 
 **Test.** `tests/cluster/test_overtaking.py`, `test_a_retry_among_equal_requests_leaves_no_unseen_row_and_draws_nothing_again`. In `tests/core/test_repeats.py`,
-`test_a_retry_ends_every_try_that_may_be_its_own_and_loses_no_generation`, and two that are expected to fail.
+`test_a_retry_ends_every_try_that_may_be_its_own_and_loses_no_generation`, and two that are expected to fail:
+`test_a_retry_ends_its_own_try_though_another_client_has_left_for_good` and `test_a_retry_whose_first_try_was_lost_is_not_replayed_another_clients_reply`.
