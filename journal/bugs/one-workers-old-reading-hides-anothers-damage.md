@@ -10,8 +10,10 @@ or had already refused the deletion for that damage while the first had lost its
 **Fix.** Before a worker answers from a kept result, it asks every worker what damage it has met, in a reading, a save or a load, and reads again if any is in those files and newer. A helping host's kept result
 counts only once the other helpers have answered, and none has found damage or is still reading.
 
-**Cost.** One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
+A worker that meets damage also tells all others before it goes on, so that its restart loses nothing. Asking stays, for a worker that missed that word.
 
-**What is left.** A worker that restarts forgets what it met, and one that is silent for 3 s is passed over. `archive verify` tells no worker. A save or a load counts only under the same location, give or take a last slash. Telling all workers at once was not tried.
+**Cost.** Each damaged part costs a message to every worker, and up to 3 s if one is silent. One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
 
-**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading` and `test_so_does_damage_that_a_transfer_meets`. `test_damage_is_remembered_though_those_that_met_it_restart` is expected to fail.
+**What is left.** The word is only in memory. A worker that could not be told misses it if all that knew have since restarted or are silent. `archive verify` tells no worker. A save or a load counts only under the same location, give or take a last slash.
+
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading`, `test_so_does_damage_that_a_transfer_meets` and `test_damage_is_remembered_though_those_that_met_it_restart`.

@@ -182,19 +182,21 @@ async def test_damage_voids_an_earlier_reading_of_the_same_files(new_scene, tmp_
     assert await slow.verdict() != "saved"
 
 
-@pytest.mark.parametrize("reader", ["save", "load"])
+@pytest.mark.parametrize("reader", ["save", "description", "load"])
 async def test_so_does_damage_that_a_transfer_meets(new_scene, tmp_path, monkeypatch, reader):
     slow, where = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch), str(tmp_path / "archive")
     await slow.prune("--drop", slow.taken[0])
     assert await slow.verdict() == "archive_unread"
     await slow.finish()
     assert await slow.verdict() == "saved"
-    for pack in files(slow.location, "data/*.pack"):
-        rot(pack)
+    for file in files(slow.location, "data/*.index" if reader == "description" else "data/*.pack"):
+        rot(file)
     slow.go.set()
     manifest = await Archive(where).manifest(slow.taken[2])
     if reader == "save":
         assert not (await parts.check_part(parts.CheckPart(where, (), manifest.parts[0]))).parts
+    elif reader == "description":
+        assert not (await parts.describe_part(parts.DescribePart(where, (), manifest.parts[0]))).parts
     else:
         with pytest.raises(ApiError, match="damaged row"):
             await parts.load_part(
@@ -351,7 +353,6 @@ def test_a_worker_that_was_away_learns_of_damage_since_its_reading(new_scene, tm
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.xfail(strict=False, reason="Only the workers that met the damage know of it.")
 def test_damage_is_remembered_though_those_that_met_it_restart(new_scene, tmp_path, monkeypatch):
     mounts = Mounts(new_scene, tmp_path, monkeypatch)
     mounts.read_slowly_and_rot()
@@ -362,7 +363,7 @@ def test_damage_is_remembered_though_those_that_met_it_restart(new_scene, tmp_pa
         host.kill()
         host.restart()
         mounts.cluster.wait_until_healthy()
-    assert mounts.delete(0).status == 409
+    mounts.refuses_until_it_is_mended()
 
 
 @pytest.mark.timeout(300)

@@ -98,7 +98,7 @@ class Save:
 
     async def _is_sound(self, manifest: Manifest) -> bool:
         try:
-            with noting_damage(self._archive.location, manifest):
+            async with noting_damage(self._archive.location, manifest, self._errands.tell_damage):
                 await self._archive.checkpoint(manifest)
         except DAMAGE:
             return False

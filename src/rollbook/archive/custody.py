@@ -116,10 +116,11 @@ async def find_saved(
     manifests = await _stand_ins(run, job.checkpoint, archive)
     if was_stuck := is_stuck(archive):  # The rest of the request's time is for another host.
         wait_s = _LOOK_S
+    tell = errands.tell_damage if errands else None
     # There may be a newer one at every request, whose reading would never be in time.
     for manifest in sorted(manifests, key=lambda each: not has_begun(archive, each)):
         try:
-            read = partial(read_back, archive, manifest, since, since + wait_s)
+            read = partial(read_back, archive, manifest, since, since + wait_s, tell=tell)
             read_since = await read(afresh=job.doubted)
             if (
                 read_since < since

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence, Set
 from contextlib import suppress
 
 from msgspec import msgpack
@@ -18,6 +18,7 @@ from rollbook.archive.parts import (
     LoadPart,
     Look,
     Moved,
+    NoteDamage,
     SaveGraves,
     SavePart,
     Whole,
@@ -33,10 +34,11 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-_AnyJob = Look | ListDamage | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
+_AnyJob = Look | ListDamage | NoteDamage | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
 _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
+_TELL_S = 3
 
 
 def result_of(reply: Reply | None) -> Moved | None:
@@ -74,20 +76,27 @@ class Errands:
             return await self._do_whole(self._worker, job)
         match job:
             case CheckPart():
-                return await parts.check_part(job)
+                return await parts.check_part(job, self.tell_damage)
             case DescribePart():
-                return await parts.describe_part(job)
+                return await parts.describe_part(job, self.tell_damage)
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
             case SaveGraves():
                 return await parts.save_graves((await self._worker.enrolled()).ledger, job)
             case LoadPart():
-                return await parts.load_part((await self._worker.enrolled()).ledger, self._view, job)
+                ledger = (await self._worker.enrolled()).ledger
+                return await parts.load_part(ledger, self._view, job, self.tell_damage)
             case ListDamage():
                 return Moved(damage=readback.damage_met(job.location))
+            case NoteDamage():
+                readback.note_damage(job.location, job.files)
             case Look(name=str(name)):
                 await store.size(manifest_file(name))
         return Moved()
+
+    async def tell_damage(self, location: str, files: Set[str]) -> None:
+        """This worker may be gone when another relies on an earlier reading. One that misses this asks."""
+        await self.ask_all(NoteDamage(location, (), frozenset(files)), _TELL_S)
 
     async def ask_all(self, job: Job, limit_s: float) -> list[Moved]:
         """From each worker that has done it in time."""

@@ -109,7 +109,7 @@ class Loader:
             return found
         begun = retention.load_under_way(reading.run, manifest.loaded)
         assert begun
-        with noting_damage(location, manifest):
+        async with noting_damage(location, manifest, Errands(self._worker).tell_damage):
             metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
         if not whole and not found:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rollbook.archive import files, forecast
 from rollbook.archive.files import DAMAGE, Archive, Part
-from rollbook.archive.readback import noting_damage
+from rollbook.archive.readback import Tell, noting_damage
 from rollbook.core import commands
 from rollbook.core.batches import batches
 from rollbook.core.cluster.obeyed import Guard
@@ -52,7 +52,13 @@ class Look(Job):
 
 
 class ListDamage(Job):
-    """What this worker's readings have met. It does not touch the archive."""
+    """What this worker has met, or has been told of. It does not touch the archive."""
+
+
+class NoteDamage(Job):
+    """Another worker has just met damage in these files. Nor does this touch the archive."""
+
+    files: frozenset[str]
 
 
 class CheckPart(Job):
@@ -139,9 +145,9 @@ def calls_of(rollouts: list[SavedRollout]) -> list[Owned]:
     return [(rollout.id, call) for rollout in rollouts for call in rollout.calls]
 
 
-async def check_part(job: CheckPart) -> Moved:
+async def check_part(job: CheckPart, tell: Tell | None = None) -> Moved:
     try:
-        with noting_damage(job.location, job.part):
+        async with noting_damage(job.location, job.part, tell):
             await Archive(job.location).check(job.part)
     except DAMAGE as error:
         logger.warning("%s A save writes what it needs of that again.", error)
@@ -149,9 +155,10 @@ async def check_part(job: CheckPart) -> Moved:
     return Moved([job.part])
 
 
-async def describe_part(job: DescribePart) -> Moved:
+async def describe_part(job: DescribePart, tell: Tell | None = None) -> Moved:
     with suppress(*DAMAGE):
-        return Moved([_described(job.part, await Archive(job.location).rollouts(job.part))])
+        async with noting_damage(job.location, job.part, tell):
+            return Moved([_described(job.part, await Archive(job.location).rollouts(job.part))])
     return Moved()
 
 
@@ -279,9 +286,9 @@ async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes
     return b"".join(rows)
 
 
-async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
+async def load_part(ledger: Ledger, view: View, job: LoadPart, tell: Tell | None = None) -> Moved:
     archive, timeline = Archive(job.location), job.scope.timeline
-    with noting_damage(job.location, job.part):
+    async with noting_damage(job.location, job.part, tell):
         rollouts = await archive.rollouts(job.part)
     if job.uncounted:
         rollouts = [each for each in rollouts if all(call.unconfirmed for call in each.calls)]
@@ -294,7 +301,7 @@ async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
             await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
 
     for batch in batches(pieces, _weight, 2 * PACK_BYTES, len(pieces)):
-        with noting_damage(job.location, job.part):
+        async with noting_damage(job.location, job.part, tell):
             rows = await archive.rows(job.part, (call for _, call in calls_of(batch)))
         shards = defaultdict(list)
         for piece in batch:

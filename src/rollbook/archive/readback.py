@@ -3,8 +3,8 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Iterator, Set
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Set
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 from rollbook.archive.files import DAMAGE, Archive, Manifest, Part
@@ -17,6 +17,9 @@ UNREAD = "archive_unread"
 _KEPT_S = 86_400
 """How long a reading that outlasted its request counts. It is more than the time between two checkpoints."""
 _STUCK_S = 15
+
+Tell = Callable[[str, Set[str]], Awaitable[None]]
+"""Tells every worker of damage in these files of that archive."""
 
 
 class _Reading(NamedTuple):
@@ -48,36 +51,30 @@ class _Reader:
         self._read_at: dict[str, float] = {}
         """By its index, when each part was last found sound."""
 
-    async def read(self, archive: Archive, manifest: Manifest, since: float) -> None:
+    async def read(self, archive: Archive, manifest: Manifest, since: float, tell: Tell | None) -> None:
+        async def step(reading: Awaitable[object], read: Part | Manifest) -> None:
+            self.waiting_since = now()
+            try:
+                async with noting_damage(archive.location, read, tell):
+                    await reading
+            finally:
+                self.waiting_since = None
+
         async with self._turn:
             self._read_at = {index: at for index, at in self._read_at.items() if at >= since}
-            await self._step(archive.checkpoint(manifest), _files_of(manifest))
+            await step(archive.checkpoint(manifest), manifest)
             for part in manifest.parts:
                 if part.index not in self._read_at:
                     began = now()
-                    await self._step(archive.check(part), part.files.keys())
+                    await step(archive.check(part), part)
                     self._read_at[part.index] = began
 
-    async def _step(self, step: Awaitable[object], files: Set[str]) -> None:
-        self.waiting_since = now()
-        try:
-            with self.noting_damage(files):
-                await step
-        finally:
-            self.waiting_since = None
-
-    @contextmanager
-    def noting_damage(self, files: Set[str]) -> Iterator[None]:
-        """Damage in these files voids what earlier readings said of them."""
-        try:
-            yield
-        except DAMAGE:
-            self._read_at.clear()
-            self.damaged_at |= dict.fromkeys(files, now())
-            for key, each in list(self.readings.items()):
-                if each.is_sound and not files.isdisjoint(each.manifest.files):
-                    del self.readings[key]
-            raise
+    def void(self, files: Set[str]) -> None:
+        self._read_at.clear()
+        self.damaged_at |= dict.fromkeys(files, now())
+        for key, each in list(self.readings.items()):
+            if each.is_sound and not files.isdisjoint(each.manifest.files):
+                del self.readings[key]
 
 
 _readers: dict[str, _Reader] = defaultdict(_Reader)
@@ -101,9 +98,21 @@ def begun(archive: Archive) -> list[Manifest]:
     return [each.manifest for each in _reader(archive.location).readings.values()]
 
 
-def noting_damage(location: str, read: Part | Manifest) -> AbstractContextManager[None]:
-    """For a save or a load that reads the part, or the manifest's metadata."""
-    return _reader(location).noting_damage(_files_of(read))
+def note_damage(location: str, files: Set[str]) -> None:
+    """It voids what earlier readings said of these files."""
+    _reader(location).void(files)
+
+
+@asynccontextmanager
+async def noting_damage(location: str, read: Part | Manifest, tell: Tell | None) -> AsyncIterator[None]:
+    """For whatever reads the part, or the manifest's metadata."""
+    try:
+        yield
+    except DAMAGE:
+        note_damage(location, files := _files_of(read))
+        if tell:
+            await tell(location, files)
+        raise
 
 
 def damage_met(location: str) -> dict[str, float]:
@@ -120,7 +129,13 @@ def is_stuck(archive: Archive) -> bool:
 
 
 async def read_back(
-    archive: Archive, manifest: Manifest, since: float, deadline: float, *, afresh: bool = False
+    archive: Archive,
+    manifest: Manifest,
+    since: float,
+    deadline: float,
+    *,
+    afresh: bool = False,
+    tell: Tell | None = None,
 ) -> float:
     """Raises what a load would, or gives the time after which all of it was read.
 
@@ -136,7 +151,7 @@ async def read_back(
             raise unread
         del reader.readings[key]
     if own := key not in reader.readings:
-        task = asyncio.create_task(reader.read(archive, manifest, since))
+        task = asyncio.create_task(reader.read(archive, manifest, since, tell))
         reader.readings[key] = _Reading(manifest, task, since)
     _, reading, read_since = reader.readings[key]
 
