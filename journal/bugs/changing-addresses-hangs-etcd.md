@@ -12,5 +12,6 @@ Moving one host at a time still works, and a disk from before that now looks for
 **Cost.** None. Such a cluster still cannot move all at once.
 
 **What failed.** At first it refused if two had moved. One member that stays is enough for etcd to find the others.
+It also refused new names for the same machines, which work. So the node now listens on its peer port, and starts if a connection to its old address arrives there.
 
-**Test.** `tests/host/test_etcd_member.py`, `test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in`.
+**Test.** `tests/host/test_etcd_member.py`, `test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in` and `test_new_addresses_are_refused_only_if_the_old_ones_lead_nowhere`.

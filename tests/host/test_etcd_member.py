@@ -281,10 +281,36 @@ async def test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in(clust
     cluster.kill(*HOSTS[:stopped])
     if stopped == 1:
         await put(cluster, "after an election")
-    hosts = [replace(each, port=each.port + 100 * (at < moved)) for at, each in enumerate(config.hosts)]
+    hosts = [replace(each, port=each.port + 10 * (at < moved)) for at, each in enumerate(config.hosts)]
     refusal = pytest.raises(ConfigError, match=f"h0 at port {config.site('h0')[1]} of")
     with refusal if moved == stopped else nullcontext():
         await asyncio.to_thread(etcd_member.require_same_sites, replace(config, hosts=hosts), "h0")
+
+
+@pytest.mark.parametrize(("was", "refused"), [("localhost", False), ("127.0.0.2", True)])
+async def test_new_addresses_are_refused_only_if_the_old_ones_lead_nowhere(cluster, was, refused):
+    cluster.kill(*HOSTS)
+    config = cluster.config
+    known = {"seats": HOSTS, "sites": {host: (was, port) for host, (_, port) in config.sites().items()}}
+    (config.host_dir("h0") / "etcd-seats.json").write_bytes(msgspec.json.encode(known))
+    with pytest.raises(ConfigError, match="moves all the hosts") if refused else nullcontext():
+        await asyncio.to_thread(etcd_member.require_same_sites, config, "h0")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is just what a move looks like.")
+async def test_a_copy_of_a_host_that_is_down_does_not_take_its_place(cluster, tmp_path):
+    """Its node sees the same as when the first of all hosts is moved, which must be let in."""
+    config = cluster.config
+    async with open_control(config) as store:
+        await View(store, Random(0)).found(Run("cluster", HOSTS, 1, seats=HOSTS, sites=config.sites()))
+    await eventually(lambda: (config.host_dir("h0") / "etcd-seats.json").exists())
+    cluster.kill("h0")
+    await put(cluster, "after an election")
+    with port_block() as port:
+        copy = make_config(tmp_path / "copy", port, 3, certificates=config.certificates)
+        shutil.copytree(config.host_dir("h0"), copy.host_dir("h0"))
+        with pytest.raises(ConfigError):
+            await asyncio.to_thread(etcd_member.require_same_sites, copy, "h0")
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):
