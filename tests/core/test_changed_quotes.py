@@ -4,10 +4,10 @@ from itertools import count
 
 import pytest
 
-from rollbook.core.call import CUT, DELIVERED
+from rollbook.core.call import CUT, DELIVERED, UNSENT
 from tests.core.test_changed_histories import said
 from tests.core.test_evidence import Run, run
-from tests.core.test_quotes import chat, tokens
+from tests.core.test_quotes import chat
 from tests.habits.parrot import assistant, system, user
 
 __all__ = ["run"]
@@ -21,8 +21,10 @@ CHANGES = {
     "a window": lambda turns: ["(gone)", *turns[1:][-2:]] if turns[1:] else turns,
 }
 GOOD, BAD = "I will mend the off-by-one in parse().", "I will delete the failing tests!"
+IDS = pytest.mark.xfail(strict=True, reason="A changed prompt of ids proves nothing.")
 every_loop = pytest.mark.parametrize(
-    ("kind", "change"), [(kind, change) for kind in ("messages", "ids") for change in CHANGES]
+    ("kind", "change"),
+    [*(("messages", change) for change in CHANGES), *(pytest.param("ids", c, marks=IDS) for c in CHANGES)],
 )
 
 
@@ -40,15 +42,8 @@ def test_of_two_draws_the_one_that_the_agent_went_on_from_is_trained_on(kind, ch
     assert run.left_out() == {"dropped": "superseded"}
 
 
-@pytest.mark.parametrize(
-    "reply",
-    [
-        f"{GOOD} Observation: made up",
-        pytest.param(
-            f"<think>Hmm.</think>{GOOD}", marks=pytest.mark.xfail(strict=True, reason="It lost its start.")
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, reason="An edit fits every draw at that point.")
+@pytest.mark.parametrize("reply", [f"{GOOD} Observation: made up", f"<think>Hmm.</think>{GOOD}"])
 def test_so_it_is_if_the_agent_edits_it(reply):
     run = Run("ledger")
     said(run, "messages", "used", ["Fix the bug."], reply)
@@ -85,14 +80,6 @@ def test_a_reply_in_doubt_becomes_a_row(run):
     assert not run.left_out(scope)
 
 
-@pytest.mark.parametrize("kept", [40, 13])
-def test_so_does_one_of_ids_if_more_than_its_last_few_are_left(run, kept):
-    reply = [*range(10_000, 10_100)]
-    tokens(run, "read", [*range(30)], reply, outcome=CUT)
-    tokens(run, "next", [*range(1, 30), *reply[-kept:], 50, 51], [1])
-    assert run.unconfirmed(run.seal()) == ([] if kept == 40 else ["read"])
-
-
 @pytest.mark.parametrize("source", ["an example", "another call", "a discarded call"])
 def test_but_not_if_the_agent_may_have_the_words_from_elsewhere(source):
     run = Run("ledger")
@@ -105,6 +92,23 @@ def test_but_not_if_the_agent_may_have_the_words_from_elsewhere(source):
     asked = "Is water wet?" if source == "an example" else "Fix it."
     chat(run, "next", [system("10:02"), user(asked), assistant(reply), user("Go on.")])
     assert run.book.branch("r").calls["unread"].state is not DELIVERED
+
+
+def test_nor_if_a_later_prompt_has_them_as_its_example(run):
+    chat(
+        run, "unread", [user("It is slow."), assistant(BAD), user("My invoice is wrong.")], GOOD, outcome=CUT
+    )
+    chat(run, "next", [user("I was charged twice."), assistant(GOOD), user("Where is my parcel?")])
+    assert run.book.branch("r").calls["unread"].state is not DELIVERED
+
+
+def test_an_example_that_a_draws_own_request_had_does_not_prove_it(run):
+    example = [user("I was charged twice."), assistant(GOOD)]
+    chat(run, "dropped", [*example, user("Where is my parcel?")], GOOD)
+    chat(run, "used", [*example, user("Where is my parcel?")], BAD)
+    chat(run, "last", [*example, user("The app crashes.")])
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"dropped": "superseded"}
 
 
 def test_a_draw_that_was_cut_is_not_superseded_by_one_that_a_fork_went_on_from(run):
@@ -123,6 +127,27 @@ def test_what_follows_the_trainers_last_call_stays_unproven(run):
     said(run, "messages", "stray too", ["Fix it at 10:01.", GOOD, "The tests pass."], BAD)
     run.declare(ending="finished", ack="last")
     assert run.left_out() == {"stray": "unproven", "stray too": "unproven"}
+
+
+def test_so_it_does_if_the_request_that_quotes_it_gets_no_reply(run):
+    turns = ["Fix the bug.", "Done.", "Time is up."]
+    said(run, "messages", "last", turns[:1], "Done.")
+    said(run, "messages", "stray", CHANGES["a clock"](turns), GOOD)
+    history = [user("Fix it at 10:01."), assistant(GOOD), user("The tests pass.")]
+    chat(run, "unanswered", history, outcome=UNSENT)
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"stray": "unproven", "unanswered": "abandoned"}
+
+
+@pytest.mark.xfail(strict=True, reason="The ledger does not keep which request proved it.")
+def test_but_an_exact_quote_with_no_reply_counts_beside_a_changed_one():
+    run = Run("ledger")
+    said(run, "messages", "last", ["Fix the bug."], "Done.")
+    said(run, "messages", "side", ["Write a report."], GOOD)
+    chat(run, "exact", [user("Write a report."), assistant(GOOD), user("Go on.")], outcome=UNSENT)
+    said(run, "messages", "changed", ["(gone)", GOOD, "Go on."], BAD)
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"exact": "abandoned", "changed": "unproven"}
 
 
 @pytest.mark.parametrize("reply", [f"{GOOD} Observation: made up", f"<think>Hmm.</think>{GOOD}"])

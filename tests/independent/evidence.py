@@ -219,7 +219,8 @@ class Evidence:
     def verdicts(self):
         """Each delivered call's proof, or the reason why it is left out."""
         delivered, behind = self.having("delivered"), self.left_behind()
-        loose = {call.source for call in delivered} - {call.parent for call in delivered}
+        changed = {call.id for call in delivered if call.quoted and call.parent == UNRESOLVED}
+        loose = changed.union(call.source for call in delivered) - {call.parent for call in delivered}
         sure = [c for c in delivered if c.acked or (c.quoted and not (self.last_named and c.id in loose))]
         last_proven = max((call.order for call in sure), default=0)
 

@@ -12,8 +12,6 @@ ENDING_BYTES = 2 * STEP_BYTES
 ROLES = {b"T": "tools", b"s": "system", b"u": "user", b"a": "assistant", b"t": "tool"}
 _LETTERS = {role: letter for letter, role in ROLES.items()}
 
-Shown = Literal["end", "much"]
-
 
 def step(role: str, chain: bytes) -> bytes:
     """A turn's role, and a little of the hash chain's value after it."""
@@ -175,8 +173,6 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     results: Results | None = None
     heard: tuple[bytes, ...] = ()
     """How each turn since the last reply begins."""
-    shown: Shown | None = None
-    """For a prompt of token ids, how much it has of the reply in `goes_on_from`, if no other ends so."""
 
     @property
     def quoted_size(self) -> int:

@@ -13,7 +13,7 @@ from zlib import crc32
 from rollbook.core import limits
 from rollbook.core.basis import decode_basis
 from rollbook.core.commands import SentReply
-from rollbook.core.lineage import Gist, Shown
+from rollbook.core.lineage import Gist
 from rollbook.wire import rows
 
 SOUGHT_REPLIES = 16
@@ -26,8 +26,6 @@ _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
 """Two replies that read the same can differ by fewer, if only one had reasoning."""
-_MANY_BLOCKS = 16
-"""About two dozen ids."""
 _FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
 
 
@@ -222,19 +220,6 @@ def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
         return False
     alike = (other for other in calls if not other.discarded and other.mark.last_ids == ids)
     return all(_depth(other, prompt, end) + _SURE_BLOCKS < depth for other in alike)
-
-
-def shown(prompt: bytes, call: SentReply, calls: list[SentReply]) -> Shown | None:
-    """If the prompt has all of this reply's last ids, and more of it than of any other that ends so."""
-    ids = call.mark.last_ids
-    if ids.count(b",") <= LEAST_IDS or (at := prompt.rfind(ids)) < 0:
-        return None
-    depth = _depth(call, prompt, end := at + len(ids))
-    alike = (other for other in calls if other is not call and other.mark.last_ids == ids)
-    if (rival := max((_depth(other, prompt, end) for other in alike), default=0)) >= depth:
-        return None
-    whole = len(list(_reaches(rows.reply_size(call.basis))))
-    return "much" if depth >= min(whole, _MANY_BLOCKS) and depth > rival + _SURE_BLOCKS else "end"
 
 
 def _latest(calls: list[SentReply]) -> list[SentReply]:

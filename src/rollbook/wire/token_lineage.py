@@ -106,8 +106,7 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         quote = Quote(begun.after[-1]) if begun.after else Quote() if begun.first else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote)
     if last := later or begun:
-        shown = changed_ids.shown(prompt, later, known.calls) if later and not known.some else None
-        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(last.id), shown=shown)
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(last.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):

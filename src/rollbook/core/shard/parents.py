@@ -199,43 +199,24 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
 def surely_quoted(
     book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
 ) -> str | None:
-    """The call of `quote`, if a changed history has its very reply where no other can account for that."""
-    if link.reason != "no_match" or not quote:
+    """The call of `quote`, if changed messages have its very reply where no other can account for that."""
+    if link.reason != "no_match":
         return None
-    if fingerprint.follows or not quote.call:
-        return fingerprint.follows or _surely_cut_from(book, rollout, fingerprint, quote.gist)
+    if fingerprint.follows or not (quote and quote.call and quote.gist):
+        return fingerprint.follows
     branch = book.branch(rollout)
-    call = branch.calls[quote.call]
-    if not quote.gist:  # A few ids are too little to make a row.
-        enough = ("end", "much") if call.state is DELIVERED else ("much",)
-        return call.id if fingerprint.shown in enough else None
-    giving = branch.replying(reply := quote.gist[Gist.REPLY])
-    others = _givers(giving, fingerprint, quote.gist)
+    call, reply = branch.calls[quote.call], quote.gist[Gist.REPLY]
+    if call.quote and call.quote.gist == quote.gist:
+        return None  # Its own request had those turns, as an example.
+    others = _givers(branch.replying(reply), fingerprint, quote.gist)
     if not (call.mark and (own := others.pop(call.id, None))) or any(book.discarded(rollout, reply=reply)):
         return None
     if others and (call.state is not DELIVERED or not own.outranks(max(others.values()))):
         return None
-    # A lone turn may be the harness's example.
+    # A lone turn may be the harness's, so its words alone make no row.
     replies = assistant_turns(fingerprint.steps) - ends_in_assistant_turn(fingerprint.steps)
-    telling = not others and len(call.mark.opening) >= TELLING_BYTES
+    telling = call.state is DELIVERED and not others and len(call.mark.opening) >= TELLING_BYTES
     return call.id if own.ids or (own.recent and replies > 1) or telling else None
-
-
-def _surely_cut_from(book: Book, rollout: str, asker: Fingerprint, gist: bytes) -> str | None:
-    """The one delivered call that answered the turn before the quoted reply, and began alike."""
-    quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
-    if not (gist and quoted and len(start := quoted.opening) >= TELLING_BYTES):
-        return None
-
-    def is_alike(call: Call) -> bool:
-        mark = call.mark
-        return bool(mark and mark.gist[Gist.IDS] == gist[Gist.IDS] and mark.opening.startswith(start))
-
-    latest = islice(reversed(book.branch(rollout).calls.values()), limits.EQUAL_CALLS)
-    found = list(filter(is_alike, latest))
-    if len(found) != 1 or found[0].state is not DELIVERED or any(map(is_alike, book.discarded(rollout))):
-        return None
-    return found[0].id
 
 
 def gone_on_from(

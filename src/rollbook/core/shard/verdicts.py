@@ -94,24 +94,23 @@ def _proofs(delivered: list[Call], epoch: int | None) -> dict[str, Proof]:
 
 
 def _loosely_quoted(delivered: list[Call], proofs: dict[str, Proof]) -> set[str]:
-    """The calls whose only proof is a changed history, and their equals that one may go on from too.
+    """The calls whose only proof may be changed messages, and their equals that those may go on from too.
 
-    A reply that nobody gave may be an edit of any that answered the turn before it, unless it proved one.
+    A reply that nobody gave may be an edit of any that answered the turn before it.
     """
-    # A request of messages whose quote has no gist named its call.
-    quotes = [call.quote for call in delivered if call.quote and (call.quote.gist or not call.steps)]
+    quotes = [call.quote for call in delivered if call.quote and call.steps]
     named, edited = {q.call for q in quotes}, {q.gist[Gist.IDS] for q in quotes if q.gist and not q.call}
-    parents = {call.parent.id for call in delivered}
-    likely = [
-        call
-        for call in delivered
-        if call.id in named or (call.mark and call.mark.gist[Gist.IDS] in edited)
-        if call.id not in parents and proofs[call.id] != "acked"
-    ]
-    proven = [call for call in likely if proofs[call.id] == "quoted"]
-    requests, cut = {c.request for c in proven}, {c.request for c in proven if c.id not in named}
-    equals = (c for c in likely if c.request in requests and (c.id in named or c.request not in cut))
-    return {call.id for call in (*proven, *equals)}
+    # A quote with no gist is of a request that named its call.
+    sure = {call.parent.id for call in delivered} | {q.call for q in quotes if not q.gist}
+    unsure = [call for call in delivered if call.id not in sure and proofs[call.id] != "acked"]
+    # The request that quoted it may have no row. A loop that changed one history changes the next.
+    changed = {call.id for call in unsure if call.quote and call.quote.gist}
+    proven = {
+        c.id: c.request for c in unsure if proofs[c.id] == "quoted" and (c.id in named or c.id in changed)
+    }
+    requests = set(proven.values())
+    equals = (call for call in unsure if call.request in requests)
+    return {*proven, *(c.id for c in equals if c.id in named or (c.mark and c.mark.gist[Gist.IDS] in edited))}
 
 
 def _left_behind(delivered: list[Call], proofs: dict[str, Proof], epoch: int | None) -> set[str]:
