@@ -12,6 +12,10 @@ Moving one host at a time still works, and a disk from before that now looks for
 **Cost.** None. Such a cluster still cannot move all at once.
 
 **What failed.** At first it refused if two had moved. One member that stays is enough for etcd to find the others.
-It also refused new names for the same machines, which work. So the node now listens on its peer port, and starts if a connection to its old address arrives there.
+
+It also refuses new names for the same machines, which work. An attempt let the node start if a connection to its old address arrived at its own peer port. But etcd then kept the old peer URLs while the host noted the new ones,
+so the cluster hung with no message once the old addresses were retired. A model testing from outside found that, and the attempt was undone.
+
+**Still open.** The refusal of new names. Its message says to set them back, which works. One case of the second test is expected to fail.
 
 **Test.** `tests/host/test_etcd_member.py`, `test_a_node_refuses_new_ports_only_if_no_quorum_could_take_it_in` and `test_new_addresses_are_refused_only_if_the_old_ones_lead_nowhere`.

@@ -21,13 +21,13 @@ CHANGES = {
     "a window": lambda turns: ["(gone)", *turns[1:][-2:]] if turns[1:] else turns,
 }
 GOOD, BAD = "I will mend the off-by-one in parse().", "I will delete the failing tests!"
-IDS = pytest.mark.xfail(strict=True, reason="A changed prompt of ids proves nothing.")
+unproven = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A changed history proves nothing.")
 every_loop = pytest.mark.parametrize(
-    ("kind", "change"),
-    [*(("messages", change) for change in CHANGES), *(pytest.param("ids", c, marks=IDS) for c in CHANGES)],
+    ("kind", "change"), [(kind, change) for kind in ("messages", "ids") for change in CHANGES]
 )
 
 
+@unproven
 @every_loop
 @pytest.mark.parametrize("restored", [False, True])
 def test_of_two_draws_the_one_that_the_agent_went_on_from_is_trained_on(kind, change, restored):
@@ -42,7 +42,7 @@ def test_of_two_draws_the_one_that_the_agent_went_on_from_is_trained_on(kind, ch
     assert run.left_out() == {"dropped": "superseded"}
 
 
-@pytest.mark.xfail(strict=True, reason="An edit fits every draw at that point.")
+@unproven
 @pytest.mark.parametrize("reply", [f"{GOOD} Observation: made up", f"<think>Hmm.</think>{GOOD}"])
 def test_so_it_is_if_the_agent_edits_it(reply):
     run = Run("ledger")
@@ -53,6 +53,7 @@ def test_so_it_is_if_the_agent_edits_it(reply):
     assert run.left_out() == {"dropped": "superseded"}
 
 
+@unproven
 @every_loop
 def test_a_cancelled_rollout_loses_only_its_last_reply(kind, change):
     run, turns = Run("ledger"), ["Fix the bug."]
@@ -63,6 +64,7 @@ def test_a_cancelled_rollout_loses_only_its_last_reply(kind, change):
     assert run.left_out() == {"c3": "unproven"}
 
 
+@unproven
 def test_so_it_does_if_its_replies_recur(run):
     turns = ["Play."]
     for n in range(4):
@@ -72,6 +74,7 @@ def test_so_it_does_if_its_replies_recur(run):
     assert run.left_out() == {"c3": "unproven"}
 
 
+@unproven
 def test_a_reply_in_doubt_becomes_a_row(run):
     chat(run, "read", [system("10:00"), user("Fix it.")], GOOD, outcome=CUT)
     chat(run, "next", [system("10:01"), user("Fix it."), assistant(GOOD), user("It passes.")])
@@ -111,6 +114,7 @@ def test_an_example_that_a_draws_own_request_had_does_not_prove_it(run):
     assert run.left_out() == {"dropped": "superseded"}
 
 
+@unproven
 def test_a_draw_that_was_cut_is_not_superseded_by_one_that_a_fork_went_on_from(run):
     asked = ["Fix the bug."]
     said(run, "messages", "forked", asked, BAD)
@@ -139,7 +143,6 @@ def test_so_it_does_if_the_request_that_quotes_it_gets_no_reply(run):
     assert run.left_out() == {"stray": "unproven", "unanswered": "abandoned"}
 
 
-@pytest.mark.xfail(strict=True, reason="The ledger does not keep which request proved it.")
 def test_but_an_exact_quote_with_no_reply_counts_beside_a_changed_one():
     run = Run("ledger")
     said(run, "messages", "last", ["Fix the bug."], "Done.")

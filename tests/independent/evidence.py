@@ -19,7 +19,6 @@ class Call:
     quoted: bool = False
     acked: bool = False
     text: str | None = None
-    source: str = ""  # Its parent, or the call whose reply it has in a changed history.
     diverged: bool = False  # It left others behind.
     arrival: int = 0  # The last `order` by then.
     gone_past: bool = False  # Once it was delivered, something else was asked at the same point.
@@ -53,10 +52,6 @@ class Evidence:
         """It and its ancestors."""
         return [call, *self.line(self.calls[call.parent])] if call.parent in self.calls else [call]
 
-    def source(self, request, parent):
-        giving = (c for c in self.calls.values() if (c.text,) == request[-2:-1] and c.order)
-        return next((call.id for call in giving), parent) if parent == UNRESOLVED else parent
-
     def deliver(self, call):
         """A call that is proven late keeps the place of its sending."""
         self.clock += 1
@@ -76,7 +71,7 @@ class Evidence:
         for call in self.calls.values():
             if call.id == parent or (call.text,) == request[-2:-1]:
                 self.spare_side_calls_before(call)
-        if quoted := self.calls.get(self.source(request, parent)):
+        if quoted := self.calls.get(parent):
             self.deliver(quoted)
             quoted.quoted = quoted.used = True
         for call in self.calls.values():
@@ -84,8 +79,8 @@ class Evidence:
         equal = [c for c in self.calls.values() if c.request == request and c.fate != "unconfirmed"]
         if (request, key) in self.unanswered:
             equal = [c for c in equal if (c.key == key if key else not (c.restored and c.proven))]
-        children = {call.source: call.fate for call in self.calls.values() if call.fate != "delivered"}
-        children |= {call.source: call.fate for call in self.having("delivered")}
+        children = {call.parent: call.fate for call in self.calls.values() if call.fate != "delivered"}
+        children |= {call.parent: call.fate for call in self.having("delivered")}
         waiting = {c.id for c in equal if c.fate in ("in doubt", "owed") or c.replayable}
         maybe = {call.id for call in equal if call.fate == "given up"}
         if key:
@@ -161,20 +156,19 @@ class Evidence:
 
     def add(self, name, request, parent, count, key):
         diverged, (repeated, passed_over) = self.diverges(request, key), self.signs(request, key)
-        source = self.source(request, parent)
         for call in repeated:
             call.repeated = True
         for call in passed_over:
             call.passed_over = True
         for call in list(self.calls.values()):
-            call.replayable &= call.id != source
+            call.replayable &= call.id != parent
             sibling = call.request[-2:-1] == request[-2:-1] and call.request != request
             call.gone_past |= bool(sibling and call.order and not call.any_count)
             own = call.request == request and (not (key and call.key) or key == call.key)
             if call.fate == "unconfirmed" and own and (request, key) not in self.unanswered:
                 self.discard(call)
         self.calls[name] = Call(name, request, parent, count, key, highest=count, diverged=diverged)
-        self.calls[name].arrival, self.calls[name].source = self.clock, source
+        self.calls[name].arrival = self.clock
         return self.calls[name]
 
     def replay(self, name, count, key):
@@ -219,21 +213,15 @@ class Evidence:
     def verdicts(self):
         """Each delivered call's proof, or the reason why it is left out."""
         delivered, behind = self.having("delivered"), self.left_behind()
-        changed = {call.id for call in delivered if call.quoted and call.parent == UNRESOLVED}
-        loose = changed.union(call.source for call in delivered) - {call.parent for call in delivered}
-        sure = [c for c in delivered if c.acked or (c.quoted and not (self.last_named and c.id in loose))]
-        last_proven = max((call.order for call in sure), default=0)
-
-        def rank(call):
-            return call.acked or (call.quoted and call.id not in loose), call.proven, call.highest, call.order
+        last_proven = max((call.order for call in delivered if call.proven), default=0)
 
         def verdict(call):
             if call.id in behind:
                 return "left_behind"
-            if call.proven and call.order <= last_proven:
+            if call.proven:
                 return "acked" if call.acked else "quoted"
             rivals = (c for c in delivered if c.request == call.request and c.id not in behind)
-            if any(rank(rival) > rank(call) for rival in rivals):
+            if any(c.proven or (c.highest, c.order) > (call.highest, call.order) for c in rivals):
                 return "superseded"
             strict = self.state == "cancelled" or self.last_named
             return "unproven" if strict and call.order > last_proven else "socket"
@@ -264,7 +252,7 @@ class Evidence:
 
     def restore(self, held):
         back = copy.deepcopy(self)
-        parents = {call.source for call in back.having("delivered")}
+        parents = {call.parent for call in back.having("delivered")}
         quotes = {call.request[-2:-1] for call in back.calls.values()}
         read = (call for call in back.having("delivered") if call.proven or (call.text,) in quotes)
         last_read = max((call.order for call in read), default=0)

@@ -23,7 +23,7 @@ import secrets
 import shutil
 import signal
 from collections.abc import AsyncIterator
-from contextlib import aclosing, asynccontextmanager, closing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
 from urllib.parse import urlsplit
@@ -36,7 +36,7 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.etcd_seen import last_seen
-from rollbook.config import Config, ConfigError, Site, http_url
+from rollbook.config import Config, ConfigError, http_url
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory, write_private
@@ -66,7 +66,6 @@ SNAPSHOT_NOTED_S = 2.0
 """A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
 QUORUM_TRIES = 4
-PROBE_S = 5.0
 
 
 def has_data(config: Config, host: str) -> bool:
@@ -89,28 +88,6 @@ async def _have_quorum(config: Config, urls: list[str]) -> bool:
                 return True
             await asyncio.sleep(LOOK_S)
     return False
-
-
-async def _still_leads_here(config: Config, host: str, was: Site) -> bool:
-    """Whether the member's old peer URL reaches its new port, as under another name for this machine."""
-    reached = asyncio.Event()
-
-    def accept(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        reached.set()
-        writer.close()
-
-    port, folder = urlsplit(config.etcd_urls(host)[1]).port, config.certificates
-    ours, theirs = (tls.accepting(folder, mutual=True), tls.connecting(folder)) if folder else (None, None)
-    with suppress(OSError):
-        async with (
-            await asyncio.start_server(accept, config.listen, port, ssl=ours),
-            asyncio.timeout(PROBE_S),
-        ):
-            if was[1] == config.site(host)[1]:
-                _, writer = await asyncio.open_connection(was[0], port, ssl=theirs)
-                with closing(writer):
-                    await reached.wait()
-    return reached.is_set()
 
 
 def require_same_ports(config: Config, host: str) -> None:
@@ -151,7 +128,6 @@ def require_same_sites(config: Config, host: str) -> None:
         or len(moved) < max(2, len(seats.members))
         or not has_data(config, host)
         or recovering
-        or asyncio.run(_still_leads_here(config, host, was))
     ):
         return
     urls = [*seats.others, *(config.etcd_urls(each)[0] for each in moved if each != host)]

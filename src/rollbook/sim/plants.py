@@ -309,9 +309,7 @@ PLANTS = {
     # Among equal requests, the retry count is ignored.
     "later_delivery_wins": Plant(verdicts.judge, "count_in(call.tries, epoch)", "0"),
     # Among equal requests, a quote is ignored.
-    "quote_does_not_outrank": Plant(
-        verdicts.judge, "rank = sure, not sure and call.id in loose", "rank = False, False"
-    ),
+    "quote_does_not_outrank": Plant(verdicts.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
     # A restore leaves only one of the equal samples that had receipts.
     "restore_drops_a_read_sample": Plant(verdicts.superseded, "kept[c.request] > 1", "False"),
     # A restored agent asks something else, and the reply that it never read is still trained on.

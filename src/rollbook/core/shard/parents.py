@@ -196,29 +196,6 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
     return (_source(branch, fingerprint, before) or before) if before else last
 
 
-def surely_quoted(
-    book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
-) -> str | None:
-    """The call of `quote`, if changed messages have its very reply where no other can account for that."""
-    if link.reason != "no_match":
-        return None
-    if fingerprint.follows or not (quote and quote.call and quote.gist):
-        return fingerprint.follows
-    branch = book.branch(rollout)
-    call, reply = branch.calls[quote.call], quote.gist[Gist.REPLY]
-    if call.quote and call.quote.gist == quote.gist:
-        return None  # Its own request had those turns, as an example.
-    others = _givers(branch.replying(reply), fingerprint, quote.gist)
-    if not (call.mark and (own := others.pop(call.id, None))) or any(book.discarded(rollout, reply=reply)):
-        return None
-    if others and (call.state is not DELIVERED or not own.outranks(max(others.values()))):
-        return None
-    # A lone turn may be the harness's, so its words alone make no row.
-    replies = assistant_turns(fingerprint.steps) - ends_in_assistant_turn(fingerprint.steps)
-    telling = call.state is DELIVERED and not others and len(call.mark.opening) >= TELLING_BYTES
-    return call.id if own.ids or (own.recent and replies > 1) or telling else None
-
-
 def gone_on_from(
     book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
 ) -> list[Call]:

@@ -214,7 +214,7 @@ class Decision(Entry):
         for call in equal:
             if call.state is UNCONFIRMED and not was_open and lacks(request, call):
                 self._give_up(call, ASKED_AGAIN, epoch)
-        named = parents.surely_quoted(self.book, request.rollout, fingerprint, parent, quote)
+        named = fingerprint.follows if parent.reason == "no_match" else None
         if quoted := parent.id or named:
             self._prove(branch.calls[quoted], "quoted")
         if not self._is_listed(request.rollout, epoch):

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, Call, Proof
 from rollbook.core.epochs import count_in, is_set
-from rollbook.core.lineage import Gist
 
 
 class Verdict(NamedTuple):
@@ -25,21 +24,14 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
     delivered = [call for call in calls if call.state is DELIVERED]
     proofs = _proofs(delivered, epoch)
     behind = _left_behind(delivered, proofs, epoch)
-    # A changed history may be an old agent's. So past the trainer's `last_call`, its quote proves nothing.
-    loose = _loosely_quoted(delivered, proofs)
-    doubted = loose if ended and ended.named_last_call else set()
     # A receipt speaks for its own reply alone, and not for those that were delivered before it.
-    proven = (call for call in delivered if proofs[call.id] != "socket" and call.id not in doubted)
-    last_proven = max((call.delivery for call in proven), default=-1)
+    last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
     for call in delivered:
-        if call.id in doubted and call.delivery > last_proven:
-            proofs[call.id] = "socket"
-        if (proofs[call.id] == "socket" or call.id in loose) and _by_then(call.read_in, epoch):
+        if proofs[call.id] == "socket" and _by_then(call.read_in, epoch):
             proofs[call.id] = "acked"
-    best: dict[bytes, tuple[tuple[bool, bool, int, int], str]] = {}
+    best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
     for call in delivered:
-        sure = proofs[call.id] == "acked" or (proofs[call.id] == "quoted" and call.id not in loose)
-        rank = sure, not sure and call.id in loose, count_in(call.tries, epoch), call.delivery
+        rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery
         out = call.id in behind or (
             proofs[call.id] == "socket" and call.superseded_in(epoch) not in (None, call.id)
         )
@@ -91,26 +83,6 @@ def _proofs(delivered: list[Call], epoch: int | None) -> dict[str, Proof]:
         return "quoted" if _by_then(call.quoted_in, epoch) or call.id in parents else "socket"
 
     return {call.id: proof(call) for call in delivered}
-
-
-def _loosely_quoted(delivered: list[Call], proofs: dict[str, Proof]) -> set[str]:
-    """The calls whose only proof may be changed messages, and their equals that those may go on from too.
-
-    A reply that nobody gave may be an edit of any that answered the turn before it.
-    """
-    quotes = [call.quote for call in delivered if call.quote and call.steps]
-    named, edited = {q.call for q in quotes}, {q.gist[Gist.IDS] for q in quotes if q.gist and not q.call}
-    # A quote with no gist is of a request that named its call.
-    sure = {call.parent.id for call in delivered} | {q.call for q in quotes if not q.gist}
-    unsure = [call for call in delivered if call.id not in sure and proofs[call.id] != "acked"]
-    # The request that quoted it may have no row. A loop that changed one history changes the next.
-    changed = {call.id for call in unsure if call.quote and call.quote.gist}
-    proven = {
-        c.id: c.request for c in unsure if proofs[c.id] == "quoted" and (c.id in named or c.id in changed)
-    }
-    requests = set(proven.values())
-    equals = (call for call in unsure if call.request in requests)
-    return {*proven, *(c.id for c in equals if c.id in named or (c.mark and c.mark.gist[Gist.IDS] in edited))}
 
 
 def _left_behind(delivered: list[Call], proofs: dict[str, Proof], epoch: int | None) -> set[str]:
