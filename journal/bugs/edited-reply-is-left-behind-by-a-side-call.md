@@ -1,4 +1,4 @@
-# A side call leaves behind an edited or equal reply that the restored agent has
+# A side call leaves behind an edited or equal reply that the restored agent has (partly open)
 
 **Found by** a model checking a record of clients' requests.
 
@@ -6,10 +6,13 @@
 
 **Cause.** Only a quote that names one call spared it. The rule for edits applied only to requests that were in the checkpoint.
 
-**Fix.** An `ambiguous` quote spares its candidates. An edited one spares the calls that answered the turn before it after the same replies, or those of them that begin like it. Neither does so if one of them is already left behind, discarded or from after the restore.
+**Fix.** An `ambiguous` quote spares its candidates, unless one of them is already left behind, discarded or from after the restore.
 
-**Cost.** After a restore, an edited quote costs a look at the latest 1,024 calls.
+**Cost.** None.
 
 **What failed.** Without those exceptions, an old agent or a second restore brought back an unread reply in 12 of 20,000 stories.
+An edited quote was at first made to spare the calls that answered the turn before it. A model testing from outside found that any foreign turn there, such as a harness's "(interrupted)", then kept an unread reply in the samples. That part was undone.
 
-**Test.** `tests/core/test_changed_quotes.py`, `test_a_side_call_does_not_leave_behind_an_edited_reply_that_the_restored_agent_has` and the two after it.
+**Still open.** The edited reply is left out.
+
+**Test.** `tests/core/test_changed_quotes.py`, `test_a_side_call_does_not_leave_behind_an_edited_reply_that_the_restored_agent_has` is expected to fail. `test_nor_does_a_side_call_leave_behind_both_of_two_equal_replies` shows the fix.

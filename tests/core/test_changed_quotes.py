@@ -153,6 +153,7 @@ def test_but_an_exact_quote_with_no_reply_counts_beside_a_changed_one():
     assert run.left_out() == {"exact": "abandoned", "changed": "unproven"}
 
 
+@unproven
 @pytest.mark.parametrize("reply", [f"{GOOD} Observation: made up", f"<think>Hmm.</think>{GOOD}"])
 def test_a_side_call_does_not_leave_behind_an_edited_reply_that_the_restored_agent_has(run, reply):
     said(run, "messages", "edited", ["Fix the bug."], reply)

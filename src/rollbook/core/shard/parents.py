@@ -6,7 +6,6 @@ the call that the history before it quotes.
 """
 
 import math
-from collections.abc import Iterable
 from itertools import islice
 from typing import NamedTuple
 
@@ -196,43 +195,17 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
     return (_source(branch, fingerprint, before) or before) if before else last
 
 
-def gone_on_from(
-    book: Book, rollout: str, fingerprint: Fingerprint, link: Link, quote: Quote | None
-) -> list[Call]:
-    """The call whose reply a request seems to have. If none is known, those from a checkpoint that fit."""
-    calls = book.branch(rollout).calls
+def gone_on_from(branch: Branch, link: Link, quote: Quote | None) -> list[Call]:
+    """The call whose reply a request seems to have, or else the equal ones from a checkpoint that it fits."""
     if id := quote.call if quote else link.id:
-        return [calls[id]]
-    if not book.present.base:
+        return [branch.calls[id]]
+    if not link.candidates or len(link.candidates) == 1:  # A lone one had a twin that was discarded.
         return []
-    if link.candidates:  # A lone one had a twin that was discarded.
-        fitting = [calls[id] for id in link.candidates if id in calls and len(link.candidates) > 1]
-    else:
-        fitting = _edited_from(book, rollout, fingerprint, quote.gist) if quote and quote.gist else []
+    fitting = [branch.calls[id] for id in link.candidates if id in branch.calls]
     kept = (
         call.inherited and call.state is DELIVERED and not is_set(call.left_behind, None) for call in fitting
     )
     return fitting if all(kept) else []
-
-
-def _edited_from(book: Book, rollout: str, asker: Fingerprint, gist: bytes) -> list[Call]:
-    """The calls that answered the turn before a reply which nobody gave, unless a discarded one did too."""
-    quoted = asker.quote if asker.quote and asker.quote.gist == gist else asker.before_prefill
-
-    def fitting(calls: Iterable[Call], start: bytes) -> list[Call]:
-        answered = (c for c in calls if c.mark and c.mark.gist.startswith(gist[: Gist.IDS.stop]))
-        return [call for call in answered if call.mark and call.mark.opening.startswith(start)]
-
-    latest = fitting(islice(reversed(book.branch(rollout).calls.values()), limits.EQUAL_CALLS), b"")
-    if not any(call.inherited for call in latest):
-        return []
-    lost = book.discarded(rollout)
-    for start in quoted.opening if quoted else b"", b"":  # It was cut, or else it has lost its start.
-        if fitting(lost, start):
-            return []
-        if found := fitting(latest, start):
-            return found
-    return []
 
 
 def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | None:

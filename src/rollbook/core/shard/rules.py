@@ -202,7 +202,7 @@ class Decision(Entry):
             self.add(facts.Joined(request.rollout, attempt))
         fingerprint = request.fingerprint
         quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
-        for used in parents.gone_on_from(self.book, request.rollout, fingerprint, parent, quote):
+        for used in parents.gone_on_from(branch, parent, quote):
             evidence.note_use(self, used, epoch)
         if repeat and repeat.action is Action.REPLAY:
             if not was_open:
