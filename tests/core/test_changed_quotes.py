@@ -7,7 +7,7 @@ import pytest
 from rollbook.core.call import CUT, DELIVERED, UNSENT
 from tests.core.test_changed_histories import said
 from tests.core.test_evidence import Run, run
-from tests.core.test_quotes import chat
+from tests.core.test_quotes import chat, tokens
 from tests.habits.parrot import assistant, system, user
 
 __all__ = ["run"]
@@ -81,6 +81,14 @@ def test_a_reply_in_doubt_becomes_a_row(run):
     scope = run.seal()
     assert not run.unconfirmed(scope)
     assert not run.left_out(scope)
+
+
+@pytest.mark.parametrize("kept", [pytest.param(40, marks=unproven), 13])
+def test_so_does_one_of_ids_if_more_than_its_last_few_are_left(run, kept):
+    reply = [*range(10_000, 10_100)]
+    tokens(run, "read", [*range(30)], reply, outcome=CUT)
+    tokens(run, "next", [*range(1, 30), *reply[-kept:], 50, 51], [1])
+    assert run.unconfirmed(run.seal()) == ([] if kept == 40 else ["read"])
 
 
 @pytest.mark.parametrize("source", ["an example", "another call", "a discarded call"])
