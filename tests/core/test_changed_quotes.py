@@ -191,3 +191,18 @@ def test_nor_does_a_side_call_leave_behind_both_of_two_equal_replies(kind):
     assert said(run, kind, "next", ["Fix the bug in the parser.", GOOD, "ok"], "Done.").reason == "ambiguous"
     said(run, kind, "side", ["A title?"], "A title.")
     assert run.left_out() == {"one": "superseded"}
+
+
+@pytest.mark.parametrize(
+    "kind",
+    ["messages", pytest.param("ids", marks=pytest.mark.xfail(strict=True, reason="It names neither call."))],
+)
+def test_nor_does_a_fork_if_the_agent_went_on_from_them_before_the_checkpoint(kind):
+    run, start = Run("ledger"), ["Look at the parser.", "It has 80 lines."]
+    said(run, kind, "first", start[:1], start[1])
+    for id in "one", "twin":
+        said(run, kind, id, [*start, "Fix the bug in it."], GOOD)
+    said(run, kind, "next", [*start, "Fix the bug in it.", GOOD, "ok"], "Done.")
+    run.round_trip()
+    said(run, kind, "fork", [*start, "A title?"], "A title.")
+    assert run.left_out() == {"one": "superseded"}
