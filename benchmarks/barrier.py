@@ -25,8 +25,8 @@ from random import Random
 import msgspec
 import uvloop
 
-from rollbook.adapters.control import joining_marker, open_control
-from rollbook.adapters.keeper_port import bind
+from rollbook.adapters.control_store.control import joining_marker, open_control
+from rollbook.adapters.net.keeper_port import bind
 from rollbook.client import AsyncRollbook
 from rollbook.config import Config, Host, load
 from rollbook.core.cluster.placement import Share

@@ -17,11 +17,11 @@ from rollbook.core.call import TAKEN, Incarnation, Stamp
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.protocol.workers.ledger import Ledger
+from rollbook.protocol.workers.shard_client import Ledger
 from rollbook.server.launch import open_process
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.engine import Generation
-from rollbook.wire.jsontext import dumps
+from rollbook.wire.engine_answer import Generation
+from rollbook.wire.parsing.jsontext import dumps
 
 TURNS = 33
 STORIES = 16

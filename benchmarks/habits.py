@@ -8,18 +8,18 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from rollbook.adapters.rendering import load_format
-from rollbook.adapters.rendering.control_tokens import ControlTokens
-from rollbook.adapters.template_limits import _rewritten
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.dialect import Dialect
-from rollbook.wire.engine_tokens import Conversation
-from rollbook.wire.item_references import item_id
-from rollbook.wire.jsontext import dumps
+from rollbook.engines.forms.engine_tokens import Conversation
+from rollbook.engines.forms.pins import Pins
+from rollbook.engines.rendering import load_format
+from rollbook.engines.rendering.control_tokens import ControlTokens
+from rollbook.engines.workarounds.system_messages import Shape
+from rollbook.engines.workarounds.template_limits import _rewritten
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.dialect import Dialect
+from rollbook.wire.dialects.item_references import item_id
+from rollbook.wire.dialects.responses import Responses
 from rollbook.wire.origins import origin
-from rollbook.wire.pins import Pins
-from rollbook.wire.responses import Responses
-from rollbook.wire.system_messages import Shape
+from rollbook.wire.parsing.jsontext import dumps
 
 LINE = "if (a < b) { return items[i] << 2; }\n"
 SIZES = {"4 KB": (2, 27), "256 KB": (64, 54), "4 MB": (500, 110)}

@@ -27,7 +27,7 @@ from rollbook.drill.settings import Settings
 from rollbook.drill.spread import Spread
 from rollbook.host.local_config import CONFIG_NAME
 from rollbook.protocol.process import Process
-from rollbook.protocol.workers.ledger import Ledger
+from rollbook.protocol.workers.shard_client import Ledger
 from rollbook.server.launch import open_process
 
 TURNS = 33

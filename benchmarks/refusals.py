@@ -10,9 +10,9 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
-from rollbook.adapters.upstream import Upstreams
-from rollbook.server.model_api import add_routes
-from rollbook.server.port import open_port
+from rollbook.engines.upstream import Upstreams
+from rollbook.server.calls.model_api import add_routes
+from rollbook.server.http.port import open_port
 
 CONNECTIONS = 64
 ROUNDS = 150

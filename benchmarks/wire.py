@@ -21,12 +21,12 @@ from rollbook.drill.traffic.episode import Reply, Script
 from rollbook.drill.traffic.profile import Profile
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import Model, Request
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.engine import read_generation
-from rollbook.wire.jsontext import dumps
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
-from rollbook.wire.transcript import Bookmarks, Place
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.engine_answer import read_generation
+from rollbook.wire.fingerprints.transcript import Bookmarks, Place
+from rollbook.wire.parsing.jsontext import dumps
 
 SIZES = {
     "4kb": Profile(first_kb=1.5, last_kb=5, turns=6, reply_tokens=64),

@@ -145,7 +145,7 @@ are of 667 rollouts for each worker on a machine that was short of cores, and we
 
 ## What stays
 
-A worker now has one budget of bytes (`server/intake.py`), one scheduler, and one window for each shard. A rollout whose requests are costly to parse rests in the scheduler, and then rejoins its queue, which it used to pass.
+A worker now has one budget of bytes (`server/http/intake.py`), one scheduler, and one window for each shard. A rollout whose requests are costly to parse rests in the scheduler, and then rejoins its queue, which it used to pass.
 A window shuts while 16 of its calls wait for a dead shard. Charging those to the budget instead would let one dead shard take the room of all the others. `workers/slack.py` spaces a busy worker's rounds, and refuses nothing.
 Without it a call took 5.7 ms of CPU, the same as with it. But the machine was too busy for those runs to saturate a worker, which is where it [once cut the keepers' CPU](keeper-cost.md), so it stays.
 

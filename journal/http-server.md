@@ -9,7 +9,7 @@ lean version of each.
 | Commit | Server | Client |
 | --- | --- | --- |
 | `9c8b2b0` | aiohttp | aiohttp |
-| `eca3499` | aiohttp | httptools, `adapters/engine_http.py` |
+| `eca3499` | aiohttp | httptools, `engines/servers/engine_http.py` |
 | `e40ae48` | httptools, `server/lean.py`, reverted by `eca3499` | httptools |
 
 ## Numbers
@@ -50,4 +50,4 @@ Judging delivery is the same with both, since replies are written straight to th
 
 - We expected the server to be the larger half. It is the smaller, because replies already bypass it.
 - The server's worst cost was not CPU. uvloop accepts one connection in each turn of the loop, under either parser, so a
-  crowd waited for as many turns. `server/port.py` now accepts them itself.
+  crowd waited for as many turns. `server/http/port.py` now accepts them itself.

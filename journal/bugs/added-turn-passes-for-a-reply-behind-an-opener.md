@@ -6,7 +6,7 @@
 
 **Cause.** A call whose reply is not found is known by its prompt less the last four ids. Those can include the role, so any further turn passed for the reply.
 
-**Fix.** `wire/id_turns.py` rebuilds the end of the call's prompt from the end of the new one, checks that by its digest, and so finds the very id at which the two part. What follows is another's turn if it has too few end tokens for
+**Fix.** `wire/fingerprints/id_turns.py` rebuilds the end of the call's prompt from the end of the new one, checks that by its digest, and so finds the very id at which the two part. What follows is another's turn if it has too few end tokens for
 a reply and its answer. Where only the model's turns have an end token, it must have none, and begin as such a turn has. The request then goes on from whatever that call did. A first reply that ends like its task is no longer found in the task.
 
 In 9,000 stories of 12 shapes of template, those that trained on an unread reply fell from 1,118 to 358, and those that dropped a read one from 226 to 175. None got worse in either.

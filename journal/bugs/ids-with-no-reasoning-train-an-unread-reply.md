@@ -8,7 +8,7 @@
 and neither was a call's prompt once the template had dropped its opener.
 
 **Fix.** A mark has digests of its reply from the end back, of its prompt less the opener, and of the turn that it answered, with that turn's last ids. Each candidate's line of ancestors is laid
-against the prompt, and the one that agrees with the most wins (`wire/changed_ids.py`). Of 3,000 random loops that prune, slide a window or drop reasoning, with replies that often recur,
+against the prompt, and the one that agrees with the most wins (`wire/fingerprints/changed_ids.py`). Of 3,000 random loops that prune, slide a window or drop reasoning, with replies that often recur,
 881 got a wrong verdict before and 13 after. Those that are left all both slide a window and prune or have a clock: see [the window](window-with-recurring-replies-is-judged-wrongly.md).
 
 **Cost.** Up to about 300 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt. Calls from before an upgrade have none of these digests: in 2 of 900 stories

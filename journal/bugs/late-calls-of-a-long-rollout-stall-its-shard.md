@@ -7,7 +7,7 @@ other rollouts' calls failed.
 
 **Cause.** The rollout was on the shelf. Each command read and decoded its whole record, and a refusal adds no fact, so nothing brought it back into memory. Each page of its listings did the same.
 
-**Fix.** A leader keeps the long records that it has lately decoded, up to 32 MiB of them, for 10 s after their last use (`core/shard/decoded.py`). Commands that want the same one share a read.
+**Fix.** A leader keeps the long records that it has lately decoded, up to 32 MiB of them, for 10 s after their last use (`core/shard/state/record_cache.py`). Commands that want the same one share a read.
 It remembers how each ended for much longer, and turns late calls away by that alone (`core/shard/late.py`).
 
 **Cost.** That memory, while such rollouts are being read. Each leader still decodes a record once.

@@ -6,7 +6,7 @@
 
 **Cause.** Each timeline that touches a rollout copies its calls, and no copy was ever dropped. Decoding a million calls blocked a keeper for longer than its followers would wait.
 
-**Fix.** When a record is written, a long past branch loses the calls that an earlier branch has (`core/shard/thinning.py`). If a checkpoint or a restore needs them, they go to a pool that has equal
+**Fix.** When a record is written, a long past branch loses the calls that an earlier branch has (`core/shard/storage/branch_pool.py`). If a checkpoint or a restore needs them, they go to a pool that has equal
 copies once, and the branch keeps their places in it. A rollout with 50,000 such copies is shelved as soon as it has no open call, so that memory and snapshots lose them too.
 
 **Cost.** `explain` shows a discarded call of such a rollout as an earlier timeline had it. Reading an earlier timeline's checkpoint puts its branch together again for each page. Records are now format 4.

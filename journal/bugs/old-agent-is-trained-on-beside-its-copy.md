@@ -8,7 +8,7 @@ from an archive. The rollout's samples trained on their replies.
 **Cause.** No single request tells. The first is what the restored agent would send. The second is what a restored harness sends that adds a turn of its own,
 so a 410 would end that one's rollout.
 
-**Fix.** The trainer's `last_call` says which line earned the reward. At the ending, `core/shard/survivors.py` leaves behind a line that contradicts it: one that
+**Fix.** The trainer's `last_call` says which line earned the reward. At the ending, `core/shard/inference/stale_agents.py` leaves behind a line that contradicts it: one that
 answers a tool call from before a restore with other results, or one that goes on from an archive's history with a reply that this cluster never gave.
 The second kind is marked as it arrives, and archives carry the mark. For it, the latest ack stands in for a missing `last_call`.
 

@@ -8,7 +8,7 @@ calls. A repeated `finish` then replaced it with an empty one in every copy, and
 **Cause.** Each item had a checksum and named the next key, and an old page passes both checks. The leader took "absent" for a new rollout. An old page could
 also have revived an old record, or let compaction trim live rows.
 
-**Fix.** The index has a hash tree over its items (`adapters/hash_tree.py`), whose root stays in memory. Every read is checked against it, so a page that goes
+**Fix.** The index has a hash tree over its items (`adapters/storage/hash_tree.py`), whose root stays in memory. Every read is checked against it, so a page that goes
 back while the keeper runs is caught too. The keeper then makes the index again from the log. A copy that has moved is removed only once two voters say that
 they have it all. [What each deletion trusts](../what-deletion-trusts.md) goes through the other places.
 

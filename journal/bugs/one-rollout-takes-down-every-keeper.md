@@ -6,7 +6,7 @@
 
 **Cause.** Any exception in a shard's rules stopped the process, and each new leader did the same work.
 
-**Fix.** An exception in a decision is logged, and fails only that decision (`protocol/keepers/mishaps.py`). If some of its facts were in the book, the leader ends its term and folds its log again.
+**Fix.** An exception in a decision is logged, and fails only that decision (`protocol/keepers/rule_failures.py`). If some of its facts were in the book, the leader ends its term and folds its log again.
 A command gets 500 `internal_error`. Upkeep tries the batch's rollouts one by one, and passes over the one that fails. Work that cost a term is left alone for a minute, and so is leading a shard that cannot follow the run's record.
 A follower that cannot fold an entry sits that term out for a minute. At a start, such an entry counts as damage, so its shard stalls and its files are kept. The simulator turns all this off, so that a bug still ends its run.
 

@@ -8,7 +8,7 @@ no room, and a drain did the same on a healthy cluster. Each time, keepers died 
 **Cause.** Only calls heeded the marks. Six shards each copied a segment's live rollouts before any segment was dropped. A copy's target was chosen by its level at the start,
 whatever the copy's size, and nothing stopped the fill.
 
-**Fix.** A leader asks hosts for a fresh measurement (`protocol/keepers/budget.py`).
+**Fix.** A leader asks hosts for a fresh measurement (`protocol/keepers/disk_budget.py`).
 
 - Compaction adds up what it must copy to free the oldest segment. It starts only if that fits in three quarters of each voter's free space. If all of a host's shards could not do so at once,
   they take turns, through a flag in their placements.

@@ -1,6 +1,6 @@
 # A new leader cannot date a reply that was recorded before its hold
 
-**Found by** a model reading `protocol/keepers/kept.py`, and then shown in the simulator. It has not been run on real processes.
+**Found by** a model reading `protocol/keepers/hold_clock.py`, and then shown in the simulator. It has not been run on real processes.
 
 **How it showed.** A reply was recorded in a pause, and its sandbox stayed frozen until a roll held its rollout. 20 s into that hold, its worker and its shard's leader were lost.
 The retry had its reply 54 s into the hold. With the reply recorded in the hold, it came within 30 s. No single try waits for more than 30 s, and nothing is lost.

@@ -15,7 +15,7 @@ import openai
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.client_socket import ignore_peer
+from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import AsyncHttpClient, HttpClient, failover, network, receipts, route, transport
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until

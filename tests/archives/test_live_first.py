@@ -1,6 +1,6 @@
 """A run goes on before its ended rollouts have been loaded, and nobody is shown a part of them."""
 
-from rollbook.core.shard.summary import BLOCK_ROLLOUTS
+from rollbook.core.shard.state.summary import BLOCK_ROLLOUTS
 from tests.archives.support import files, listing, moved, save
 from tests.support.http import bearer, fetch
 from tests.support.scene import Checkpoint

@@ -9,7 +9,7 @@ import pytest
 
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
-from rollbook.core.shard import frames
+from rollbook.core.shard.storage import frames
 from tests.archives.support import files, listing, loaded, rollbook, save
 from tests.support.waiting import until
 

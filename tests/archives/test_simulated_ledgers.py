@@ -8,9 +8,10 @@ from msgspec import structs
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Scope
-from rollbook.core.shard import frames, summary, transfer
-from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state import summary
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.storage import frames, transfer
 from rollbook.sim import cluster
 from rollbook.sim.run import simulate
 from tests.core.story import Story

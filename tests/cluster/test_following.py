@@ -13,7 +13,7 @@ from rollbook.client import follow
 from rollbook.client.cluster import Cluster
 from rollbook.client.transport import PACKED
 from rollbook.core.cluster.placement import shard_of
-from rollbook.core.shard.lookup import PAGE_ROLLOUTS
+from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
 from rollbook.server.control_api.sample_forms import CHOSEN_TOKENS, MOST_CHOSEN
 from tests.support.samples import exactly, from_json
 from tests.support.waiting import until

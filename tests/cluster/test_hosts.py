@@ -18,8 +18,8 @@ import msgspec
 import pytest
 
 from rollbook import Rollbook, tls
-from rollbook.adapters.control import joining_marker
-from rollbook.adapters.etcd_peers import Peers
+from rollbook.adapters.control_store.control import joining_marker
+from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.config import load
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Run

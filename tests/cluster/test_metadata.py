@@ -9,8 +9,8 @@ import pytest
 from msgspec import msgpack
 
 from rollbook import Rollbook
-from rollbook.adapters import checksums
-from rollbook.adapters.sqlite import COPIES
+from rollbook.adapters.control_store import checksums
+from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.core import limits
 from tests.support.waiting import until
 

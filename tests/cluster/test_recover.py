@@ -7,8 +7,8 @@ from contextlib import closing
 
 from msgspec import msgpack
 
-from rollbook.adapters import checksums
-from rollbook.adapters.sqlite import COPIES
+from rollbook.adapters.control_store import checksums
+from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.core.cluster.placement import Reached, shard_of
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until

@@ -10,11 +10,11 @@ from random import Random
 
 import pytest
 
-from rollbook.adapters.index import Database
+from rollbook.adapters.storage.index import Database
 from rollbook.client import Rollbook
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
-from rollbook.core.shard import frames
+from rollbook.core.shard.storage import frames
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
 

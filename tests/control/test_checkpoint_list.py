@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from rollbook.adapters.sqlite import SqliteStore
+from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.protocol import checkpoint_list

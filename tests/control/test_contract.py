@@ -6,8 +6,8 @@ import secrets
 import pytest
 from msgspec.structs import replace
 
-from rollbook.adapters import etcd, sqlite
-from rollbook.adapters.control import open_control
+from rollbook.adapters.control_store import etcd, sqlite
+from rollbook.adapters.control_store.control import open_control
 from rollbook.protocol.ports import Versioned
 from tests.control.support import values
 from tests.host.etcd_cluster import etcd_cluster

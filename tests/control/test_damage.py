@@ -7,9 +7,9 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from rollbook.adapters import checksums
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.sqlite import SqliteStore
+from rollbook.adapters.control_store import checksums
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.protocol.ports import ControlDamaged
 from rollbook.protocol.view import View

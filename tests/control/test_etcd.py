@@ -7,10 +7,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from rollbook.adapters import etcd
-from rollbook.adapters.control import open_control
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_gateway import encode
+from rollbook.adapters.control_store import etcd
+from rollbook.adapters.control_store.control import open_control
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd_gateway import encode
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster

@@ -8,8 +8,8 @@ from random import Random
 
 import pytest
 
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_peers import Peers
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.core.cluster.run import Run
 from rollbook.host import etcd_command, machine
 from rollbook.host.etcd_space import Space

@@ -6,8 +6,8 @@ from contextlib import aclosing
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from rollbook.adapters import etcd
-from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.control_store import etcd
+from rollbook.adapters.control_store.etcd import EtcdStore
 from tests.support.waiting import PATIENCE_S
 
 

@@ -8,14 +8,14 @@ from contextlib import aclosing, closing
 
 import pytest
 
-from rollbook.adapters.sqlite import SqliteStore
+from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import put_when_up, values
 from tests.host.support import Groups, eventually, running_in
 
 BUSY_HOST = """
 import asyncio, pathlib, sys
-from rollbook.adapters.sqlite import SqliteStore
+from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.protocol.ports import ControlUnavailable
 
 async def main():

@@ -5,7 +5,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.protocol.ports import ControlUnavailable
 
 

@@ -8,10 +8,10 @@ from rollbook.core.commands import Scope
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import frames, upkeep
-from rollbook.core.shard.book import Book
-from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.lookup import Wanted
+from rollbook.core.shard.storage import frames, upkeep
 
 WORKER = Incarnation("h0/w0", 1)
 

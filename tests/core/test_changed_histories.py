@@ -9,7 +9,7 @@ import pytest
 from rollbook.core import commands, limits
 from rollbook.core.call import TAKEN, Stamp
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import rollout
+from rollbook.core.shard.state import rollout
 from rollbook.wire.chat import ChatRequest
 from tests.core.test_evidence import Run, run
 from tests.core.test_quotes import FIRST, TurnedAway, chat, serve, tokens

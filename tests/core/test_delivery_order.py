@@ -6,8 +6,8 @@ from rollbook.core import commands
 from rollbook.core.call import TAKEN, TAKEN_SLOWLY, Incarnation, Stamp
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
 from rollbook.core.worker.samples import sift
 
 

@@ -13,8 +13,8 @@ from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import DISCARDED_HISTORY, Scope
 from rollbook.core.lineage import Fingerprint, Link, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import rollout
-from rollbook.core.shard.verdicts import judge
+from rollbook.core.shard.state import rollout
+from rollbook.core.shard.state.verdicts import judge
 from rollbook.core.worker.samples import LeftOut, sift
 from tests.core.test_races import A, Shard, mark
 

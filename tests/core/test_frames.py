@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Incarnation, Stamp
 from rollbook.core.lineage import Link, Mark
-from rollbook.core.shard import frames
+from rollbook.core.shard.storage import frames
 
 FACTS = [
     facts.Elected("c"),

@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, Stamp
-from rollbook.core.shard import queries, tracing
+from rollbook.core.shard.reads import queries, tracing
 from rollbook.protocol.control import records
 from tests.core.test_evidence import Run
 

@@ -9,11 +9,11 @@ from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import graves
+from rollbook.core.shard.state import tombstones as graves
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.engine import Generation
-from rollbook.wire.token_lineage import digests_at
+from rollbook.wire.engine_answer import Generation
+from rollbook.wire.fingerprints.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
 from tests.core.test_evidence import run
 from tests.habits.parrot import assistant, system, user

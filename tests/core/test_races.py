@@ -12,9 +12,9 @@ from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, Done
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import frames
-from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.storage import frames
 
 A, B = Incarnation("h0/w0", 2), Incarnation("h1/w0", 3)
 HELD = Stamp(1, held=True)

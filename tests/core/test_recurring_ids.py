@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core.lineage import Gist
-from rollbook.wire import rows, token_lineage
+from rollbook.wire import rows
+from rollbook.wire.fingerprints import token_lineage
 from tests.core.test_evidence import Run
 from tests.core.test_quotes import TurnedAway, tokens
 

@@ -8,8 +8,8 @@ from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.request import Receipt
-from rollbook.core.shard.call_index import SCANNED_CALLS
-from rollbook.core.shard.rollout import from_record, record_of
+from rollbook.core.shard.state.call_index import SCANNED_CALLS
+from rollbook.core.shard.state.rollout import from_record, record_of
 from tests.core.test_races import Shard
 
 

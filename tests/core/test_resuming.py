@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.shard import summary
+from rollbook.core.shard.state import summary
 from tests.core.story import Story
 
 

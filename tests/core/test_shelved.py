@@ -5,7 +5,8 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import thinning, upkeep
+from rollbook.core.shard.storage import branch_pool as thinning
+from rollbook.core.shard.storage import upkeep
 from rollbook.core.tally import Tally
 from tests.core.story import Story
 

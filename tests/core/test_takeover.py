@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from rollbook.core.cluster.placement import Placement, Reached
-from rollbook.core.shard.takeover import Stalled, Standing, choose_log, common_prefix
+from rollbook.core.shard.storage.takeover import Stalled, Standing, choose_log, common_prefix
 
 THREE = Placement(("a", "b", "c"), term=2, floor=1)
 

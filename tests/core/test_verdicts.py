@@ -7,7 +7,7 @@ from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.entry import Entry
+from rollbook.core.shard.state.entry import Entry
 from tests.core.test_evidence import run
 from tests.core.test_races import A
 from tests.core.test_receipts import proofs, read

@@ -9,12 +9,12 @@ import numpy
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.stub import generate
 from rollbook.wire import rows
-from rollbook.wire.engine import ASK_FOR, read_generation
+from rollbook.wire.engine_answer import ASK_FOR, read_generation
 from rollbook.wire.engine_extras import Span
 from tests.engines.support import ENGINES, running_engine
 from tests.support.http import fetch

@@ -9,14 +9,14 @@ import pytest
 from aiohttp import web
 from transformers import AutoTokenizer
 
-from rollbook.adapters.token_in import _EMPTY, TokenIn, _Sequence
-from rollbook.adapters.upstream import Rejected
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.doctor.engine import tokens
+from rollbook.engines.token_in import _EMPTY, TokenIn, _Sequence
+from rollbook.engines.upstream import Rejected
 from rollbook.wire import rows
-from rollbook.wire.engine import read_generation
-from rollbook.wire.jsontext import dumps
+from rollbook.wire.engine_answer import read_generation
+from rollbook.wire.parsing.jsontext import dumps
 from tests.engines.support import SMOL
 from tests.engines.test_formats import MEDIA, TOOLS, talk, variant  # noqa: F401
 from tests.engines.test_setbacks import error

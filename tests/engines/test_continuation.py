@@ -11,13 +11,13 @@ from collections import Counter
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.reply_parsers import plain_text
-from rollbook.adapters.upstream import Rejected
 from rollbook.config import Sampling
+from rollbook.engines.resume.reply_parsers import plain_text
+from rollbook.engines.upstream import Rejected
 from rollbook.stub import markup
-from rollbook.wire.engine import ASK_FOR, read_generation
+from rollbook.wire.engine_answer import ASK_FOR, read_generation
 from rollbook.wire.engine_extras import Span
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.parsing.jsontext import dumps, loads
 from tests.engines.support import ENGINES
 from tests.engines.test_setbacks import asking
 from tests.support.threaded import serving
@@ -182,7 +182,7 @@ class Reciter:
 
 @pytest.fixture(autouse=True)
 def no_back_off(monkeypatch):
-    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+    monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
 
 
 async def ask(upstreams, route, fields):
@@ -341,8 +341,8 @@ async def test_an_abort_behind_a_tool_call_goes_on_too():
 async def test_time_spent_generating_pays_for_the_waits_between_updates(monkeypatch):
     engine, clock = Reciter("vllm", "Plain text, and some more of it."), itertools.count(step=10)
     engine.aborts = [1, 2, 3, 4, 5, 6]
-    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0.002)
-    monkeypatch.setattr("rollbook.adapters.upstream.now", lambda: next(clock))
+    monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0.002)
+    monkeypatch.setattr("rollbook.engines.upstream.now", lambda: next(clock))
     async with asking(engine.serve(), update_patience_s=0.005) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens
 
@@ -472,9 +472,9 @@ async def test_each_update_has_the_whole_patience_if_the_reply_has_grown(monkeyp
         return web.Response(status=503) if next(pauses) else await engine.complete(request)
 
     engine.routes["/v1/completions"] = paused_at_times
-    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 1)
-    monkeypatch.setattr("rollbook.adapters.upstream._LONGEST_BACK_OFF_S", 0.01)
-    monkeypatch.setattr("rollbook.adapters.upstream.now", lambda: 0)  # Generating takes no time.
+    monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 1)
+    monkeypatch.setattr("rollbook.engines.upstream._LONGEST_BACK_OFF_S", 0.01)
+    monkeypatch.setattr("rollbook.engines.upstream.now", lambda: 0)  # Generating takes no time.
     async with asking(engine.serve(), update_patience_s=0.05) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens
 

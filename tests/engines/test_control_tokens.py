@@ -6,8 +6,8 @@ import pytest
 from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers
 from transformers import PreTrainedTokenizerFast
 
-from rollbook.adapters.rendering import load_format
-from rollbook.adapters.rendering.control_tokens import ControlTokens
+from rollbook.engines.rendering import load_format
+from rollbook.engines.rendering.control_tokens import ControlTokens
 from tests.engines.test_formats import SYSTEM, TOOLS, formats, talk, variant  # noqa: F401
 from tests.wire.samples import assistant, call, result, user
 

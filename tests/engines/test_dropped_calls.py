@@ -6,9 +6,9 @@ from functools import partial
 import pytest
 from aiohttp import web
 
+from rollbook.engines.workarounds.first_call import cut_short, first_call
+from rollbook.engines.workarounds.only_call import is_only_call
 from rollbook.stub import markup
-from rollbook.wire.first_call import cut_short, first_call
-from rollbook.wire.only_call import is_only_call
 from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
 from tests.engines.test_setbacks import asking
 from tests.wire.samples import assistant, call

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from tokenizers import Tokenizer
 
-from rollbook.adapters.rendering import encoding
-from rollbook.adapters.rendering.encoding import Encoder
+from rollbook.engines.rendering import encoding
+from rollbook.engines.rendering.encoding import Encoder
 from tests.engines.test_formats import SMOL
 
 CONTRACTION = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)"

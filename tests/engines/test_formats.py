@@ -8,11 +8,11 @@ from functools import partial
 import pytest
 from transformers import AutoTokenizer
 
-from rollbook.adapters.rendering import load_format
-from rollbook.adapters.rendering.text import shown
 from rollbook.config import ConfigError
-from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
-from rollbook.wire.jsontext import dumps_for_tokenizer
+from rollbook.engines.forms.engine_tokens import Conversation, Parsed, ToolCall
+from rollbook.engines.rendering import load_format
+from rollbook.engines.rendering.text import shown
+from rollbook.wire.parsing.jsontext import dumps_for_tokenizer
 from tests.engines.support import SMOL
 from tests.wire.samples import assistant, call, generation, result, user
 

@@ -7,8 +7,8 @@ import json
 import pytest
 from aiohttp import web
 
+from rollbook.engines.forms.engine_tokens import chat_logprobs
 from rollbook.stub import markup
-from rollbook.wire.engine_tokens import chat_logprobs
 from tests.engines.test_continuation import (
     END,
     IMAGE,
@@ -72,7 +72,7 @@ async def test_a_penalty_still_counts_the_tokens_before_an_abort(name, route, pe
 
 
 async def test_a_reply_that_is_too_slow_a_token_at_a_time_starts_again_and_the_next_does_at_once(monkeypatch):
-    monkeypatch.setattr("rollbook.adapters.continuation._STEPPING_S", 0)
+    monkeypatch.setattr("rollbook.engines.resume.continuation._STEPPING_S", 0)
     engine, fields = Penalised("vllm", "aabbccdd"), {"presence_penalty": 1.5, "max_tokens": 12}
     async with asking(engine.serve()) as upstreams:
         for steps in 2, 0:
@@ -83,8 +83,8 @@ async def test_a_reply_that_is_too_slow_a_token_at_a_time_starts_again_and_the_n
 
 @pytest.mark.parametrize("full", [True, False], ids=["full", "paused"])
 async def test_a_reply_starts_again_if_its_next_token_waits_while_the_server_makes_others(monkeypatch, full):
-    monkeypatch.setattr("rollbook.adapters.continuation._STEP_S", 0.001)
-    monkeypatch.setattr("rollbook.adapters.engine_probe._COUNT_EVERY_S", 0)
+    monkeypatch.setattr("rollbook.engines.resume.continuation._STEP_S", 0.001)
+    monkeypatch.setattr("rollbook.engines.servers.probe._COUNT_EVERY_S", 0)
     engine, fields = Penalised("vllm", "aabbccdd"), {"presence_penalty": 1.5, "max_tokens": 4}
     engine.aborts, engine.silent_on = [3], "/v1/completions"
 

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollbook.adapters.chat_defaults import ChatDefaults
 from rollbook.config import ConfigError
-from rollbook.wire.engine_tokens import Parsed, ToolCall
+from rollbook.engines.chat_defaults import ChatDefaults
+from rollbook.engines.forms.engine_tokens import Parsed, ToolCall
 from tests.engines.test_formats import TOOLS, talk, variant  # noqa: F401
 from tests.wire.samples import assistant, call, result, user
 

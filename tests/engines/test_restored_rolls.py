@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 import pytest
 
-from rollbook.adapters.engine_http import Answer
-from rollbook.adapters.engine_probe import EngineProbe
 from rollbook.core.weights import UNTOLD, Opening, first_version, standing
-from rollbook.protocol.workers.lookout import Lookout
+from rollbook.engines.servers.engine_http import Answer
+from rollbook.engines.servers.probe import EngineProbe
+from rollbook.protocol.workers.engine_monitor import Lookout
 from tests.archives.support import listing, loaded, rollbook, save
 from tests.cluster.test_rolling_checkpoints import Roll
 from tests.engines.support import ENGINES, running_scene, send_and_abort

@@ -8,11 +8,11 @@ from contextlib import asynccontextmanager
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Upstreams
 from rollbook.wire import rows
-from rollbook.wire.responses import Responses
+from rollbook.wire.dialects.responses import Responses
 from tests.engines.test_answers import BODY, HELLO, read, scripted
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, call, understood

@@ -11,7 +11,7 @@ from transformers import AutoTokenizer
 
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
-from rollbook.wire.engine import ASK_FOR, matched_stop
+from rollbook.wire.engine_answer import ASK_FOR, matched_stop
 from tests.engines.support import SMOL
 from tests.engines.test_continuation import IMAGE, either_engine, no_back_off  # noqa: F401
 from tests.engines.test_formats import HERMES, TOOLS, WITH_TOOLS

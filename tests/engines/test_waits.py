@@ -6,13 +6,14 @@ from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
-from rollbook.adapters import engine_pauses, engine_pool
-from rollbook.adapters.engine_http import Answer
-from rollbook.adapters.engine_probe import EngineProbe
-from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import Health, Sighting
+from rollbook.engines.servers import pauses as engine_pauses
+from rollbook.engines.servers import pool as engine_pool
+from rollbook.engines.servers.engine_http import Answer
+from rollbook.engines.servers.probe import EngineProbe
+from rollbook.engines.upstream import Upstreams
 from rollbook.wire.engine_extras import Span
 from tests.engines.test_continuation import Reciter, ask
 from tests.sim.test_lookout import Cluster, in_virtual_time
@@ -82,7 +83,7 @@ async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):
 
 async def test_questions_are_put_again_for_as_long_as_an_update_may_last(monkeypatch):
     monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
-    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+    monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
     async with two_servers() as (upstreams, first, second):
         first.silent_on = second.silent_on = "/detokenize"
         call = asyncio.create_task(ask(upstreams, "ids", {}))
@@ -123,7 +124,7 @@ async def test_after_a_long_update_it_does_not_rush_to_the_first_server_that_res
 
 
 async def test_a_pause_that_never_ends_uses_up_the_patience(monkeypatch):
-    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+    monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
     async with two_servers(update_patience_s=0.3) as (upstreams, first, second):
         for engine in first, second:
             engine.paused, engine.aborts = True, [0] * 1000

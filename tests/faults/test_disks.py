@@ -12,7 +12,7 @@ from rollbook.drill.matrix.disks import Disk, shim_environment
 WRITER = """
 import asyncio, os, sys
 from pathlib import Path
-from rollbook.adapters.disk import Directory
+from rollbook.adapters.storage.disk import Directory
 
 async def main():
     path, fault = Path(sys.argv[-2]), sys.argv[-1]

@@ -9,15 +9,15 @@ import aiohttp
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.client_socket import listen
-from rollbook.adapters.upstream import Upstreams
+from rollbook.adapters.net.client_socket import listen
 from rollbook.core.commands import Replies
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Upstreams
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
-from rollbook.server.intake import HANDLER_ARGS
-from rollbook.server.model_api import add_routes
-from rollbook.server.port import open_port
+from rollbook.server.calls.model_api import add_routes
+from rollbook.server.http.intake import HANDLER_ARGS
+from rollbook.server.http.port import open_port
 from tests.wire.samples import answer
 
 

@@ -9,9 +9,9 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from rollbook.adapters.client_socket import listen
-from rollbook.server import arrival
-from rollbook.server.port import open_port
+from rollbook.adapters.net.client_socket import listen
+from rollbook.server.http import arrival
+from rollbook.server.http.port import open_port
 
 STALL_S = 0.3
 HEAD = b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n"

@@ -15,8 +15,8 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from rollbook.adapters import client_socket
-from rollbook.adapters.client_socket import ClientSocket, keep_alive, listen
+from rollbook.adapters.net import client_socket
+from rollbook.adapters.net.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
 
 LARGE = bytes(2**20)  # Far more than the two small kernel buffers hold.

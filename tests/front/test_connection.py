@@ -13,13 +13,13 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.protocol.waiting import now
-from rollbook.server import arrival, connection
-from rollbook.server.intake import HANDLER_ARGS, Intake
-from rollbook.server.model_api import add_routes
+from rollbook.server.calls.model_api import add_routes
+from rollbook.server.http import arrival, connection
+from rollbook.server.http.intake import HANDLER_ARGS, Intake
 from tests.front.conftest import serving
 
 MOST = 2**21

@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import pytest
 
 from rollbook import tls
-from rollbook.adapters import engine_http
-from rollbook.adapters.engine_http import Server, Unfinished, Unreached
+from rollbook.engines.servers import engine_http
+from rollbook.engines.servers.engine_http import Server, Unfinished, Unreached
 from tests.security.support import new_certificates
 
 OK = b"HTTP/1.1 200 OK\r\n"

@@ -6,14 +6,15 @@ import socket
 import pytest
 from aiohttp import web
 
-from rollbook.adapters import engine_pool, engine_probe
-from rollbook.adapters.engine_pool import Member, reaching_by
-from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import Health
+from rollbook.engines.servers import pool as engine_pool
+from rollbook.engines.servers import probe as engine_probe
+from rollbook.engines.servers.pool import Member, reaching_by
+from rollbook.engines.upstream import Upstreams
 from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.lookout import Sign
+from rollbook.protocol.workers.engine_monitor import Sign
 from rollbook.stub import Model
 from rollbook.stub.answers import Engine as Flavour
 from rollbook.stub.server import make_app

@@ -6,11 +6,11 @@ import socket
 
 import pytest
 
-from rollbook.adapters.upstream import Rejected
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Rejected
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Presence
-from rollbook.server.caller import HttpCaller
+from rollbook.server.calls.caller import HttpCaller
 from tests.front.test_client_socket import deafen, until
 from tests.support.dialects import Responses, events_in, every_dialect
 from tests.support.sdks import ERRORS, sdk_for

@@ -13,7 +13,7 @@ from rollbook.adapters import cgroup
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.server.control_api import forms
-from rollbook.server.intake import Intake, Usage, default_bytes
+from rollbook.server.http.intake import Intake, Usage, default_bytes
 
 BODY = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
 

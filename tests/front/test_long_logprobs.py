@@ -7,8 +7,9 @@ import pytest
 from aiohttp import web
 
 from rollbook.protocol.workers.scheduler import LARGE_REPLY_BYTES, Scheduler
-from rollbook.wire import jsontext, rows
+from rollbook.wire import rows
 from rollbook.wire.chat import history_in
+from rollbook.wire.parsing import jsontext
 from tests.wire.samples import answer
 
 TOKENS = 1000

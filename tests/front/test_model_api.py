@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import ASK_FOR
+from rollbook.wire.engine_answer import ASK_FOR
 from tests.wire.samples import answer, as_quoted, assistant, call, result, user
 
 BODY = {"model": "m", "messages": [user("Hi")]}

@@ -10,12 +10,12 @@ from unittest.mock import patch
 import uvloop
 from aiohttp import web
 
-from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Upstreams
 from rollbook.protocol.workers import scheduler
-from rollbook.server import arrival
-from rollbook.server.arrival import TICK_S
-from rollbook.server.model_api import add_routes
+from rollbook.server.calls.model_api import add_routes
+from rollbook.server.http import arrival
+from rollbook.server.http.arrival import TICK_S
 from tests.front.conftest import Worker, serving
 
 

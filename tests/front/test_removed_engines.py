@@ -3,8 +3,9 @@
 import asyncio
 import socket
 
-from rollbook.adapters import engine_pool, engine_probe
-from rollbook.adapters.upstream import Upstreams
+from rollbook.engines.servers import pool as engine_pool
+from rollbook.engines.servers import probe as engine_probe
+from rollbook.engines.upstream import Upstreams
 
 
 async def test_a_call_leaves_a_removed_server_that_has_frozen(start_engine, monkeypatch):

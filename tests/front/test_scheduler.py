@@ -10,7 +10,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
 from rollbook.protocol.workers.scheduler import Backlog, Scheduler
-from rollbook.server.arrival import Arrival
+from rollbook.server.http.arrival import Arrival
 
 
 @pytest.fixture

@@ -4,8 +4,8 @@ import socket
 import pytest
 from aiohttp import web
 
-from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
+from rollbook.engines.upstream import Upstreams
 from tests.wire.samples import answer
 
 

@@ -17,7 +17,7 @@ from aiohttp import HttpVersion11
 from aiohttp.http import HttpRequestParser
 from msgspec import msgpack
 
-from rollbook.adapters import rpc
+from rollbook.adapters.net import rpc
 from rollbook.archive import files
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
@@ -25,24 +25,24 @@ from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import frames
-from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.storage import frames
 from rollbook.core.tally import Tally
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Ping, Relay
 from rollbook.protocol.waiting import Crew
 from rollbook.server.control_api import forms
-from rollbook.server.plain import read_head
+from rollbook.server.http.plain import read_head
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.engine import read_generation
-from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.kept_json import one_line
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
-from rollbook.wire.setbacks import Setback
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.engine_answer import read_generation
+from rollbook.wire.engine_failures import Setback
+from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.parsing.kept_json import one_line
 from tests.limits.shard import Shard
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
 

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from rollbook.wire.jsontext import loads
-from rollbook.wire.pins import Pins
+from rollbook.engines.forms.pins import Pins
+from rollbook.wire.parsing.jsontext import loads
 from tests.engines.support import samples
 from tests.habits.parrot import call, user
 from tests.support.http import bearer, fetch

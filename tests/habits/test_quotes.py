@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollbook.core.shard.call_index import SCANNED_CALLS
+from rollbook.core.shard.state.call_index import SCANNED_CALLS
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
 from tests.habits.test_images import CAT, DOG, picture

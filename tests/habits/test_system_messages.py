@@ -4,10 +4,10 @@ from itertools import pairwise
 
 import pytest
 
-from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.core.errors import ApiError
-from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.system_messages import Shape, without, without_developer
+from rollbook.engines.workarounds.system_messages import Shape, without, without_developer
+from rollbook.engines.workarounds.template_limits import TemplateLimits
+from rollbook.wire.parsing.jsontext import dumps, loads
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
 from tests.wire.samples import generation

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 
 from rollbook import tls
-from rollbook.adapters.control import control_copy_ready, joining_marker
-from rollbook.adapters.etcd_gateway import Gateway
-from rollbook.adapters.etcd_peers import Peers
+from rollbook.adapters.control_store.control import control_copy_ready, joining_marker
+from rollbook.adapters.control_store.etcd_gateway import Gateway
+from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.config import load
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member

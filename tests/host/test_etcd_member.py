@@ -13,10 +13,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from rollbook.adapters.control import control_copy_ready, open_control
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_peers import Peer, Peers
-from rollbook.adapters.etcd_seen import keep_note, last_seen
+from rollbook.adapters.control_store.control import control_copy_ready, open_control
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd_peers import Peer, Peers
+from rollbook.adapters.control_store.etcd_seen import keep_note, last_seen
 from rollbook.config import ConfigError
 from rollbook.core.cluster.run import Run, set_weights
 from rollbook.host import etcd_member

@@ -7,8 +7,8 @@ from contextlib import suppress
 
 import pytest
 
-from rollbook.adapters.keeper_port import SharedPort, bind, preamble
-from rollbook.adapters.rpc import TcpNetwork, serve_share
+from rollbook.adapters.net.keeper_port import SharedPort, bind, preamble
+from rollbook.adapters.net.rpc import TcpNetwork, serve_share
 from rollbook.core.cluster.placement import Share, first_placement, usual_keepers
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.messages import Declined, Inspect

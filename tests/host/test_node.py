@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rollbook.adapters.fuse import BEAT_S, STILL_S
+from rollbook.adapters.kill_timer import BEAT_S, STILL_S
 from rollbook.host.process import MAX_DELAY_S, STEADY_S, Backoff
 from tests.host.support import ROLLBOOK, group_members, is_listening, make_config, running_in, until
 

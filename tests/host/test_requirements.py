@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from rollbook.adapters import client_socket, kernel
+from rollbook.adapters.net import client_socket
+from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import ConfigError
 from rollbook.doctor.machine import sockets
 from rollbook.host import etcd_command, machine

@@ -9,9 +9,9 @@ import time
 from functools import partial
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
 from tests.limits.shard import Shard
 from tests.wire.samples import understood
 

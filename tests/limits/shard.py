@@ -6,8 +6,8 @@ from rollbook.core import commands
 from rollbook.core.call import TAKEN, Incarnation, Stamp
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
 
 
 def mark(text):

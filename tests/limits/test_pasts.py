@@ -7,7 +7,7 @@ import pytest
 
 from rollbook.core import commands, limits
 from rollbook.core.errors import ApiError
-from rollbook.core.shard import queries
+from rollbook.core.shard.reads import queries
 from rollbook.protocol.workers.worker import Worker
 from tests.limits.shard import Shard
 

@@ -17,7 +17,7 @@ from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
-from rollbook.wire.engine import read_generation
+from rollbook.wire.engine_answer import read_generation
 from tests.support.cluster import health
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import RETRY, Scene

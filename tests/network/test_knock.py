@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from rollbook.adapters.knock import Knocker
+from rollbook.adapters.net.path_probe import Knocker
 from rollbook.protocol import timing
 
 _SO_ATTACH_FILTER = 26

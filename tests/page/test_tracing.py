@@ -5,10 +5,10 @@ import pytest
 from rollbook.core import commands
 from rollbook.core.call import CUT, Stamp
 from rollbook.core.cluster.placement import rollout_digest
-from rollbook.core.shard import upkeep
-from rollbook.core.shard.lookup import Wanted
-from rollbook.core.shard.queries import PAGE_CALLS
+from rollbook.core.shard.reads.queries import PAGE_CALLS
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.lookup import Wanted
+from rollbook.core.shard.storage import upkeep
 from tests.limits.shard import Shard, mark
 
 BY_DIGEST = commands.TraceCall(None, "a", None, rollout_digest("r"))

@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives.hashes import SHA384
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
 from rollbook import tls
-from rollbook.adapters.client_socket import ClientSocket, listen
-from rollbook.adapters.client_tls import ClientTls
+from rollbook.adapters.net.client_socket import ClientSocket, listen
+from rollbook.adapters.net.client_tls import ClientTls
 from rollbook.protocol.ports import Presence
 from tests.front.test_client_socket import block_until, lease, settled, until
 from tests.security.support import new_certificates, trusting

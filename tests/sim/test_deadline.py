@@ -4,7 +4,7 @@ import asyncio
 from itertools import product
 
 from rollbook.protocol import timing
-from rollbook.protocol.workers import tries
+from rollbook.protocol.workers import retry_order as tries
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.history import NEVER

@@ -4,12 +4,12 @@ import asyncio
 
 from rollbook.core import commands
 from rollbook.core.cluster.placement import keeper_name
-from rollbook.core.shard import evidence
+from rollbook.core.shard.inference import evidence
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.keepers.hold_clock import Kept
 from rollbook.protocol.keepers.holds import Waiters
-from rollbook.protocol.keepers.kept import Kept
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.attempt import Attempt

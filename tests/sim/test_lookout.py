@@ -11,7 +11,7 @@ import pytest
 
 from rollbook.core.worker.engines import Sighting
 from rollbook.protocol.waiting import Crew, now
-from rollbook.protocol.workers.lookout import Lookout, Sign
+from rollbook.protocol.workers.engine_monitor import Lookout, Sign
 from rollbook.sim.loop import Loop, Scheduler
 
 UPDATE_PATIENCE_S = 300

@@ -11,12 +11,14 @@ from rollbook.core import commands
 from rollbook.core.cluster import metadata, run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.facts import Piece
-from rollbook.core.shard import frames, pieces
-from rollbook.core.shard.census import Recount
+from rollbook.core.shard.storage import frames
+from rollbook.core.shard.storage import metadata_pieces as pieces
+from rollbook.core.shard.storage.census import Recount
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.metadata import Metadata
-from rollbook.protocol.keepers import examination, janitor
+from rollbook.protocol.keepers import janitor
+from rollbook.protocol.keepers import verify_copy as examination
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform

@@ -14,15 +14,20 @@ from rollbook.core.cluster.run import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling, shares, upkeep
+from rollbook.core.shard import late, rolling
 from rollbook.core.shard.rules import Decision
-from rollbook.core.shard.summary import Timeline
+from rollbook.core.shard.state import lookup
+from rollbook.core.shard.state import record_cache as decoded
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state.summary import Timeline
+from rollbook.core.shard.storage import frames, shares, upkeep
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.retention import RolloutDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.status import health_problem
-from rollbook.protocol.keepers import janitor, mishaps
+from rollbook.protocol.keepers import janitor
+from rollbook.protocol.keepers import rule_failures as mishaps
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader

@@ -6,7 +6,7 @@ from unittest.mock import Mock, patch
 import pytest
 
 from rollbook.core.cluster.placement import keeper_name
-from rollbook.core.shard import frames, takeover
+from rollbook.core.shard.storage import frames, takeover
 from rollbook.protocol import timing
 from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.keepers.log import Log

@@ -18,7 +18,7 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.messages import Ping
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
-from rollbook.protocol.workers import ledger
+from rollbook.protocol.workers import shard_client as ledger
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim import faults

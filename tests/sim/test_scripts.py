@@ -9,9 +9,9 @@ from rollbook.core.cluster import run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.errors import ApiError
 from rollbook.core.request import Receipt
-from rollbook.core.shard import repeats
-from rollbook.core.shard.book import Book
+from rollbook.core.shard.inference import repeats
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.book import Book
 from rollbook.protocol import news, timing
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.coordinator import Coordinator
@@ -29,7 +29,7 @@ from rollbook.protocol.routes import Routes
 from rollbook.protocol.waiting import Signal
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.flow_control import MAX_OVERDUE
-from rollbook.protocol.workers.ledger import Ledger
+from rollbook.protocol.workers.shard_client import Ledger
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.books import check_books
 from rollbook.sim.history import NEVER

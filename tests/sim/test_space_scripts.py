@@ -13,7 +13,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, log, membership, quorum, reading
-from rollbook.protocol.keepers.budget import Filling, Workroom
+from rollbook.protocol.keepers.disk_budget import Filling, Workroom
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.commands import Seal
-from rollbook.core.shard import frames, upkeep
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.storage import frames, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts, recovery, restoring
 from rollbook.protocol.keepers import janitor, membership

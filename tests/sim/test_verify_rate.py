@@ -3,7 +3,7 @@
 import asyncio
 
 from rollbook.core.cluster.placement import Share
-from rollbook.protocol.keepers import examination
+from rollbook.protocol.keepers import verify_copy as examination
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_upkeep_scripts import verify

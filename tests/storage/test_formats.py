@@ -6,17 +6,19 @@ from pathlib import Path
 
 from msgspec import msgpack, structs
 
-from rollbook.adapters.index import Database
+from rollbook.adapters.storage.index import Database
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import Place, SavedCall
-from rollbook.core.shard import frames, summary, upgrade
-from rollbook.core.shard.book import Book
-from rollbook.core.shard.roll import Hold, Roll
-from rollbook.core.shard.rollout import Branch, Rollout, from_record
-from rollbook.core.shard.shelf import Shelf
-from rollbook.core.shard.summary import Block, Summary, Timeline
+from rollbook.core.shard.state import legacy_snapshots as upgrade
+from rollbook.core.shard.state import summary
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.roll import Hold, Roll
+from rollbook.core.shard.state.rollout import Branch, Rollout, from_record
+from rollbook.core.shard.state.shelf import Shelf
+from rollbook.core.shard.state.summary import Block, Summary, Timeline
+from rollbook.core.shard.storage import frames
 from rollbook.core.tally import Tally
 
 STORED = json.loads(Path(__file__).with_name("formats.json").read_text())

@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 
-from rollbook.adapters import index
-from rollbook.adapters.index import Database
+from rollbook.adapters.storage import index
+from rollbook.adapters.storage.index import Database
 
 PAGE = 4096
 

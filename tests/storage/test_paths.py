@@ -9,8 +9,8 @@ import pytest
 
 import rollbook
 from rollbook import durable, paths
-from rollbook.adapters.disk import Directory, Segments
-from rollbook.adapters.space import bytes_under
+from rollbook.adapters.storage.disk import Directory, Segments
+from rollbook.adapters.storage.space import bytes_under
 from rollbook.config import Config, Host
 from rollbook.host.etcd_member import has_data
 from rollbook.host.etcd_seats import Seats

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollbook.adapters.space import LedgerSpace
+from rollbook.adapters.storage.space import LedgerSpace
 from rollbook.core.cluster.space import Marks
 from rollbook.core.limits import MIB
 

@@ -15,14 +15,14 @@ from zlib import crc32
 import pytest
 from msgspec import msgpack
 
-from rollbook.adapters import disk
-from rollbook.adapters.disk import Directory
-from rollbook.adapters.index import remove_index
+from rollbook.adapters.storage import disk
+from rollbook.adapters.storage.disk import Directory
+from rollbook.adapters.storage.index import remove_index
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
-from rollbook.core.shard import upkeep
-from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state.lookup import Wanted
+from rollbook.core.shard.storage import upkeep
 from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.waiting import Crew

@@ -4,10 +4,10 @@ from random import Random
 
 from msgspec.structs import replace
 
-from rollbook.adapters.index import Database
+from rollbook.adapters.storage.index import Database
 from rollbook.core.call import Stored
 from rollbook.core.facts import Card
-from rollbook.core.shard.shelf import Shelf
+from rollbook.core.shard.state.shelf import Shelf
 
 
 class Counting(Database):

@@ -2,7 +2,7 @@ from itertools import accumulate, pairwise
 
 import pytest
 
-from rollbook.core.shard import frames
+from rollbook.core.shard.storage import frames
 from rollbook.protocol.keepers.tail import Tail
 
 FIRST = 1000

@@ -13,11 +13,11 @@ import msgspec
 
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.messages import Messages
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.fingerprints.transcript import Bookmarks, Place
 from rollbook.wire.origins import AFTER_TURN
-from rollbook.wire.responses import Responses
-from rollbook.wire.transcript import Bookmarks, Place
 from tests.native import inputs
 from tests.wire.samples import assistant, call, generation, result, understood, user
 

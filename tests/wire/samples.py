@@ -4,9 +4,9 @@ import json
 
 from msgspec.structs import replace
 
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.engine import read_generation
-from rollbook.wire.fields import bad_input
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.engine_answer import read_generation
+from rollbook.wire.parsing.fields import bad_input
 
 
 def user(content):

@@ -7,8 +7,8 @@ import pytest
 
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import best_matches
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
 from tests.wire.samples import assistant, call, generation, request, result, understood, user
 
 PROPERTIES = {"path": {}, "all": {"default": False}, "limit": {"default": 2.0}, "odd": True}

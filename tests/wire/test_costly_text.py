@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.chat_turns import without_billing_line
+from rollbook.wire.fingerprints.chat_turns import without_billing_line
 from tests.wire.samples import assistant, call, request, result, user
 
 

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.completions import Completions
-from rollbook.wire.generate import Generate
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.completions import Completions
+from rollbook.wire.dialects.generate import Generate
 from tests.wire.samples import assistant, call, generation, request, result, understood, user
 
 seeded = settings(derandomize=True, deadline=None, max_examples=150, database=None)

@@ -7,7 +7,7 @@ import pytest
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.wire import kept_json
+from rollbook.wire.parsing import kept_json
 
 
 def some_value(random, depth):

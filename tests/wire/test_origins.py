@@ -8,9 +8,9 @@ from rollbook.core.errors import ApiError
 from rollbook.core.worker.samples import Medium, Origin
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.completions import Completions
-from rollbook.wire.jsontext import dumps
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.completions import Completions
+from rollbook.wire.parsing.jsontext import dumps
 from tests.wire.samples import generation, understood, user
 from tests.wire.test_rows import record
 

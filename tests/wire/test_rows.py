@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 
 from rollbook.core.errors import ApiError, BrokenInvariant
 from rollbook.wire import rows
-from rollbook.wire.engine import read_generation
-from rollbook.wire.jsontext import dumps
-from rollbook.wire.setbacks import Aborted
+from rollbook.wire.engine_answer import read_generation
+from rollbook.wire.engine_failures import Aborted
+from rollbook.wire.parsing.jsontext import dumps
 from tests.wire.samples import answer, assistant, generation, request, user
 
 ids = st.lists(st.sampled_from([0, 1, 11, 111, 2**32 - 1]), max_size=24)

@@ -5,8 +5,8 @@ import json
 import pytest
 from msgspec import msgpack
 
-from rollbook.wire.jsontext import dumps
-from rollbook.wire.responses import Responses
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.parsing.jsontext import dumps
 from tests.wire.samples import assistant, call, generation, request, result, understood, user
 
 

@@ -4,10 +4,12 @@ from rollbook.core import limits
 from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.commands import ListReplies, Replies
 from rollbook.core.lineage import Link, Mark
-from rollbook.core.shard import graves, replies
-from rollbook.core.shard.rollout import Branch, Rollout
-from rollbook.wire import rows, token_lineage
-from rollbook.wire.engine import Generation
+from rollbook.core.shard.reads import replies
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.wire import rows
+from rollbook.wire.engine_answer import Generation
+from rollbook.wire.fingerprints import token_lineage
 from tests.core.story import Story
 
 

@@ -8,13 +8,15 @@ import pytest
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.wire import rows, scanning, transcript
+from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
-from rollbook.wire.transcript import Bookmarks, Place
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.fingerprints import transcript
+from rollbook.wire.fingerprints.transcript import Bookmarks, Place
+from rollbook.wire.parsing import scanning
+from rollbook.wire.parsing.jsontext import dumps, loads
 from tests.wire import corpus
 from tests.wire.samples import assistant, call, generation, result, understood, user
 

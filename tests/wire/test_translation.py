@@ -7,11 +7,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.engine import ASK_FOR
-from rollbook.wire.messages import Messages
-from rollbook.wire.responses import Responses
-from rollbook.wire.translation import effort
+from rollbook.wire.dialects.chat_dialect import Chat
+from rollbook.wire.dialects.messages import Messages
+from rollbook.wire.dialects.responses import Responses
+from rollbook.wire.dialects.translation import effort
+from rollbook.wire.engine_answer import ASK_FOR
 from tests.support.dialects import DIALECTS
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
 from tests.wire.test_fingerprints import TOOLS, changes, conversations, respelled_value, seeded

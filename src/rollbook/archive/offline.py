@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from rollbook.archive.files import Archive, Manifest
 from rollbook.core import commands, facts
 from rollbook.core.commands import Outline, Row, Scope, Step
-from rollbook.core.shard import queries
-from rollbook.core.shard.book import Book
+from rollbook.core.shard.reads import queries
+from rollbook.core.shard.state.book import Book
 
 
 class Offline:

@@ -6,20 +6,20 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from rollbook.adapters import reply_parsers
-from rollbook.adapters.engine_http import Server, Unreached
-from rollbook.adapters.engine_questions import ends_a_reply
-from rollbook.adapters.hidden_endings import HiddenEndings, cannot_tell
-from rollbook.adapters.token_in import TokenIn
-from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.config import ConfigError, Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
+from rollbook.engines.resume import reply_parsers
+from rollbook.engines.servers.engine_http import Server, Unreached
+from rollbook.engines.servers.questions import ends_a_reply
+from rollbook.engines.token_in import TokenIn
+from rollbook.engines.upstream import Rejected, Upstreams
+from rollbook.engines.workarounds.hidden_endings import HiddenEndings, cannot_tell
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.dialect import engine_error
-from rollbook.wire.engine import ASK_FOR, Generation, first_model
-from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.setbacks import Setback
+from rollbook.wire.dialects.dialect import engine_error
+from rollbook.wire.engine_answer import ASK_FOR, Generation, first_model
+from rollbook.wire.engine_failures import Setback
+from rollbook.wire.parsing.jsontext import dumps, loads
 
 PATIENCE_S = 120
 _ROLLOUT = "doctor"

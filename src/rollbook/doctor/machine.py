@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from rollbook import paths
-from rollbook.adapters import kernel
+from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import Config
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB

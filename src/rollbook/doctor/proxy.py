@@ -10,7 +10,7 @@ from contextlib import suppress
 import aiohttp
 from yarl import URL
 
-from rollbook.adapters.client_socket import ignore_peer
+from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.client.cluster import Cluster
 from rollbook.config import public_url
 from rollbook.doctor.finding import Check, Finding

@@ -4,12 +4,12 @@ import asyncio
 import shlex
 from contextlib import closing, suppress
 
-from rollbook.adapters.engine_http import Server, Unreached
-from rollbook.adapters.engine_questions import look_up
 from rollbook.config import Engine, model_servers, public_url
 from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
-from rollbook.wire.setbacks import Setback
+from rollbook.engines.servers.engine_http import Server, Unreached
+from rollbook.engines.servers.questions import look_up
+from rollbook.wire.engine_failures import Setback
 
 PATIENCE_S = 5
 

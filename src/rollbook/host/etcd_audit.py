@@ -10,8 +10,8 @@ from random import Random
 from typing import NamedTuple
 
 from rollbook import tls
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_peers import Peers
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.config import Config
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Checkpoint, Run

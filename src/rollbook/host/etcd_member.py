@@ -31,11 +31,11 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from rollbook import paths, tls
-from rollbook.adapters.control import joining_marker, narrow_marker
-from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_gateway import Json
-from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
-from rollbook.adapters.etcd_seen import last_seen
+from rollbook.adapters.control_store.control import joining_marker, narrow_marker
+from rollbook.adapters.control_store.etcd import EtcdStore
+from rollbook.adapters.control_store.etcd_gateway import Json
+from rollbook.adapters.control_store.etcd_peers import DISK_METHOD, Peer, Peers
+from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.config import Config, ConfigError, http_url
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run

@@ -3,7 +3,7 @@
 from contextlib import aclosing
 
 from rollbook import tls
-from rollbook.adapters.etcd_peers import Peer, Peers
+from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.config import Config, ConfigError
 from rollbook.durable import write_private
 from rollbook.host.etcd_member import has_data, survivor_marker

@@ -24,9 +24,9 @@ import msgspec
 from msgspec import Struct
 
 from rollbook import paths, tls
-from rollbook.adapters.etcd import EtcdStore, Unopened
-from rollbook.adapters.etcd_gateway import Json
-from rollbook.adapters.etcd_peers import Peers
+from rollbook.adapters.control_store.etcd import EtcdStore, Unopened
+from rollbook.adapters.control_store.etcd_gateway import Json
+from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.config import Config, Site
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of

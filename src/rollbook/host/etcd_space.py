@@ -7,7 +7,7 @@ afresh, and the alarm is cleared. A member whose file is still too large raises 
 import logging
 import math
 
-from rollbook.adapters.etcd_peers import ASK_LIMIT_S, CHANGE_LIMIT_S, Peers
+from rollbook.adapters.control_store.etcd_peers import ASK_LIMIT_S, CHANGE_LIMIT_S, Peers
 from rollbook.core.limits import MIB
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import now

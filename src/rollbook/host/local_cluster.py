@@ -14,10 +14,10 @@ import msgspec
 from msgspec.structs import replace
 
 from rollbook import tls
-from rollbook.adapters.control import open_control
-from rollbook.adapters.rendering import load_format
+from rollbook.adapters.control_store.control import open_control
 from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.durable import open_private, sync_directory, write_private
+from rollbook.engines.rendering import load_format
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.node import ONE_COPY

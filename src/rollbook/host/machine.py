@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from rollbook.adapters import kernel
+from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import Config, ConfigError
 from rollbook.durable import make_directory
 

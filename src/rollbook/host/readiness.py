@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 
 from rollbook import tls
-from rollbook.adapters.control import control_copy_ready
+from rollbook.adapters.control_store.control import control_copy_ready
 from rollbook.config import Config
 
 

@@ -8,7 +8,7 @@ import asyncio
 
 from aiohttp import web
 
-from rollbook.adapters.client_socket import ClientSocket
+from rollbook.adapters.net.client_socket import ClientSocket
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.ports import Presence

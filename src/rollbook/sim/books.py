@@ -6,10 +6,11 @@ from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.shard import frames, graves, shares, upkeep
-from rollbook.core.shard.book import Book
-from rollbook.core.shard.rollout import Rollout
-from rollbook.core.shard.summary import NEVER
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.rollout import Rollout
+from rollbook.core.shard.state.summary import NEVER
+from rollbook.core.shard.storage import frames, shares, upkeep
 from rollbook.core.tally import Tally
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.cluster import Cluster

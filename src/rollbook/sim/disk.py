@@ -11,8 +11,8 @@ from typing import Any
 
 from msgspec import msgpack
 
-from rollbook.core.shard import frames
-from rollbook.core.shard.shelf import Changes
+from rollbook.core.shard.state.shelf import Changes
+from rollbook.core.shard.storage import frames
 from rollbook.protocol.waiting import resolve
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from rollbook.core.shard.census import Finding
+from rollbook.core.shard.storage.census import Finding
 from rollbook.protocol.control.verification import Verification
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from rollbook.core.call import DELIVERED
-from rollbook.core.shard import upkeep
+from rollbook.core.shard.storage import upkeep
 from rollbook.protocol.keepers import janitor
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.agents import Fleet

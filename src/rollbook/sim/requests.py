@@ -13,9 +13,9 @@ from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
-from rollbook.protocol.control.harvest import Harvest, Places
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
+from rollbook.protocol.control.sample_reader import Harvest, Places
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every

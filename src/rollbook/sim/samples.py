@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator
 
 from rollbook.core.commands import Outline, Scope
 from rollbook.core.worker.samples import Builder, sift
-from rollbook.protocol.control.harvest import Harvest
+from rollbook.protocol.control.sample_reader import Harvest
 from rollbook.sim.engine import delta_of
 from rollbook.sim.history import Yield
 

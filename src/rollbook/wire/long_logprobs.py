@@ -8,8 +8,8 @@ from typing import Any
 
 import _rollbook_native as native
 
-from rollbook.wire.engine import ENTRY_LEVELS, LOGPROBS_START
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.engine_answer import ENTRY_LEVELS, LOGPROBS_START
+from rollbook.wire.parsing.jsontext import dumps, loads
 
 _LONG_BYTES = 2**16
 _STAND_IN = [secrets.token_hex(16)]

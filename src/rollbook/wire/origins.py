@@ -6,10 +6,10 @@ It is worked out when samples are read, so a call pays nothing for it and the ol
 from typing import Any
 
 from rollbook.core.worker.samples import Medium, Origin
-from rollbook.wire.bounds import load_stored
-from rollbook.wire.engine import ASK_FOR
-from rollbook.wire.jsontext import dumps_for_tokenizer, loads
+from rollbook.wire.engine_answer import ASK_FOR
 from rollbook.wire.long_logprobs import load_without
+from rollbook.wire.parsing.bounds import load_stored
+from rollbook.wire.parsing.jsontext import dumps_for_tokenizer, loads
 
 INSTRUCTED = "rollbook_instructions"
 AFTER_TURN = "rollbook_after_turn"

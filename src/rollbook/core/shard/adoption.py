@@ -11,8 +11,8 @@ from rollbook.core import commands, facts
 from rollbook.core.call import DROPPED, OPEN, Call
 from rollbook.core.commands import Answer, Interruption, Orphan
 from rollbook.core.lineage import Link
-from rollbook.core.shard.book import Book
-from rollbook.core.shard.entry import Entry
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.entry import Entry
 
 LEFT = ("client_left", "client_silent")
 """Apart from a retry, the only causes that leave an orphan."""

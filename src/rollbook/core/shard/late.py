@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from rollbook.core import commands
 from rollbook.core.commands import Answer, Command
-from rollbook.core.shard.lookup import Lookup
+from rollbook.core.shard.state.lookup import Lookup
 
 
 def answer(book: Lookup, command: Command, otherwise: Callable[[Command], Answer]) -> Answer:

@@ -49,7 +49,11 @@ def store_pids(cluster: LocalCluster) -> list[int]:
     """Every etcd member of this cluster, or its SQLite broker."""
     if hosts := etcd_hosts(cluster):
         return [cluster.process_of(host, "etcd") for host in hosts.values()]
-    ending = ["rollbook.adapters.sqlite_broker", str(cluster.directory.resolve() / "control.db"), ""]
+    ending = [
+        "rollbook.adapters.control_store.sqlite_broker",
+        str(cluster.directory.resolve() / "control.db"),
+        "",
+    ]
     return [process.pid for process in processes.running() if process.command[-3:] == ending]
 
 

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from rollbook.core.cluster.placement import Placement, keeper_name
-from rollbook.core.shard.takeover import Stalled, Standing, choose_log
+from rollbook.core.shard.storage.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Survey
 from rollbook.protocol.process import Process

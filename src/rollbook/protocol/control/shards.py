@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from rollbook.core import commands
 from rollbook.core.cluster.run import require_timeline
 from rollbook.core.errors import ApiError
-from rollbook.protocol.workers.ledger import TimelineEnded
 from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.shard_client import TimelineEnded
 
 ANY_TIMELINE = 0
 """For a question about a checkpoint, which no restore changes."""

@@ -15,15 +15,15 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import Placement, Reached, keeper_name
-from rollbook.core.shard.takeover import UNNOTED, Stalled, Standing, choose_log
+from rollbook.core.shard.storage.takeover import UNNOTED, Stalled, Standing, choose_log
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
-from rollbook.protocol.keepers.mishaps import LEADING
 from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.keepers.rule_failures import LEADING
 from rollbook.protocol.messages import Fetch, Fetched, Survey
 from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable
 from rollbook.protocol.process import Process

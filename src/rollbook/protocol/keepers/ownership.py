@@ -7,7 +7,7 @@ from msgspec import MsgspecError, Struct, msgpack
 
 from rollbook.core import facts
 from rollbook.core.cluster.placement import shard_of
-from rollbook.core.shard.frames import BadFrame, Frame
+from rollbook.core.shard.storage.frames import BadFrame, Frame
 
 CountShards = Callable[[str], Awaitable[int]]
 """Of this cluster. It may wait for the control store, and gives 0 if that is not the cluster's."""

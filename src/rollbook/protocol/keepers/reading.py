@@ -3,8 +3,8 @@
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from rollbook.core.shard import frames
-from rollbook.core.shard.frames import BadFrame, Frame, ShortFrame
+from rollbook.core.shard.storage import frames
+from rollbook.core.shard.storage.frames import BadFrame, Frame, ShortFrame
 from rollbook.protocol.keepers.ownership import Foreign
 from rollbook.protocol.ports import LogFile
 

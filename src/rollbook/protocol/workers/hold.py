@@ -9,7 +9,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import Signal, now
-from rollbook.protocol.workers.ledger import Ledger, LedgerUnavailable
+from rollbook.protocol.workers.shard_client import Ledger, LedgerUnavailable
 
 _LOOK_GAP_S = 0.2
 _TIMER_ERROR_S = 0.002

@@ -22,7 +22,7 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.hold import Hold
-from rollbook.protocol.workers.ledger import Ledger
+from rollbook.protocol.workers.shard_client import Ledger
 
 _CAUSES = (*LEFT, commands.ABANDONED.code, commands.DISPLACED.code)
 """The third may be the trainer's doing, which the shard then says."""

@@ -20,9 +20,9 @@ from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server import arrival, intake
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.list_forms import LINES, ListForm
+from rollbook.server.http import arrival, intake
 
 _GUARDS = ("timeline", "epoch", "dry_run", "force")
 _AT_ONCE_BYTES = 2**14

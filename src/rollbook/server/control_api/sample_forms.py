@@ -18,13 +18,13 @@ from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.request import checked_name
 from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
-from rollbook.protocol.control.harvest import Harvest, Places
+from rollbook.protocol.control.sample_reader import Harvest, Places
 from rollbook.protocol.control.shards import Shards
 from rollbook.server.control_api.forms import experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
-from rollbook.wire.jsontext import dumps
+from rollbook.wire.parsing.jsontext import dumps
 
 MAX_WAIT_S = 25
 MOST_CHOSEN = 100

@@ -1,0 +1,1 @@
+"""etcd and SQLite. Start at `control.py`."""

@@ -1,0 +1,1 @@
+"""Sockets, to clients and between processes."""

@@ -1,0 +1,270 @@
+"""Shard logs as files. They are read and written in threads, so a slow disk never delays a heartbeat."""
+
+import asyncio
+import logging
+import os
+import weakref
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby, pairwise
+from operator import itemgetter
+from pathlib import Path
+from typing import Any, TypeVar
+
+from rollbook import paths
+from rollbook.adapters.storage.index import Database, remove_index, uncache
+from rollbook.adapters.storage.thread_pool import Threads
+from rollbook.core.shard.state.shelf import Changes
+from rollbook.durable import BAD_BLOCK, sync_directory
+from rollbook.protocol.waiting import fail
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+STALL_S = 20
+_BLOCK = 4096
+
+_in_thread = Threads("disk").run
+_in_turn = Threads("index", most=1).run
+"""Writing an index takes the interpreter's lock for each key. Several at once would crowd out the calls."""
+
+
+class _Watch:
+    """Fails reads and writes that stall. A keeper that went on answering would count as a copy for ever.
+
+    Seconds are counted, so that a freeze of this process is not blamed on the disk. One timer serves all.
+    """
+
+    def __init__(self) -> None:
+        self._seconds = 0
+        self._due: dict[asyncio.Future[Any], int] = {}
+
+    def run(self, work: Callable[..., T], *args: object) -> asyncio.Future[T]:
+        done = _in_thread(work, *args)
+        if not self._due:
+            done.get_loop().call_later(1, self._count)
+        self._due[done] = self._seconds + STALL_S
+        return done
+
+    def _count(self) -> None:
+        self._seconds += 1
+        self._due = {done: due for done, due in self._due.items() if not done.done()}
+        for done, due in self._due.items():
+            if due < self._seconds:
+                fail(done, OSError(f"The disk has not finished a read or a write in {STALL_S} s."))
+        if self._due:
+            asyncio.get_running_loop().call_later(1, self._count)
+
+
+def _put(fd: int, offset: int, data: bytes) -> None:
+    written = 0
+    while written < len(data):
+        written += os.pwrite(fd, memoryview(data)[written:], offset + written)
+
+
+def _get(fd: int, offset: int, length: int, bad: Callable[[int], None]) -> bytes:
+    """Short only at the file's end. A block that cannot be read gives zeros, and `bad` gets its offset."""
+    parts, end, step = [], offset + length, length
+    while offset < end:
+        try:
+            part = os.pread(fd, min(step, end - offset), offset)
+        except OSError as error:
+            if error.errno not in BAD_BLOCK:
+                raise
+            if step > (step := _BLOCK - offset % _BLOCK):
+                continue  # The bad one may be a later block.
+            bad(offset - offset % _BLOCK)
+            part = bytes(max(0, min(offset + step, end, os.fstat(fd).st_size) - offset))
+            step = _BLOCK
+        if not part:
+            break
+        parts.append(part)
+        offset += len(part)
+    return b"".join(parts)
+
+
+def _overwrite(fd: int, offset: int, data: bytes, bad: Callable[[int], None]) -> None:
+    """In whole blocks, since the kernel must read one to write a part of it, and it may be unreadable."""
+    end = offset + len(data)
+    head = _get(fd, offset - offset % _BLOCK, offset % _BLOCK, bad).ljust(offset % _BLOCK, b"\0")
+    _put(fd, offset - len(head), head + data + _get(fd, end, -end % _BLOCK, bad))
+
+
+class _Open:
+    """A segment that is open for writing, until nothing refers to it.
+
+    Its writes sync themselves, since a thread must win the interpreter's lock back after each system call.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self.fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
+        weakref.finalize(self, os.close, self.fd)
+        os.fdatasync(self.fd)
+        # After a failed sync, the cache can hold pages that the disk never got.
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+        sync_directory(path.parent)
+
+
+class Segments:
+    """`shard-0007.log` starts at position 0, and `shard-0007.16777300.log` at 16,777,300."""
+
+    def __init__(self, stem: Path) -> None:
+        self._stem = stem
+        self._unless_stalled = _Watch().run
+        self._starts = self._listed()
+        self._last = _Open(self._path(self._starts[-1])) if self._starts else None
+        self.unreadable_to = 0
+        self._bad_files: set[int] = set()
+
+    def _listed(self) -> list[int]:
+        files = paths.inside(self._stem.parent, f"{self._stem.name}.*log")
+        starts = (file.stem.partition(".")[2] or "0" for file in files)
+        return sorted(int(start) for start in starts if start.isdecimal())
+
+    def expect(self, start: int) -> None:
+        if start < self._starts[0]:
+            self._starts.insert(0, start)
+
+    async def relist(self) -> None:
+        found, starts = await _in_thread(self._listed), self._starts
+        starts[:] = sorted({*starts, *(each for each in found if starts and starts[0] < each < starts[-1])})
+
+    def _note_bad(self, holder: int, offset: int) -> None:
+        self.unreadable_to = max(self.unreadable_to, holder + offset + _BLOCK)
+        if holder not in self._bad_files:
+            self._bad_files.add(holder)
+            logger.warning("The disk cannot read %s at byte %d.", self._path(holder), offset)
+
+    def _path(self, start: int) -> Path:
+        return self._stem.with_suffix(f".{start}.log" if start else ".log")
+
+    def _holder(self, position: int) -> int:
+        """The start of the segment that should have `position`."""
+        return self._starts[max(0, bisect_right(self._starts, position) - 1)] if self._starts else 0
+
+    def segments(self) -> list[int]:
+        return list(self._starts)
+
+    async def size(self) -> int:
+        return self._starts[-1] + (await _in_thread(os.fstat, self._last.fd)).st_size if self._last else 0
+
+    async def read(self, start: int, length: int) -> bytes:
+        return (await self.read_all([(start, length)]))[0]
+
+    async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        held = [(self._holder(start), start, length) for start, length in spans]
+        return await self._unless_stalled(self._read, held)
+
+    def _read(self, spans: list[tuple[int, int, int]]) -> list[bytes]:
+        found = [b""] * len(spans)
+        for holder, inside in groupby(sorted(enumerate(spans), key=itemgetter(1)), lambda each: each[1][0]):
+            bad = partial(self._note_bad, holder)
+            with suppress(FileNotFoundError), self._path(holder).open("rb", buffering=0) as file:
+                for at, (_, start, length) in inside:
+                    found[at] = _get(file.fileno(), start - holder, length, bad) if start >= holder else b""
+        return found
+
+    async def uncache(self, position: int) -> None:
+        with suppress(FileNotFoundError):
+            await _in_thread(uncache, self._path(self._holder(position)))
+
+    async def write(self, start: int, data: bytes, *, segment: bool) -> None:
+        if segment:
+            self._last = await self._unless_stalled(_Open, self._path(start))
+            self._starts.append(start)
+        assert self._last
+        await self._unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
+
+    async def mend(self, start: int, data: bytes) -> None:
+        """The copy that `data` came from may have had in one file what this one has in several."""
+        end = start + len(data)
+        for at, until in pairwise([start, *(each for each in self._starts if start < each < end), end]):
+            holder = self._holder(at)
+            segment = await self._unless_stalled(_Open, self._path(holder))
+            part, bad = data[at - start : until - start], partial(self._note_bad, holder)
+            await self._unless_stalled(_overwrite, segment.fd, at - holder, part, bad)
+
+    async def set_aside(self, start: int, label: str) -> None:
+        await _in_thread(self._set_aside, start, self._stem.with_name(f"set-aside-{self._stem.name}-{label}"))
+
+    def _set_aside(self, start: int, folder: Path) -> None:
+        folder.mkdir(mode=0o700, exist_ok=True)
+        for holder in self._starts[self._starts.index(self._holder(start)) :] if self._starts else ():
+            path = self._path(holder)
+            with suppress(FileNotFoundError):
+                if holder >= start:
+                    path.rename(folder / path.name)
+                else:  # The log goes on in this one.
+                    (data,) = self._read([(holder, holder, path.stat().st_size)])
+                    copy = _Open(folder / path.name)
+                    _put(copy.fd, 0, data)
+        sync_directory(folder)
+        logger.warning("What could not be used of %s is kept in %s.", self._stem.name, folder)
+
+    async def truncate(self, size: int) -> None:
+        self.unreadable_to = min(self.unreadable_to, size)
+        while self._starts and self._starts[-1] >= size:
+            await self._unless_stalled(self._remove, self._starts.pop())
+        self._last = await self._unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
+
+    def _cut(self, start: int, size: int) -> _Open:
+        segment = _Open(self._path(start))
+        os.ftruncate(segment.fd, size - start)
+        os.fdatasync(segment.fd)
+        return segment
+
+    async def trim(self, start: int) -> None:
+        while len(self._starts) > 1 and self._starts[1] <= start:
+            await self._unless_stalled(self._remove, self._starts.pop(0))
+
+    def _remove(self, start: int) -> None:
+        self._path(start).unlink(missing_ok=True)
+        sync_directory(self._stem.parent)
+
+
+class IndexFile:
+    def __init__(self, path: Path) -> None:
+        self._database = Database(path)
+        self.get, self.scan = self._database.get, self._database.scan
+
+    async def write(self, changes: Changes) -> None:
+        await _in_turn(self._database.write, changes)
+
+    async def clear(self) -> None:
+        await _in_thread(self._database.clear)
+
+    async def inherit(self, *, wanted: bool) -> bool:
+        if found := self._database.has_earlier:
+            await _in_turn(self._database.inherit, wanted)
+        return found and wanted
+
+    async def check(self) -> None:
+        await _in_thread(self._database.check)
+        self._database.forget_pages()
+
+
+class Directory:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def _stem(self, shard: int) -> Path:
+        return self._path / f"shard-{shard:04}"
+
+    def shards(self) -> list[int]:
+        return list(
+            {int(file.name[6:10]) for file in paths.inside(self._path, "shard-[0-9][0-9][0-9][0-9].*")}
+        )
+
+    async def open(self, shard: int) -> tuple[Segments, IndexFile]:
+        return await _in_thread(self._open, self._stem(shard))
+
+    def _open(self, stem: Path) -> tuple[Segments, IndexFile]:
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(self._path.parent)
+        return Segments(stem), IndexFile(stem.with_suffix(".index"))
+
+    async def remove(self, shard: int) -> None:
+        await _in_thread(remove_index, self._stem(shard).with_suffix(".index"))
+        await (await _in_thread(Segments, self._stem(shard))).truncate(0)

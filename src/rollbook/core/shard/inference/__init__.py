@@ -1,0 +1,1 @@
+"""What the shard works out about a client from its requests."""

@@ -1,0 +1,1 @@
+"""The book, and what it is made of. Start at `book.py`."""

@@ -1,0 +1,553 @@
+"""A shard's state: the fold of the facts in its log. Folding reads nothing but the log."""
+
+from typing import Literal
+
+from msgspec import Struct, msgpack
+
+from rollbook.core import epochs, facts
+from rollbook.core.call import (
+    ASKED_AGAIN,
+    CUT,
+    CUT_OFF,
+    DELIVERED,
+    IN_DOUBT,
+    OWED,
+    PROVEN,
+    TAKEN,
+    TAKEN_SLOWLY,
+    UNKNOWN,
+    WORKER_LOST,
+    Call,
+    Claim,
+    Sighting,
+    Stamp,
+    Stored,
+)
+from rollbook.core.errors import ensure
+from rollbook.core.saved import totals
+from rollbook.core.shard.state import legacy_snapshots as upgrade
+from rollbook.core.shard.state import summary
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state.lookup import Lookup
+from rollbook.core.shard.state.roll import Hold, Roll
+from rollbook.core.shard.state.rollout import DISPLACED, Branch, Packed, Rollout, from_record
+from rollbook.core.shard.state.shelf import Shelf
+from rollbook.core.shard.state.summary import LOADING, NEVER, Block, Loss, Summary, Timeline
+from rollbook.core.tally import Tally
+from rollbook.core.weights import interned
+
+
+class _Snapshot(Struct, array_like=True):
+    format: Literal[1, 2, 3, 4, 5]
+    summary: Summary
+    rollouts: list[Packed]
+    unsettled: list[tuple[str, str]]
+    uncarried: list[str] = []
+
+
+class Book(Lookup):
+    def __init__(self, shelf: Shelf | None = None, snapshot: bytes = b"") -> None:
+        super().__init__(shelf or Shelf())
+        self.unsettled: dict[str, Call] = {}
+        """The present timeline's calls that are claimed or in doubt."""
+        self.uncarried: dict[str, None] = {}
+        """The rollouts that the latest snapshot still lacks."""
+        self._unsettled_ids: dict[str, list[str]] = {}
+        """Those calls of the rollouts that a `partial` book has yet to get."""
+        if snapshot:
+            self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
+            if stored.format == 1:
+                upgrade.from_format_1(self, snapshot)
+            if stored.format < 3:
+                upgrade.from_format_2(self)
+
+    def snapshot(self) -> bytes:
+        """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
+        unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
+        return msgpack.encode(_Snapshot(5, self.summary, [], unsettled, list(self.rollouts)))
+
+    def _resume(self, snapshot: _Snapshot) -> None:
+        self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)
+        for rollout, id in snapshot.unsettled:
+            self._unsettled_ids.setdefault(rollout, []).append(id)
+        for packed in snapshot.rollouts:
+            self._resume_rollout(packed.unpacked())
+
+    def _resume_rollout(self, rollout: Rollout) -> None:
+        self.rollouts[rollout.id] = rollout
+        for id in self._unsettled_ids.pop(rollout.id, ()):
+            self.unsettled[id] = self.branch(rollout.id).calls[id]
+
+    @property
+    def partial(self) -> bool:
+        """It began at a snapshot whose rollouts have not all come, so it can fold and do nothing else."""
+        return not self.uncarried.keys() <= self.rollouts.keys()
+
+    def is_held(self, rollout: str) -> bool:
+        """By a rolling checkpoint."""
+        return self._hold(rollout) is not None
+
+    def _hold(self, rollout: str) -> Hold | None:
+        return self.summary.roll.holds.get(rollout) if self.summary.roll else None
+
+    def needed_by(self, fact: facts.Fact) -> list[str]:
+        """The rollouts in memory that `apply` looks at for this fact."""
+        match fact:
+            case facts.RolloutFact() | facts.Shelved() | facts.Relocated():
+                return [fact.rollout]
+            case facts.Imported():
+                return [saved.id for saved in fact.rollouts]
+            case facts.Restored():
+                return [call.rollout for call in self.unsettled.values() if call.sending]
+        return []
+
+    def apply(self, fact: facts.Fact, position: int) -> None:
+        """Take in a fact of the log entry that starts at `position`."""
+        shard = self.summary
+        match fact:
+            case facts.RolloutFact():
+                self._apply_to_rollout(fact, position)
+            case facts.Elected():
+                shard.cluster = fact.cluster
+            case facts.Aligned():
+                shard.serial, shard.stamp = fact.serial, fact.stamp
+            case facts.Sealed():
+                rolled = shard.roll if shard.roll and shard.roll.epoch == fact.epoch else None
+                self.present.seal(fact.epoch, position, rolled.outside if rolled else ())
+                self.present.bare_until = self.present.bare_until if fact.lists_begun else fact.epoch
+                shard.open_epoch = max(shard.open_epoch, fact.epoch + 1)
+            case facts.Restored():
+                self._restore(fact)
+            case facts.Imported():
+                self._import(fact, position)
+            case facts.Stowed():
+                self._stow(fact, position)
+            case facts.Expected():
+                self._frozen(fact.timeline).expected = fact.rollouts
+                self._frozen(fact.timeline).foreseen = fact.total
+            case facts.Frozen():
+                frozen = self._frozen(fact.timeline)
+                frozen.seal(fact.epoch, position)
+                frozen.expected, frozen.unended = None, {}
+            case facts.Released():
+                shard.timelines[fact.timeline].release(fact.epoch)
+                shard.timelines[fact.timeline].expected = None
+                self._forget_losses(fact.timeline)
+            case facts.Expunged():
+                self.present.expunge(fact)
+                if known := shard.blocks.get(fact.number // summary.BLOCK_ROLLOUTS):
+                    known.changed_in = max(known.changed_in, fact.epoch)
+            case facts.WrittenOff():
+                self._write_off(fact, position)
+            case facts.Swept():
+                shard.swept, shard.pinned = fact.released, fact.pinned
+            case facts.Shelved():
+                self._shelve(fact, position)
+            case facts.Revived():
+                self._revive(fact, position)
+            case facts.Struck():
+                self.present.add(Stamp(fact.epoch), -fact.tally)
+                block = self._block(fact.number)
+                block.changed_in = max(block.changed_in, fact.epoch)
+            case facts.Buried():
+                self._bury(fact, position)
+            case facts.Reburied():
+                self.shelf.rebury(fact.graves, position)
+                shard.graves_from = fact.since or shard.graves_from
+            case facts.Exhumed():
+                id = fact.grave.rollout
+                self.rollouts[id] = graves.exhumed(fact.grave, self._touch(id, position).number)
+                self._borrowed.pop(id, None)
+            case facts.Relocated():
+                self.rollouts[fact.rollout].relocate(fact.moves)
+            case facts.Attached():
+                shard.place(fact.piece, fact.stored)
+            case facts.Detached():
+                for piece in fact.pieces:
+                    shard.place(piece, None)
+            case facts.Trimmed():
+                shard.start = fact.start
+            case facts.Snapshot(sliced=True):
+                self.uncarried |= dict.fromkeys(self.rollouts)
+            case facts.Carried():
+                del self.uncarried[fact.rollout]
+                if fact.rollout not in self.rollouts:
+                    self._resume_rollout(from_record(fact.record))
+            case facts.RollOpened():
+                shard.roll = Roll(fact.epoch, self.present.unended_in(fact.epoch))
+            case facts.RollEnded():
+                shard.roll = None
+            case _ if shard.roll and isinstance(fact, facts.RollFact):
+                shard.roll.apply(fact, position)
+
+    def _restore(self, fact: facts.Restored) -> None:
+        shard = self.summary
+        # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
+        base = shard.timelines.setdefault(fact.base_timeline, Timeline())
+        base.dormant = False
+        owed = Stamp(fact.base_epoch, held=True)
+        kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
+        if base.expected is not None and base.foreseen is not None:
+            to_come, last = base.foreseen + -sum(kept.values(), Tally()), Stamp(fact.base_epoch)
+            kept[last] = kept.get(last, Tally()) + Tally(to_come.rows, 0, to_come.digest)
+        without = base.without_in(fact.base_epoch)
+        unended = {number: NEVER for number in base.resumable_in(fact.base_epoch) if number not in without}
+        counted = base.unconfirmed_in(fact.base_epoch).items()
+        unconfirmed = {(n, fact.base_epoch): count for n, count in counted if n not in without}
+        # Their places come after every cursor that the trainer can have saved, so a follower gets them.
+        cancelled = {number: place for place, number in enumerate(sorted(without), shard.endings + 1)}
+        shard.endings += len(cancelled)
+        self.present.unended, self.present.unconfirmed = {}, {}
+        lost, left = base.lost_in(fact.base_epoch), shard.timeline
+        shard.timeline, shard.pinned = fact.timeline, True
+        self._forget_losses(left)
+        shard.timelines[fact.timeline] = Timeline(
+            fact, kept, unended=unended, unconfirmed=unconfirmed, cancelled=cancelled, lost=lost
+        )
+        shard.open_epoch = fact.first_epoch
+        shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
+        self.unsettled, self._unsettled_ids = {}, {}
+
+    def _shelve(self, fact: facts.Shelved, position: int) -> None:
+        shard = self.summary
+        shard.live_bytes -= (fact.was or self.rollouts.pop(fact.rollout)).size
+        self.shelf.replace(fact.was, fact.card, position)
+        self._cards.pop(fact.rollout, None)
+        self._borrowed.pop(fact.rollout, None)
+        if fact.card:
+            shard.live_bytes += fact.card.size
+            shard.pinned |= bool(fact.card.pin)
+        else:
+            for timeline in shard.timelines.values():
+                timeline.unended.pop(fact.number, None)
+                timeline.cancelled.pop(fact.number, None)
+            if shard.roll:
+                shard.roll.uncut.discard(fact.number)
+            self._block(fact.number).rollouts -= 1
+            if not self._block(fact.number).rollouts:
+                del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
+
+    def _write_off(self, fact: facts.WrittenOff, position: int) -> None:
+        """Its number stays among the unended, so that no list of those passes for whole."""
+        shard, card = self.summary, fact.card
+        unended = [(each, each.unended.get(card.number)) for each in shard.timelines.values()]
+        self._shelve(facts.Shelved(card.rollout, card.number, card, None), position)
+        for timeline, ending in unended:
+            timeline.unended |= {card.number: ending} if ending else {}
+        for number, until in fact.until.items():
+            shard.timelines[number].lost.setdefault(card.rollout, Loss(card, until))
+
+    def _forget_losses(self, number: int) -> None:
+        timeline = self.summary.timelines[number]
+        first = min(timeline.seals, default=NEVER - (number == self.summary.timeline))
+        timeline.lost = {id: loss for id, loss in timeline.lost.items() if loss.until > first}
+
+    def _bury(self, fact: facts.Buried, position: int) -> None:
+        shard, grown = self.summary, graves.size_of(fact.grave) - fact.replaced
+        self.shelf.bury(fact.grave, position)
+        self._graves.pop(fact.grave.rollout, None)
+        self._borrowed.pop(fact.grave.rollout, None)
+        shard.graves_from = shard.graves_from or position
+        shard.grave_bytes += grown
+        shard.live_bytes += grown
+
+    def _revive(self, fact: facts.Revived, position: int) -> None:
+        id = fact.card.rollout
+        borrowed = self._borrowed.pop(id, None)
+        rollout = self.rollouts[id] = borrowed or self.unpack(fact.card, fact.record)
+        self.summary.live_bytes += rollout.size - fact.card.size
+        self.shelf.replace(fact.card, None, position)
+
+    def _block(self, number: int) -> Block:
+        blocks, (at, earlier) = self.summary.blocks, divmod(number, summary.BLOCK_ROLLOUTS)
+        if at not in blocks:  # If it had earlier rollouts they are forgotten, but a save may still have them.
+            blocks[at] = Block(changed_in=self.summary.open_epoch if earlier else 0)
+        return blocks[at]
+
+    def _touch(self, id: str, position: int) -> Rollout:
+        rollout = self.rollouts.get(id)
+        if not rollout:
+            ensure(id not in self.uncarried, "A fact came before its rollout's part of the snapshot")
+            rollout = self.rollouts[id] = Rollout(id, self.summary.numbered)
+            self._block(rollout.number).rollouts += 1
+            self.summary.numbered += 1
+        rollout.touched, rollout.buried = position, 0
+        return rollout
+
+    def _end(self, branch: Branch, ended: facts.Ended) -> None:
+        self.summary.endings += 1
+        branch.ended, branch.place = ended, self.summary.endings
+
+    def _note_ending(self, rollout: Rollout, branch: Branch) -> None:
+        if (ending := branch.ended.epoch if branch.ended else NEVER) > self.summary.open_epoch:
+            self.present.unended[rollout.number] = ending
+        else:
+            self.present.unended.pop(rollout.number, None)
+
+    def _add_row(self, rollout: Rollout, stored: Stored) -> None:
+        rollout.add_row(stored)
+        self.summary.live_bytes += stored.size
+
+    def _frozen(self, timeline: int) -> Timeline:
+        return self.summary.timelines.setdefault(timeline, Timeline(dormant=True))
+
+    def _import(self, fact: facts.Imported, position: int) -> None:
+        timeline = self._frozen(fact.timeline)
+        self._count_imported(timeline, *totals([call for saved in fact.rollouts for call in saved.calls]))
+        for saved in fact.rollouts:
+            rollout = self._touch(saved.id, position)
+            graves.take_in(rollout, fact.timeline, saved)
+            if saved.is_grave:
+                continue
+            branch = self._branch(rollout, fact.timeline)
+            if saved.ended:
+                self._end(branch, saved.ended)
+            rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
+            branch.unanswered = saved.unanswered or branch.unanswered
+            if saved.without:
+                timeline.without.setdefault(LOADING, set()).add(rollout.number)
+            if branch.ended:
+                timeline.unended.pop(rollout.number, None)
+            else:
+                timeline.unended[rollout.number] = NEVER
+            for each in saved.calls:
+                branch.calls[each.id] = each.revived(rollout.id, position)
+                self._add_row(rollout, Stored(position, each.size, each.crc))
+                timeline.count_unconfirmed(rollout.number, each.unconfirmed)
+                position += each.size
+            self.summary.arrivals += len(saved.calls)
+
+    def _stow(self, fact: facts.Stowed, position: int) -> None:
+        shard = self.summary
+        self._count_imported(self._frozen(fact.timeline), fact.tallies, fact.delivery)
+        for card in fact.cards:
+            self.shelf.replace(None, card, position)
+            self._cards.pop(card.rollout, None)
+            self._block(card.number).rollouts += 1
+            shard.numbered, shard.endings = card.number + 1, card.places[-1]
+            shard.arrivals += card.calls
+            shard.live_bytes += card.size
+            shard.pinned |= bool(card.pin)
+
+    def _count_imported(self, timeline: Timeline, tallies: dict[Stamp, Tally], delivery: int) -> None:
+        ensure(not timeline.seals, "An import would change a sealed checkpoint")
+        base = self.present.base if self.unfinished_base is timeline and timeline.foreseen is None else None
+        for stamp, tally in tallies.items():
+            timeline.add(stamp, tally)
+            if base and stamp != Stamp(base.base_epoch, held=True):  # As the restore would have counted it.
+                self.present.add(stamp, tally)
+        self.summary.ticks = max(self.summary.ticks, delivery)  # Whatever is delivered here comes after it.
+
+    def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
+        shard, rollout = self.summary, self._touch(fact.rollout, position)
+        epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
+        epoch += type(fact) is facts.Excluded  # The next checkpoint differs from that one again.
+        if (epoch := max(epoch, shard.open_epoch)) > rollout.changed_in:
+            block = self._block(rollout.number)
+            rollout.changed_in, block.changed_in = epoch, max(epoch, block.changed_in)
+        branch = self._branch(rollout, shard.timeline)
+        match fact:
+            case facts.Arrived():
+                self._arrive(branch, fact)
+            case facts.Recorded():
+                call = branch.calls[fact.call]
+                call.mark, call.basis = fact.mark, fact.basis
+                call.stored = Stored(position + fact.offset, fact.size, fact.crc)
+                call.weight_version = interned(fact.weight_version)
+                self._add_row(rollout, call.stored)
+                if branch.index:
+                    branch.index.recorded(call)
+            case facts.Permitted():
+                call = branch.calls[fact.call]
+                assert call.claim
+                shard.ticks += 1
+                call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
+                call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
+            case facts.Moved():
+                self._move(branch.calls[fact.call], fact)
+                if branch.index and fact.event.ends_claim:
+                    branch.index.released(branch.calls[fact.call])
+                if fact.state is DELIVERED:
+                    self._note_ending(rollout, branch)
+            case facts.Claimed():
+                call = self.unsettled[fact.call] = branch.calls[fact.call]
+                call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
+                call.unseen_tries = max(call.unseen_tries, fact.retry)  # The reply may be another client's.
+                call.rekey(call.key if fact.key is None else fact.key or None, shard.open_epoch)
+                call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
+                branch.note_attempt(fact.attempt, call.id)
+                if branch.index:
+                    branch.index.claimed(call)
+            case facts.Streaming():
+                claim = branch.calls[fact.call].claim
+                assert claim
+                claim.streaming = True
+            case facts.Interrupted() | facts.Orphaned() | facts.Adopted():
+                branch.note_adoption(fact)
+            case facts.Acked(by_agent=True):
+                branch.calls[fact.call].read_in = fact.epoch
+                if hold := self._hold(fact.rollout):
+                    hold.read.append(fact.call)
+            case facts.Acked():
+                branch.calls[fact.call].acked_in = fact.epoch
+                if hold := self._hold(fact.rollout):
+                    hold.acked.append(fact.call)
+            case facts.ProofPostponed():
+                for id in fact.quoted:
+                    branch.calls[id].quoted_in = fact.epoch
+                for id in fact.acked:
+                    branch.calls[id].acked_in = fact.epoch
+                for id in fact.read:
+                    branch.calls[id].read_in = fact.epoch
+                for id, was in fact.behind.items():
+                    call = branch.calls[id]
+                    call.left_behind = epochs.postponed(call.left_behind, fact.epoch, was=was)
+            case facts.Withdrawn():
+                branch.note_attempt(fact.attempt, None)
+            case facts.Displaced():
+                branch.note_attempt(fact.attempt, DISPLACED)
+            case facts.Overtaken():
+                branch.note_overtaken(fact)
+            case facts.Began():
+                branch.begun_in = fact.epoch
+                self._note_ending(rollout, branch)
+            case facts.Excluded():
+                self.present.without.setdefault(fact.epoch, set()).add(rollout.number)
+            case facts.Unconfirmed() | facts.LeftBehind() | facts.Used() | facts.Counted():
+                self._note_evidence(rollout, branch, fact)
+            case facts.Ended():
+                self._end(branch, fact)
+                for at, without in self.present.without.items():
+                    if fact.epoch <= at:  # That checkpoint has it as ended, so it needs no snapshot.
+                        without.discard(rollout.number)
+                self._note_ending(rollout, branch)
+            case facts.Obeyed():
+                rollout.note_obeyed(fact.request_id, shard.timeline)
+            case facts.Deleted():
+                for call in branch.calls_in(fact.epoch):
+                    self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
+                branch.deleted_in = fact.epoch
+        rollout.resting = branch.ended is not None
+        if shard.roll:
+            shard.roll.follow(fact, rollout.number)
+
+    def _note_evidence(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
+        match fact:
+            case facts.Unconfirmed():
+                call = branch.calls[fact.call]
+                was, call.unconfirmed = (
+                    call.unconfirmed,
+                    epochs.switched(call.unconfirmed, fact.epoch, on=fact.on),
+                )
+                self.present.recount_unconfirmed(rollout.number, was, call.unconfirmed)
+                self._note_ending(rollout, branch)
+            case facts.LeftBehind():
+                for call in map(branch.calls.__getitem__, fact.calls):
+                    self._set_behind(call, fact.epoch, on=True)
+                if fact.by:
+                    branch.calls[fact.by].diverged = True
+            case facts.Used():
+                used = branch.calls.get(fact.call)
+                if used and fact.replayed:
+                    used.replayed_in = used.replayed_in or fact.epoch
+                while used and used.inherited:
+                    used.inherited = fact.replayed and used.id == fact.call
+                    self._set_behind(used, fact.epoch, on=False)
+                    used = branch.calls.get(used.parent.id or "")
+            case facts.Counted():
+                call = branch.calls[fact.call]
+                call.tries = epochs.raised(call.tries, fact.epoch, fact.retry)
+
+    def _set_behind(self, call: Call, epoch: int, *, on: bool) -> None:
+        was = epochs.is_set(call.left_behind, None)
+        if was != on and (hold := self._hold(call.rollout)):
+            hold.behind.setdefault(call.id, was)
+        call.left_behind = epochs.switched(call.left_behind, epoch, on=on)
+
+    def _count_before_hold(self, used: Call) -> None:
+        """A cut does not postpone that this call and its ancestors are no longer left behind."""
+        hold = self._hold(used.rollout)
+        call: Call | None = used
+        while call and hold and hold.behind:
+            if not epochs.is_set(call.left_behind, None):
+                hold.behind.pop(call.id, None)
+            call = self.branch(used.rollout).calls.get(call.parent.id or "")
+
+    def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
+        self.summary.arrivals += 1
+        branch.begun_in = branch.begun_in or fact.epoch  # Before format 3, no fact said so.
+        branch.calls[fact.call] = self.unsettled[fact.call] = Call(
+            id=fact.call,
+            rollout=self.rollouts[fact.rollout].id,
+            worker=fact.holder.worker,
+            request=fact.request,
+            key=fact.key,
+            parent=fact.parent,
+            stamp=Stamp(fact.epoch),
+            claim=Claim(fact.call, fact.holder, retry=fact.retry),
+            steps=fact.steps,
+            arrived_in=fact.epoch,
+            quote=fact.quote,
+            unseen_tries=fact.unseen_tries,
+            stranger=fact.stranger,
+            clues=fact.clues,
+        )
+        if branch.index:
+            branch.index.arrived(branch.calls[fact.call])
+        if quoted := fact.parent.id or fact.quotes:
+            parent = branch.calls[quoted]
+            epoch = max(
+                fact.epoch, self.summary.open_epoch
+            )  # A late quote never changes a sealed checkpoint.
+            if self.summary.roll and not parent.quoted_in and (hold := self._hold(fact.rollout)):
+                hold.quoted.append(quoted)
+            parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
+        if fact.replaces:
+            branch.calls[fact.replaces].retried = True
+        for id in fact.outdates:
+            branch.calls[id].outdated = True
+        if fact.came_back:
+            branch.note_came_back(fact.request, fact.retry)
+
+    def _move(self, call: Call, fact: facts.Moved) -> None:
+        if fact.event is not TAKEN:
+            call.note(Sighting(fact.event, fact.cause, fact.by, self.summary.open_epoch, call.sending))
+        elif call.trail and call.claim:
+            call.note(
+                Sighting(TAKEN, fact.cause, call.claim.holder.worker, self.summary.open_epoch, call.sending)
+            )
+        if fact.state is DELIVERED and call.state is not DELIVERED:
+            ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
+            ensure(call.stored, "A delivered call has no row")
+            self.present.count(call, fact.stamp)
+            if fact.event is PROVEN:  # What makes it a row of that checkpoint counts there.
+                call.left_behind = epochs.switched(call.left_behind, fact.stamp.epoch, on=False)
+                self._count_before_hold(call)
+            # A client can have a reply, ask again and get the next one before its kernel acknowledges the
+            # first. So a delivery dates from its permission, unless the reply was seen to be held up.
+            self.summary.ticks += 1
+            at_once = fact.event is TAKEN and fact.cause != TAKEN_SLOWLY
+            call.delivery = call.claim.permitted if call.claim and at_once else self.summary.ticks
+        call.delivery = (
+            fact.sent or call.delivery
+        )  # Proof that comes later dates from the send that it proves.
+        if fact.state is not call.state or (fact.state, fact.event, fact.cause) == (
+            IN_DOUBT,
+            UNKNOWN,
+            WORKER_LOST,
+        ):
+            call.cause = fact.cause
+        call.state, call.stamp = fact.state, fact.stamp
+        if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
+            hold.discarded.append(call.id)
+        if call.state is OWED and call.sending and fact.event in (CUT, UNKNOWN):
+            call.resent = True  # An `abandon` may clear `unconfirmed`, and a quote must still deliver it.
+        if fact.event is TAKEN:
+            call.restored_leaf = False
+            self._count_before_hold(call)  # A hold is answered only once its rollout's sends have ended.
+        if call.sending and fact.cause == WORKER_LOST:
+            self.summary.lost_sends += 1
+        if fact.event.ends_claim and call.claim:
+            call.retry, call.claim = max(call.retry, call.claim.retry), None
+        if not call.claim and call.state is not IN_DOUBT:
+            self.unsettled.pop(call.id, None)

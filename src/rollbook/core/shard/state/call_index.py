@@ -1,0 +1,71 @@
+"""Finding a rollout's calls by digest, so that an arrival costs the same however many it has."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from rollbook.core import limits
+from rollbook.core.call import Call
+from rollbook.core.request import CallRequest
+from rollbook.core.shard.state.prefix_index import PrefixIndex
+
+SCANNED_CALLS = 64
+"""A rollout with no more than this is scanned, which is as quick and takes no memory."""
+
+
+class CallIndex:
+    """It is derived from a branch's calls, and never stored."""
+
+    def __init__(self, calls: Iterable[Call]) -> None:
+        self.step_bytes = 0
+        self._by_request: defaultdict[bytes, list[Call]] = defaultdict(list)
+        self._by_chain: defaultdict[bytes, list[Call]] = defaultdict(list)
+        self._by_reply: defaultdict[bytes, list[Call]] = defaultdict(list)
+        self._by_key: dict[tuple[bytes, bytes], Call] = {}
+        self._claimed: dict[str, Call] = {}
+        self.inherited: dict[str | bytes | None, list[Call]] = {}
+        """By their `quoted_history`."""
+        self.prefixes: PrefixIndex | None = None
+        for call in calls:
+            if call.inherited:
+                self.inherited.setdefault(call.quoted_history, []).append(call)
+            self.arrived(call)
+            self.recorded(call)
+
+    def arrived(self, call: Call) -> None:
+        self.step_bytes += len(call.steps)
+        self._by_request[call.request].append(call)
+        self.claimed(call)
+
+    def recorded(self, call: Call) -> None:
+        for chain in call.mark.chains if call.mark else ():
+            self._by_chain[chain].append(call)
+        for reply in call.mark.replies if call.mark else ():
+            self._by_reply[reply].append(call)
+        if self.prefixes:
+            self.prefixes.recorded(call)
+
+    def claimed(self, call: Call) -> None:
+        if call.claim:
+            self._claimed[call.id] = call
+        if call.key:
+            self._by_key[call.request, call.key] = call
+
+    def released(self, call: Call) -> None:
+        self._claimed.pop(call.id, None)
+
+    @property
+    def open_calls(self) -> int:
+        return len(self._claimed)
+
+    def repeated_by(self, request: CallRequest) -> list[Call]:
+        """The latest calls with an equal request, and the one with its key however old that is."""
+        digest = request.fingerprint.request
+        latest = self._by_request.get(digest, [])[-limits.EQUAL_CALLS :]
+        keyed = self._by_key.get((digest, request.key)) if request.key else None
+        return [keyed, *latest] if keyed and all(call is not keyed for call in latest) else latest
+
+    def ending_in(self, chain: bytes) -> list[Call]:
+        return self._by_chain.get(chain, [])
+
+    def replying(self, reply: bytes) -> list[Call]:
+        return self._by_reply.get(reply, [])[-limits.EQUAL_CALLS :]

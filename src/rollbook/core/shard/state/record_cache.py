@@ -1,0 +1,68 @@
+"""Long rollouts that are on the shelf and in use, so that no command pays again for decoding one."""
+
+from dataclasses import dataclass
+
+from rollbook.core.call import Stored
+from rollbook.core.facts import Card, Ending
+from rollbook.core.shard.state.rollout import Rollout
+
+LONG_BYTES = 2**16
+"""A shorter record takes about as long to decode as a command takes anyway."""
+MOST_BYTES = 2**25
+MOST_ENDINGS = 10_000
+IDLE_ROUNDS = 20
+
+
+@dataclass(slots=True)
+class Kept:
+    card: Card
+    record: bytes
+    rollout: Rollout
+    idle: int = 0
+
+
+def is_long(record: Stored) -> bool:
+    return record.size >= LONG_BYTES
+
+
+class Decoded:
+    """Whatever changes a rollout on the shelf gives it another card, so what is kept is never stale."""
+
+    def __init__(self) -> None:
+        self._kept: dict[str, Kept] = {}
+        """The one that was used last comes last."""
+        self._endings: dict[tuple[Stored, int], Ending] = {}
+        """By record and timeline. They outlast the rollouts, so any number can turn their late calls away."""
+
+    def keep(self, card: Card, record: bytes, rollout: Rollout) -> None:
+        if is_long(card.record):
+            self._kept.pop(card.rollout, None)
+            self._kept[card.rollout] = Kept(card, record, rollout)
+
+    def get(self, card: Card) -> Kept | None:
+        if not (kept := self._kept.get(card.rollout)) or kept.card != card:
+            return None
+        kept.idle, self._kept[card.rollout] = 0, self._kept.pop(card.rollout)
+        return kept
+
+    def note_ending(self, card: Card, timeline: int, ending: Ending) -> None:
+        if is_long(card.record):
+            self._endings[card.record, timeline] = ending
+            if len(self._endings) > MOST_ENDINGS:
+                del self._endings[next(iter(self._endings))]
+
+    def ending(self, card: Card, timeline: int) -> Ending | None:
+        return self._endings.get((card.record, timeline))
+
+    def trim(self) -> None:
+        """Only between decisions, since one may count on what it has seen here."""
+        while len(self._kept) > 1 and sum(len(each.record) for each in self._kept.values()) > MOST_BYTES:
+            del self._kept[next(iter(self._kept))]
+
+    def age(self, rounds: int = 1) -> None:
+        for kept in self._kept.values():
+            kept.idle += rounds
+        self._kept = {id: kept for id, kept in self._kept.items() if kept.idle < IDLE_ROUNDS}
+
+    def forget(self) -> None:
+        self.age(IDLE_ROUNDS)

@@ -1,0 +1,514 @@
+"""One rollout as its shard knows it, and the record that holds it while it is out of memory.
+
+A rollout has one branch for each timeline that touched it. Only the present timeline's branch changes.
+It starts as a copy of what the restored checkpoint holds, made when the rollout is next needed, so that
+a restore costs the same at any size.
+"""
+
+import dataclasses
+import math
+import zlib
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+from itertools import chain, islice
+from typing import Literal
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from rollbook.core import facts, limits
+from rollbook.core.call import (
+    CUT_OFF,
+    DELIVERED,
+    OWED,
+    RESTORED,
+    UNCONFIRMED,
+    Adoption,
+    Call,
+    Stamp,
+    State,
+    Stored,
+    Unanswered,
+)
+from rollbook.core.epochs import counts_as_of, flag_as_of
+from rollbook.core.lineage import Gist
+from rollbook.core.request import CallRequest
+from rollbook.core.shard.state import verdicts
+from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
+from rollbook.core.shard.state.prefix_index import PrefixIndex
+
+DISPLACED = ""
+"""Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
+OVERTAKEN = " "
+"""Likewise for one that was turned away as a late try."""
+
+
+@dataclass(slots=True)
+class Branch:
+    calls: dict[str, Call] = field(default_factory=dict)
+    """In order of arrival."""
+    other_attempts: dict[str, str | None] = field(default_factory=dict)
+    """The latest requests that have no call of their own, so that a late copy of one changes nothing.
+
+    A replay has its call's id, and one that was withdrawn before it arrived has None."""
+    ended: facts.Ended | None = None
+    place: int = 0
+    """Its ending's number among all of the shard's, so that a place in that order outlives a restore."""
+    deleted_in: int = 0
+    """The first epoch whose checkpoint omits it. A deleted branch never changes again."""
+    begun_in: int = 0
+    """The epoch of its first request, whatever became of that."""
+    unanswered: Unanswered = field(default_factory=dict)
+    """In the checkpoint that it was restored from. To repeat one of these is not to go another way."""
+    turned_away: tuple[tuple[bytes, int], ...] = ()
+    """The request and the retry count of each overtaken try with no key, until its retry comes."""
+    layout: bytes = b""
+    """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
+    index: CallIndex | None = field(default=None, compare=False, repr=False)
+
+    def indexed(self) -> CallIndex | None:
+        """The index, if there are enough calls to need one. The book keeps it up to date from then on."""
+        if not self.index and len(self.calls) > SCANNED_CALLS:
+            self.index = CallIndex(self.calls.values())
+        return self.index
+
+    def prefixes(self) -> PrefixIndex:
+        if not (index := self.indexed()):
+            return PrefixIndex(self.calls.values())
+        index.prefixes = index.prefixes or PrefixIndex(self.calls.values())
+        return index.prefixes
+
+    def candidates(self, chain: bytes | None) -> Collection[Call]:
+        """Some calls, among which are all whose reply ends in `chain`. With None, all of them."""
+        index = self.indexed() if chain else None
+        return index.ending_in(chain) if index and chain else self.calls.values()
+
+    def equal_to(self, request: CallRequest) -> list[Call]:
+        if index := self.indexed():
+            return index.repeated_by(request)
+        return [call for call in self.calls.values() if call.request == request.fingerprint.request]
+
+    def replying(self, reply: bytes) -> list[Call]:
+        """The latest calls that have this `Gist.REPLY`, whatever they were asked."""
+        if index := self.indexed():
+            return index.replying(reply)
+        return [call for call in self.calls.values() if call.mark and reply in call.mark.replies]
+
+    def inherited_after(self, history: str | bytes, *, forget: bool) -> list[Call]:
+        """A checkpoint's calls with this `quoted_history`. With `forget`, perhaps for the last time."""
+        if index := self.indexed():
+            return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
+        return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
+
+    def has_cut(self, call: Call) -> bool:
+        """Whether its request has only the start of the reply that it goes on from."""
+        if not (call.quote and call.quote.gist and (source := self.calls.get(call.quote.call or ""))):
+            return False
+        return bool(source.mark and call.quote.gist[Gist.REPLY] not in source.mark.replies)
+
+    def was_open(self, request: bytes, key: bytes | None) -> bool:
+        return key in self.unanswered.get(request, ())
+
+    def note_attempt(self, attempt: str, call: str | None) -> None:
+        self.other_attempts[attempt] = call
+        if len(self.other_attempts) > limits.REMEMBERED_REQUESTS:
+            # Replays have no limit of their own, so every one of these may still have its claim.
+            over = (each for each in self.other_attempts if each != attempt and not self.claimed_by(each))
+            if oldest := next(over, None):
+                del self.other_attempts[oldest]
+
+    def note_overtaken(self, fact: facts.Overtaken) -> None:
+        self.note_attempt(fact.attempt, OVERTAKEN)
+        self.note_came_back(fact.request, fact.retry)
+        self.turned_away = (*self.turned_away, (fact.request, fact.retry))[-limits.REMEMBERED_REQUESTS :]
+
+    def awaits_retry(self, request: CallRequest) -> bool:
+        """Whether a try that was turned away would come back as this request."""
+        return not request.key and (request.fingerprint.request, (request.retry or 0) - 1) in self.turned_away
+
+    def note_came_back(self, request: bytes, retry: int) -> None:
+        if (earlier := (request, retry - 1)) in self.turned_away:
+            at = self.turned_away.index(earlier)
+            self.turned_away = self.turned_away[:at] + self.turned_away[at + 1 :]
+
+    def note_adoption(self, fact: facts.Interrupted | facts.Orphaned | facts.Adopted) -> None:
+        def change(id: str, **parts: object) -> None:
+            self.calls[id].adoption = replace(self.calls[id].adoption or Adoption(), **parts)
+
+        match fact:
+            case facts.Interrupted():
+                change(fact.call, interrupted=True)
+            case facts.Orphaned():
+                change(fact.call, orphaned=fact.on, given_up=not fact.on)
+            case facts.Adopted():
+                if (own := self.calls[fact.call].adoption) and own.source:
+                    change(own.source, adopter=None)
+                change(fact.call, source=fact.source)
+                if fact.source:
+                    change(fact.source, orphaned=False, adopter=fact.call)
+
+    def claimed_by(self, attempt: str) -> Call | None:
+        """The call that `attempt` has the claim on, unless it has lost it."""
+        call = self.calls.get(self.other_attempts.get(attempt) or attempt)
+        return call if call and call.claim and call.claim.attempt == attempt else None
+
+    @property
+    def live(self) -> bool:
+        return bool(self.calls or self.begun_in) and not self.ended
+
+    def deleted_by(self, epoch: int | None) -> bool:
+        """Here and below, an epoch stands for its checkpoint and None for the present."""
+        return 0 < self.deleted_in <= (epoch or math.inf)
+
+    def ended_by(self, epoch: int | None) -> facts.Ended | None:
+        ended = self.ended
+        return ended if ended and ended.epoch <= (epoch or math.inf) and not self.deleted_by(epoch) else None
+
+    def calls_in(self, epoch: int | None) -> list[Call]:
+        return [call for _, call in self.places_in(epoch, 0)]
+
+    def places_in(self, epoch: int | None, first: int) -> Iterator[tuple[int, Call]]:
+        """Each with its place among all the calls, which stays the same if an earlier one gets listed."""
+        calls = () if self.deleted_by(epoch) else islice(self.calls.values(), first, None)
+        return (
+            (at, c) for at, c in enumerate(calls, first) if (c.in_checkpoint(epoch) if epoch else c.listed)
+        )
+
+    def begun_by(self, epoch: int) -> int:
+        """The epoch of its first request, or 0 if the checkpoint knows nothing of that."""
+        return self.begun_in if self.begun_in <= epoch and not self.deleted_by(epoch) else 0
+
+    def kept_in(self, epoch: int) -> list[Call]:
+        """A checkpoint's rows, and among them its unconfirmed calls."""
+        calls = () if self.deleted_by(epoch) else self.calls.values()
+        return [call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)]
+
+    def unanswered_in(self, epoch: int) -> Unanswered:
+        """The requests that the checkpoint lacks, and that an agent in its snapshots may be waiting on."""
+        if self.ended_by(epoch) or self.deleted_by(epoch):
+            return {}
+        # For each, whether it stands even if an equal one came later, which was then a parallel sample.
+        asked: dict[tuple[bytes, bytes | None], bool] = {}
+        earlier, diverging = self.unanswered, set[bytes]()
+        # Those that had failed, by what they quoted. A later call there is what the client did instead.
+        failed: dict[str | bytes | None, set[tuple[bytes, bytes | None]]] = {}
+        for call in self.calls.values():
+            name = call.request, call.key_in(epoch)
+            if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
+                diverging.discard(call.request)
+                for each in failed.pop(call.quoted_history, ()) if failed else ():
+                    if each[0] != call.request:
+                        asked.pop(each, None)
+                if earlier and call.cause != RESTORED and call.arrived_in:
+                    earlier = {}  # The restored agent has run, and has asked again for what it still wanted.
+                if asked and not asked.get(name, True):
+                    del asked[name]
+            elif call.diverged or call.request in diverging:  # Only its first try is marked.
+                diverging.add(call.request)
+            elif _was_asked_by(call, epoch):
+                if outlasted := self._outlasted(call, epoch):
+                    failed.get(call.quoted_history, set()).discard(name)
+                elif name not in asked:
+                    failed.setdefault(call.quoted_history, set()).add(name)
+                asked[name] = asked.get(name, False) or (not name[1] and outlasted)
+        asked |= {(request, key): False for request, keys in earlier.items() for key in keys}
+        found: Unanswered = {}
+        for request, key in asked:
+            found.setdefault(request, []).append(key)
+        return found
+
+    def gone_past_in(self, epoch: int) -> set[str]:
+        """The rows after whose delivery their agent asked something else at the same point, with no restore.
+
+        That is its habit, as when each step is one prompt with the history in it, and so a restored agent
+        that does it again says nothing against them. An earlier restore's finding stands.
+        """
+        asked = [call for call in self.calls.values() if call.arrived_in <= epoch]
+        firsts, rows = {call.id for call in first_calls(asked)}, self.calls_in(epoch)
+        fresh = [call for call in rows if call.arrived_in and call.cause != RESTORED]
+        latest: dict[str | bytes | None, list[Call]] = {}  # At each point, the last two different requests.
+
+        def point(call: Call) -> str | bytes | None:
+            return "root" if call.id in firsts else call.quoted_history
+
+        for call in reversed(asked):
+            found = latest.setdefault(point(call), [])
+            if len(found) < 2 and all(each.request != call.request for each in found):
+                found.append(call)
+        latest.pop(None, None)
+        return {call.id for call in rows if call.went_on} | {
+            call.id
+            for call in fresh
+            if any(
+                later.request != call.request and later.clues and later.clues.arrival >= call.delivery
+                for later in latest.get(point(call), ())
+            )
+        }
+
+    def _outlasted(self, call: Call, epoch: int) -> bool:
+        """It was still open at the checkpoint, or until its snapshot dropped the connection."""
+        adoption = call.adoption or Adoption()
+        if adoption.orphaned or (adoption.adopter and self.calls[adoption.adopter].arrived_in > epoch):
+            return True
+        return not any(sighting.epoch <= epoch for sighting in call.trail)
+
+    def tombstone(self) -> "Branch":
+        """As much of a deleted branch as it takes to turn its late calls away."""
+        assert self.ended
+        return Branch(ended=replace(self.ended, metadata=b""), deleted_in=self.deleted_in)
+
+    def restored(self, epoch: int, cancel: tuple[facts.Ended, int] | None = None) -> "Branch":
+        """The start of a timeline restored from checkpoint `epoch`.
+
+        `cancel` is the ending, with its place, that the restore gives a rollout that has no snapshot.
+        """
+        if self.deleted_by(epoch):
+            return self.tombstone()
+        ended, place = (own, self.place) if (own := self.ended_by(epoch)) else cancel or (None, 0)
+        kept = [call for call in self.kept_in(epoch) if not (ended and call.unconfirmed_in(epoch))]
+        rows = [call for call in kept if call.in_checkpoint(epoch)]
+        named = {call.quote.call for call in rows if call.quote}
+        parents = {call.parent.id for call in rows}
+        parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
+        went_on = _echoed(kept) | _side_calls(rows, epoch) | (set() if ended else self.gone_past_in(epoch))
+        beaten = verdicts.superseded(rows, epoch)
+
+        def state(call: Call) -> State:
+            if call.unconfirmed_in(epoch):
+                return UNCONFIRMED
+            return (CUT_OFF if ended else OWED) if call.held_in(epoch) else DELIVERED
+
+        copies = {
+            call.id: replace(
+                call,
+                state=state(call),
+                stamp=call.stamp
+                if call.in_checkpoint(epoch)
+                else Stamp(flag_as_of(call.unconfirmed, epoch)[0]),
+                cause=RESTORED,
+                claim=None,
+                retry=0,
+                unseen_tries=0,
+                key=call.key_in(epoch),
+                former_keys=(),
+                adoption=None,
+                has_child=call.id in parents,
+                acked_in=call.acked_in if call.acked_in <= epoch else 0,
+                quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
+                # An agent that is restored from a disk snapshot may have lost what it had read.
+                read_in=call.read_in if own and call.read_in <= epoch else 0,
+                restored_leaf=call.id not in parents,
+                trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
+                unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
+                left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
+                tries=call.tries and counts_as_of(call.tries, epoch),
+                inherited=True,
+                resent=call.resent and call.held_in(epoch),
+                replayed_in=0,
+                replayed_before=call.replayed_by(epoch),
+                diverged=False,
+                went_on=call.id in went_on,
+                superseded_by=beaten.get(call.id),
+            )
+            for call in kept
+        }
+        begun_in = self.begun_by(epoch) or (epoch if kept else 0)
+        unanswered = self.unanswered_in(epoch) if kept and not ended else {}
+        return Branch(copies, ended=ended, place=place, begun_in=begun_in, unanswered=unanswered)
+
+
+def _was_asked_by(call: Call, epoch: int) -> bool:
+    """A request that arrived in the pause may have been made before its sandbox's snapshot."""
+    return call.arrived_in <= epoch + bool(call.adoption and call.adoption.interrupted)
+
+
+def _side_calls(rows: list[Call], epoch: int) -> set[str]:
+    """The first calls of threads that were answered before a reply that the agent is known to have read.
+
+    Its process was running then. That another thread starts after a restore says nothing against them.
+    """
+    quoted = {call.parent.id or (call.quote and call.quote.call) for call in rows}
+    read = (c for c in rows if c.id in quoted or 0 < c.quoted_in <= epoch or 0 < c.acked_in <= epoch)
+    last = max((call.delivery for call in read), default=0)
+    return {call.id for call in first_calls(rows) if call.delivery < last}
+
+
+def first_calls(calls: Collection[Call]) -> list[Call]:
+    """Those that quote no reply of the rollout. An assistant's turn in them is the harness's example."""
+    replies = {reply for call in calls if call.mark for reply in call.mark.replies}
+    return [
+        call
+        for call in calls
+        if call.quoted_history == "root"
+        or (call.quote and not call.quote.call and call.quote.gist[Gist.REPLY] not in replies)
+    ]
+
+
+def _echoed(calls: list[Call]) -> set[str | None]:
+    """A reply may recur, and a quote of it then speaks for every earlier call that gave it.
+
+    One that no call gave is an edit, and speaks for those that answered the same turn after the same replies.
+    """
+    echoed, replies, edited = set[str | None](), set[bytes](), set[tuple[bytes, bytes]]()
+    for call in reversed(calls):
+        if replies and (mark := call.mark):
+            point = mark.gist[Gist.EARLIER], mark.gist[Gist.IDS]
+            if point in edited or not replies.isdisjoint(mark.replies):
+                echoed.add(call.id)
+        if call.quote:
+            echoed.add(call.quote.call)
+            replies.add(call.quote.gist[Gist.REPLY])
+            if call.quote.gist and not call.quote.call:
+                edited.add((call.quote.gist[Gist.EARLIER], call.quote.gist[Gist.IDS]))
+    return echoed
+
+
+def layout_of(places: list[int | None]) -> bytes:
+    """For a branch whose calls have these places in the pool, or None if it keeps them."""
+    return zlib.compress(
+        msgpack.encode([None if place is None else place - at for at, place in enumerate(places)])
+    )
+
+
+_decode_layout = msgpack.Decoder(list[int | None]).decode
+
+
+@dataclass(slots=True)
+class Rollout:
+    id: str
+    number: int
+    """How many rollouts the shard had seen before it. Listings go in this order."""
+    branches: dict[int, Branch] = field(default_factory=dict)
+    obeyed: tuple[str, ...] = ()
+    changed_in: int = 0
+    """The checkpoints of one timeline from this epoch on all hold the same of it."""
+    size: int = 0
+    """Of its rows."""
+    oldest: int | None = None
+    """The log position of the first of them."""
+    resting: bool = False
+    """The branch that last changed has ended."""
+    buried: int = 0
+    """If nothing needs its calls, how many rollouts the shard had seen when they were dropped."""
+    echoes: bytes = b""
+    """As in a grave, of the calls that it no longer has."""
+    obeyed_in: int = 0
+    """The timeline of `obeyed`. A restore undoes what those requests did, so their ids count in no other."""
+    pool: list[Call] = field(default_factory=list)
+    """Copies that past branches share."""
+    touched: int = field(default=0, compare=False)
+    """The log position of its last change since it came into memory."""
+
+    def has_obeyed(self, request_id: str | None, timeline: int) -> bool:
+        return timeline == self.obeyed_in and request_id in self.obeyed
+
+    def note_obeyed(self, request_id: str, timeline: int) -> None:
+        earlier = self.obeyed if timeline == self.obeyed_in else ()
+        self.obeyed, self.obeyed_in = (*earlier, request_id)[-limits.REMEMBERED_REQUESTS :], timeline
+
+    def whole(self, timeline: int) -> Branch:
+        """That branch with all of its calls, or an empty one."""
+        branch = self.branches.get(timeline) or Branch()
+        if not branch.layout:
+            return branch
+        own, shifts = iter(branch.calls.values()), _decode_layout(zlib.decompress(branch.layout))
+        calls = (next(own) if shift is None else self.pool[at + shift] for at, shift in enumerate(shifts))
+        return dataclasses.replace(branch, calls={call.id: call for call in calls}, layout=b"", index=None)
+
+    def calls(self) -> Iterator[Call]:
+        """Those of every branch."""
+        return chain(self.pool, *(branch.calls.values() for branch in self.branches.values()))
+
+    def rows(self) -> list[Stored]:
+        return sorted({call.stored for call in self.calls() if call.stored})
+
+    def places(self) -> set[int]:
+        return {branch.place for branch in self.branches.values() if branch.place}
+
+    def add_row(self, stored: Stored) -> None:
+        self.size += stored.size
+        if self.oldest is None:
+            self.oldest = stored.entry
+
+    def relocate(self, moves: dict[int, int]) -> None:
+        for call in self.calls():
+            if call.stored and call.stored.entry in moves:
+                call.stored = call.stored._replace(entry=moves[call.stored.entry])
+        self.oldest = min((row.entry for row in self.rows()), default=None)
+
+    def packed(self) -> "Packed":
+        branches = [
+            _PackedBranch(
+                t,
+                list(b.calls.values()),
+                b.other_attempts,
+                b.ended,
+                b.place,
+                b.deleted_in,
+                b.begun_in,
+                b.unanswered,
+                b.turned_away,
+                b.layout,
+            )
+            for t, b in self.branches.items()
+        ]
+        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
+        return Packed(4, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
+
+
+class _PackedBranch(Struct, array_like=True, gc=False):
+    timeline: int
+    calls: list[Call]
+    other_attempts: dict[str, str | None]
+    ended: facts.Ended | None
+    place: int
+    deleted_in: int
+    begun_in: int = 0
+    unanswered: Unanswered = {}
+    turned_away: tuple[tuple[bytes, int], ...] = ()
+    layout: bytes = b""
+
+    def unpacked(self) -> Branch:
+        calls = {call.id: call for call in self.calls}
+        # Format 1 had only the calls to say when a rollout began.
+        begun_in = self.begun_in or min(
+            (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
+        )
+        rest = self.deleted_in, begun_in, self.unanswered, self.turned_away, self.layout
+        return Branch(calls, self.other_attempts, self.ended, self.place, *rest)
+
+
+class Packed(Struct, array_like=True, gc=False):
+    """A `Rollout` as it is stored. Add fields at the end, with defaults."""
+
+    format: Literal[1, 2, 3, 4]
+    id: str
+    number: int
+    branches: list[_PackedBranch]
+    obeyed: tuple[str, ...]
+    changed_in: int
+    size: int
+    oldest: int | None
+    resting: bool
+    buried: int
+    echoes: bytes = b""
+    obeyed_in: int = 0
+    pool: list[Call] = []
+
+    def unpacked(self) -> Rollout:
+        branches = {branch.timeline: branch.unpacked() for branch in self.branches}
+        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
+        # Before format 3, ids had no timeline. They count in the last one that touched the rollout.
+        obeyed_in = self.obeyed_in or (max(branches, default=0) if self.obeyed else 0)
+        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool)
+
+
+_decode = msgpack.Decoder(Packed).decode
+
+
+def record_of(rollout: Rollout) -> bytes:
+    return msgpack.encode(rollout.packed())
+
+
+def from_record(record: bytes) -> Rollout:
+    return _decode(record).unpacked()

@@ -1,0 +1,84 @@
+"""What is left of a rollout that neither the present timeline nor any checkpoint has.
+
+Its agent may still be running, and must get its 410 for as long as the cluster lives. So a *grave* keeps the
+deletions, and a few bytes for each reply that the agent may quote. Graves are in each copy's index, and not
+in memory or in any listing. The log must be able to make the index again, so before compaction drops the
+part of the log that has a grave, it appends them all once more.
+"""
+
+from collections.abc import Iterable
+from hashlib import blake2b
+
+from msgspec import msgpack
+
+from rollbook.core import facts
+from rollbook.core.call import Call
+from rollbook.core.facts import Grave, SavedRollout
+from rollbook.core.shard.state.rollout import Branch, Rollout
+
+_ECHO_BYTES = 4
+"""An echo is only compared with requests of its own rollout that match no call."""
+UNNUMBERED = -1
+
+
+def echo(name: bytes) -> bytes:
+    """Stands for a reply, by the end of its hash chain or by its call's id."""
+    return blake2b(name, digest_size=_ECHO_BYTES).digest()
+
+
+def echoes_in(packed: bytes) -> set[bytes]:
+    return {packed[at : at + _ECHO_BYTES] for at in range(0, len(packed), _ECHO_BYTES)}
+
+
+def sizes_in(echoes: set[bytes]) -> list[int]:
+    """Among these is the `Mark.size` of each reply. A prompt of token ids does not show where one ends."""
+    return [int.from_bytes(each) for each in echoes]
+
+
+def echoes_of(calls: Iterable[Call]) -> set[bytes]:
+    echoes = set[bytes]()
+    for call in calls:
+        if call.mark and call.maybe_received:
+            # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
+            chains = call.mark.chains[call.added_nothing :]
+            echoes |= {*map(echo, chains), echo(call.id.encode())}
+            if call.mark.tokens:
+                echoes.add(echo(call.mark.tokens))
+            if call.mark.size:
+                echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
+    return echoes
+
+
+def packed(echoes: set[bytes]) -> bytes:
+    return b"".join(sorted(echoes))
+
+
+def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
+    """Nobody has had a reply from the `dormant` timelines."""
+    deletions, echoes = [], echoes_in(rollout.echoes)
+    for timeline, branch in rollout.branches.items():
+        if branch.ended and branch.deleted_in:
+            deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
+        echoes |= echoes_of(() if timeline in dormant else branch.calls.values())
+    return Grave(rollout.id, tuple(deletions), packed(echoes))
+
+
+def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:
+    """What an archive has of its grave."""
+    if saved.echoes:
+        rollout.echoes = packed(echoes_in(rollout.echoes) | echoes_in(saved.echoes))
+    if saved.deleted_in:
+        rollout.branches[timeline] = Branch(ended=saved.ended, deleted_in=saved.deleted_in)
+
+
+def exhumed(grave: Grave, number: int = UNNUMBERED) -> Rollout:
+    branches = {
+        timeline: Branch(ended=facts.Ended(grave.rollout, ending, epoch, b""), deleted_in=deleted_in)
+        for timeline, ending, epoch, deleted_in in grave.deletions
+    }
+    return Rollout(grave.rollout, number, branches, echoes=grave.echoes)
+
+
+def size_of(grave: Grave | None) -> int:
+    """The bytes of the log that it keeps alive."""
+    return len(msgpack.encode(grave)) if grave else 0

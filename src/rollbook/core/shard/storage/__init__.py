@@ -1,0 +1,1 @@
+"""Evicting, saving, loading and repairing rollouts."""

@@ -1,0 +1,282 @@
+"""Decisions that keep a shard small: which rollouts leave memory, and what nothing needs any more.
+
+A rollout's rows stay while the present timeline or any checkpoint has it. Then only a grave is left, to
+turn its late calls away. An id that never got a call or an ending leaves nothing, but is remembered for a
+while first, which makes a late repeat of its request harmless.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from rollbook.core import facts
+from rollbook.core.batches import batches
+from rollbook.core.call import DELIVERED, Stored
+from rollbook.core.facts import Card, SavedRollout
+from rollbook.core.saved import totals
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.entry import Entry
+from rollbook.core.shard.state.rollout import Branch, Rollout, record_of
+from rollbook.core.shard.state.summary import LOADING
+from rollbook.core.shard.storage import branch_pool as thinning
+from rollbook.core.shard.storage import shares
+from rollbook.core.shard.storage.takeover import Terms
+from rollbook.core.tally import Tally
+
+TOMBSTONE_ROLLOUTS = 1000
+"""That while lasts until the shard has seen this many more rollouts."""
+_CARD_BYTES = 220
+"""With the id three times and the `pasts` twice, what moving a record adds.
+
+If that were waste, moving might never end."""
+_GRAVES_READ = 32
+"""At a time. The grave of the longest rollout has 400 KB."""
+
+Seal = tuple[int, int]
+"""A timeline and an epoch."""
+
+
+def seals(book: Book) -> Iterator[Seal]:
+    """What the shard keeps for checkpoints, the latest first."""
+    for number, timeline in reversed(book.summary.timelines.items()):
+        for epoch in [LOADING] if timeline.loading else reversed(timeline.seals):
+            yield number, epoch
+
+
+def suspect(book: Book, card: Card) -> bool:
+    """Whether the reason for keeping this rollout may have gone since it got its card."""
+    if card.pin:
+        return not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
+    timelines, timeline, seen = book.summary.timelines, book.summary.timeline, True
+    while timeline != card.timeline and (base := timelines[timeline].base):
+        timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
+    return not seen or timeline != card.timeline
+
+
+def discarded_whole(book: Book, rollout: Rollout) -> bool:
+    """Whether a restore has discarded all of its calls. Deriving its branch would copy them."""
+    timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
+    while timeline not in rollout.branches and (base := timelines[timeline].base):
+        timeline, epoch = base.base_timeline, base.base_epoch
+    branch = rollout.whole(timeline)
+    return not (branch.calls if epoch is None else branch.kept_in(epoch)) and _has_run(book, rollout)
+
+
+def _has_run(book: Book, rollout: Rollout) -> bool:
+    return any(b.calls and not book.summary.timelines[t].dormant for t, b in rollout.branches.items())
+
+
+def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
+    """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
+
+    The caller has seen that the epochs before `decided` are over, so they get no more checkpoints.
+    With `moves`, a record on the shelf is written afresh with its rows' new places.
+    """
+    book = decision.book
+    unread = [card for card in map(book.card, ids) if card and moves is None and is_expunged(book, card)]
+    book.require(ids := [id for id in ids if all(id != card.rollout for card in unread)])
+    for card in unread:
+        keep_unread(decision, card, card)
+    busy = {call.rollout for call in book.unsettled.values()}
+    for id in ids:
+        was = book.card(id)
+        rollout = book.find(id) if was else book.rollouts.get(id)
+        if rollout and not was and moves is not None:
+            own = {row.entry: moves[row.entry] for row in rollout.rows() if row.entry in moves}
+            decision.add(facts.Relocated(id, own))
+        elif rollout and id not in busy and (was or _settled_in(book, rollout) <= decided):
+            rollout.relocate(moves or {})
+            if not was or moves is not None:  # Its record is about to be written.
+                thinning.thin(book, rollout)
+            _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
+
+
+def is_expunged(book: Book, card: Card) -> bool:
+    return bool(card.remains and book.derived(graves.exhumed(card.remains), book.summary.timeline).deleted_in)
+
+
+def keep_unread(decision: Entry, was: Card, card: Card) -> None:
+    """For a deleted rollout whose record is lost. Any checkpoint that lacks the deletion may need it."""
+    book = decision.book
+    assert card.remains
+    remains = graves.exhumed(card.remains, card.number)
+    pins = (seal for seal in seals(book) if not book.derived(remains, seal[0]).deleted_by(seal[1]))
+    pin = next(pins, None)
+    kept = replace(card, timeline=book.summary.timeline, pin=pin) if pin else None
+    decision.add(facts.Shelved(card.rollout, card.number, was, kept))
+    if not kept:
+        bury_remains(decision, card)
+
+
+def bury_remains(decision: Entry, card: Card) -> None:
+    if grave := card.remains:
+        if old := decision.book.grave(card.rollout):
+            grave = replace(old, deletions=old.deletions + grave.deletions)
+        decision.add(facts.Buried(grave, graves.size_of(old)))
+
+
+def first_deletable(branch: Branch) -> int:
+    """No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted."""
+    stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
+    return max([branch.ended.epoch if branch.ended else 0, *stamps])
+
+
+def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None) -> None:
+    grave = None
+    if not card:
+        grave = _grave(decision.book, rollout)  # If this fails, nothing has changed yet.
+    decision.add(facts.Shelved(rollout.id, rollout.number, was, card))
+    if grave:
+        old = decision.book.grave(rollout.id)
+        if grave != old and (grave.deletions or grave.echoes):
+            decision.add(facts.Buried(grave, graves.size_of(old)))
+
+
+def _grave(book: Book, rollout: Rollout) -> facts.Grave:
+    return graves.grave_of(rollout, {t for t in rollout.branches if book.summary.timelines[t].dormant})
+
+
+def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
+    """Copy the next graves, in a pass that began at position `since`. Returns the last, if any."""
+    page, size = list[facts.Grave](), 0
+    for grave in islice(graves_after(decision.book, after), most):
+        page.append(grave)
+        if (size := size + len(grave.echoes)) >= most_bytes:
+            break
+    decision.add(facts.Reburied(page, None if page else since))
+    return page[-1].rollout if page else None
+
+
+def graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
+    while page := book.shelf.graves(after, _GRAVES_READ):
+        yield from page
+        after = page[-1].rollout
+
+
+def strike(decision: Entry, id: str, epoch: int) -> None:
+    """Delete a rollout on the shelf without writing its record again. The epochs before `epoch` are over."""
+    book = decision.book
+    was, rollout, branch = book.card(id), book.find(id), book.branch(id)
+    assert was and rollout
+    decision.add(facts.Struck(was.number, epoch, Tally.of_all(branch.calls_in(epoch), held=False)))
+    branch.deleted_in, rollout.changed_in = epoch, max(rollout.changed_in, epoch)
+    deletions = (*was.deletions, (book.summary.timeline, epoch))
+    struck = replace(was, changed_in=rollout.changed_in, deletions=deletions)
+    _put(decision, rollout, was, _card(decision, rollout, struck))
+
+
+def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[str, bytes]) -> None:
+    """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
+    shard, cards = decision.book.summary, list[Card]()
+    for at, saved in enumerate(ended):
+        branch = Branch(ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in)
+        rollout = Rollout(
+            saved.id, shard.numbered + at, {timeline: branch}, resting=True, echoes=saved.echoes
+        )
+        for call in saved.calls:
+            rollout.add_row(stored := decision.attach(rows[call.id]))
+            branch.calls[call.id] = call.revived(saved.id, stored.entry)
+        card = _card(decision, rollout, None)
+        assert card
+        cards.append(card)
+    decision.add(facts.Stowed(timeline, cards, *totals([call for saved in ended for call in saved.calls])))
+
+
+def _settled_in(book: Book, rollout: Rollout) -> int:
+    """A checkpoint before this epoch may need it for a reason that shows only once that is sealed."""
+    present = rollout.branches.get(book.summary.timeline)
+    excluded = [epoch + 1 for epoch, numbers in book.present.without.items() if rollout.number in numbers]
+    return max([present.deleted_in if present else 0, *excluded])
+
+
+def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | None:
+    book, shard = decision.book, decision.book.summary
+    present, pin = book.derived(rollout, shard.timeline), None
+    if rollout.buried:
+        if shard.numbered - rollout.buried >= TOMBSTONE_ROLLOUTS:
+            return None
+    elif present.deleted_in or not (present.live or present.ended):
+        pin = _pin(book, rollout, discarded=not present.deleted_in)
+        if not pin and (present.deleted_in or not (present.other_attempts or rollout.obeyed)):
+            return None
+        if not pin:
+            rest = graves.exhumed(_grave(book, rollout), rollout.number)
+            if present.other_attempts:  # An empty one would hide what a load brings.
+                rest.branches[shard.timeline] = present
+            rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
+            rest.obeyed_in = rollout.obeyed_in
+            rollout, unchanged = rest, None
+    pasts = shares.pasts_of(book, rollout)
+    if unchanged:
+        return replace(unchanged, timeline=shard.timeline, pin=pin, pasts=pasts)
+    record = decision.attach(record_of(rollout))
+    return Card(
+        rollout.id,
+        rollout.number,
+        record,
+        oldest=record.entry if rollout.oldest is None else rollout.oldest,
+        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id) + 2 * len(msgpack.encode(pasts)),
+        calls=len(rollout.pool) + sum(len(branch.calls) for branch in rollout.branches.values()),
+        places=tuple(sorted(rollout.places())),
+        timeline=shard.timeline,
+        changed_in=rollout.changed_in,
+        pin=pin,
+        pasts=pasts,
+    )
+
+
+def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:
+    """A checkpoint that needs a rollout which the present timeline does not.
+
+    Calls that a restore discarded can be explained until the trainer has deleted every checkpoint from before
+    that restore.
+    """
+    shard = book.summary
+    discarded &= _has_run(book, rollout)
+    spans: dict[int, tuple[float, float]] = {}
+    for timeline, epoch in seals(book):
+        if discarded and timeline != shard.timeline and not shard.timelines[timeline].dormant:
+            return timeline, epoch
+        if rollout.number in shard.timelines[timeline].without_in(epoch):
+            return timeline, epoch
+        if timeline not in spans:
+            spans[timeline] = _span(book, rollout, timeline)
+        first, end = spans[timeline]
+        if first < end and (epoch == LOADING or first <= epoch < end):
+            return timeline, epoch
+    return None
+
+
+def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
+    """The epochs of this timeline whose checkpoints hold any of the rollout."""
+    branch, never = book.derived(rollout, timeline), float("inf")
+    epochs = [call.stamp.epoch for call in branch.calls.values() if call.state is DELIVERED]
+    epochs += [call.unconfirmed[0] for call in branch.calls.values() if call.unconfirmed]
+    epochs += [branch.ended.epoch] if branch.ended else []
+    epochs += [branch.begun_in] if branch.begun_in else []
+    return min(epochs, default=never), branch.deleted_in or never
+
+
+def begin_snapshot(decision: Entry, terms: Terms, shard: int | None = None) -> None:
+    """The entry must be empty, and the last snapshot complete."""
+    decision.add(facts.Snapshot(list(terms), sliced=True, shard=shard))
+    decision.attach(decision.book.snapshot())
+
+
+def carry_slice(decision: Entry, most_calls: int, most: int) -> None:
+    book = decision.book
+    decision.carry(next(batches(list(islice(book.uncarried, most)), book.weight, most_calls, most), []))
+
+
+def oldest(book: Book, most: int) -> list[tuple[int, str]]:
+    """The rollouts that need the earliest parts of the log, each with its first position."""
+    in_memory = [(each.oldest, id) for id, each in book.rollouts.items() if each.oldest is not None]
+    return sorted(in_memory + book.shelf.by_age(most))[:most]
+
+
+def rows_of(book: Book, ids: list[str]) -> list[Stored]:
+    book.require(ids)
+    return [row for id in ids if (rollout := book.find(id)) for row in rollout.rows()]

@@ -1,0 +1,1 @@
+"""What is sent to an engine and pieced together from it. No I/O."""

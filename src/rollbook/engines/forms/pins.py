@@ -1,0 +1,75 @@
+"""The model and the sampling settings that the cluster sends to the engine, whatever an agent asked for.
+
+They are put in on the way to the engine. A request's fingerprint and row stay the agent's own, so a repeat is
+still recognised after the settings have changed.
+"""
+
+import msgspec
+
+from rollbook.wire.engine_answer import Generation, token_limit
+from rollbook.wire.parsing.fields import Json
+from rollbook.wire.parsing.jsontext import dumps, loads
+
+_DISTRIBUTION = (
+    *("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty"),
+    *("frequency_penalty", "logit_bias", "use_beam_search", "allowed_token_ids", "bad_words"),
+    *("custom_logit_processor", "custom_params", "logits_processors", "vllm_xargs"),
+)
+"""Pinning one of these drops the agent's others, or its `top_p` would still truncate a pinned temperature."""
+_ADAPTER = "lora_path"
+"""SGLang takes it beside `model`."""
+_LIMITS = ("max_tokens", "max_completion_tokens")
+_READ = (*_LIMITS, *_DISTRIBUTION)
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+class Pins:
+    def __init__(self, model: str | None, sampling: Json) -> None:
+        self._model: Json = {"model": model} if model else {}
+        self._limit: int | None = sampling.get("max_tokens")
+        self._distribution = {key: value for key, value in sampling.items() if key != "max_tokens"}
+
+    def on_completion(self, body: bytes, room: int | None = None) -> tuple[bytes, Json]:
+        """A chat or text completion's body to send, and the changes for `noting`. None drops a setting.
+
+        `room` lowers the pinned limit.
+        """
+        if not (self._model or self._distribution or self._limit):
+            return body, {}
+        fields = _fields(body)
+        changes = self._model | self._sampling(fields, room or self._limit)
+        if self._model and _ADAPTER in fields:
+            changes[_ADAPTER] = None
+        return dumps(_changed(fields, changes)), changes
+
+    def imposed_limit(self, body: bytes) -> int | None:
+        """The pinned limit, if the request has none of its own."""
+        return self._limit if self._limit and token_limit(_fields(body)) is None else None
+
+    def _sampling(self, asked: Json, most: int | None) -> Json:
+        """A pinned limit is a ceiling, since a lower one may be all that is left of the context."""
+        dropped = (*(_DISTRIBUTION if self._distribution else ()), *(_LIMITS if self._limit else ()))
+        changes: Json = {key: None for key in dropped if key in asked} | self._distribution
+        if most:
+            limit = token_limit(asked)
+            changes["max_tokens"] = min(limit, most) if type(limit) in (int, float) else most
+        return changes
+
+
+def noting(made: Generation, changes: Json) -> Generation:
+    """So that the call's span shows what the engine got."""
+    return made._replace(added=dumps(changes | loads(made.added or b"{}"))) if changes else made
+
+
+def _fields(body: bytes) -> Json:
+    """The messages, the tools and the prompt stay as they were written."""
+    try:
+        fields: Json = _decode_fields(body)
+    except ValueError:  # It has an infinity.
+        return dict(loads(body))
+    return fields | {key: loads(bytes(memoryview(fields[key]))) for key in _READ if key in fields}
+
+
+def _changed(fields: Json, changes: Json) -> Json:
+    kept = {key: value for key, value in fields.items() if key not in changes}
+    return kept | {key: value for key, value in changes.items() if value is not None}

@@ -1,0 +1,1 @@
+"""Going on with a reply that an engine aborted."""

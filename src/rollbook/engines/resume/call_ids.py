@@ -1,0 +1,51 @@
+"""The ids of the tool calls in a reply that went on after an abort on vLLM, whose parser's route gives none.
+
+Most models' ids mean nothing. Kimi writes its own, such as `functions.bash:0`, and its template names the
+function nowhere else.
+"""
+
+import re
+from typing import Any
+
+from cachetools import LRUCache
+
+from rollbook.engines.forms.engine_tokens import ToolCall
+from rollbook.engines.forms.partial import CannotContinue
+from rollbook.engines.servers import questions
+from rollbook.engines.servers.questions import Server
+from rollbook.wire.engine_answer import ASK_FOR, Generation
+
+_WRITTEN = re.compile(r">\s*((?:functions\.)?([^\s<>]+):\d+)\s*(?=<)")
+_TOOL = {"type": "function", "function": {"name": "greet", "parameters": {"type": "object"}}}
+_FORCED = {
+    "tools": [_TOOL],
+    "tool_choice": {"type": "function", "function": {"name": "greet"}},
+    "chat_template_kwargs": {"enable_thinking": False, "thinking": False},  # Or it may not get to the call.
+}
+
+
+class CallIds:
+    def __init__(self) -> None:
+        self._meaningful: LRUCache[Server, bool] = LRUCache(1024)
+
+    def learn(self, server: Server, made: Generation) -> None:
+        match made.completion["choices"][0].get("message"):
+            case {"tool_calls": [{"id": str(id), "function": {"name": str(name)}}, *_]}:
+                self._meaningful[server] = id.rpartition(":")[0].removeprefix("functions.") == name
+
+    async def given(
+        self, server: Server, model: Any, tokens: list[int], calls: list[ToolCall]
+    ) -> list[ToolCall]:
+        """`calls` with the ids written in `tokens`, if the model needs those. Raises `CannotContinue`."""
+        if self._meaningful.get(server) is False:
+            return calls
+        written = _WRITTEN.findall(await questions.text_of(server, tokens, model, False) or "")[-len(calls) :]
+        if [name for _, name in written] == [call.name for call in calls]:
+            return [call._replace(id=id) for call, (id, _) in zip(calls, written, strict=True)]
+        if server not in self._meaningful:
+            body = {"model": model, "messages": questions.GREETING, "max_tokens": 256, **_FORCED, **ASK_FOR}
+            if made := await questions.generated(server, body):
+                self.learn(server, made)
+        if self._meaningful.get(server) is not False:
+            raise CannotContinue("no_parser")
+        return calls

@@ -1,0 +1,371 @@
+"""Going on with a reply that a weight update aborted, from the tokens that the engine returned.
+
+Starting again would waste them, and would favour the replies that are short enough to fit between updates.
+"""
+
+import asyncio
+import math
+import re
+import secrets
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from rollbook.core.errors import ApiError
+from rollbook.engines.forms.engine_tokens import Conversation
+from rollbook.engines.forms.partial import (
+    HALF_A_CHARACTER,
+    CannotContinue,
+    Partial,
+    counts_tokens,
+    forces_a_call,
+    has_grammar,
+    may_be_json,
+    samples_otherwise,
+)
+from rollbook.engines.resume import reply_parsers, split_chat
+from rollbook.engines.resume.call_ids import CallIds
+from rollbook.engines.resume.default_penalty import DefaultPenalty
+from rollbook.engines.resume.last_step import LastSteps
+from rollbook.engines.servers import questions
+from rollbook.engines.servers.probe import is_counting
+from rollbook.engines.servers.questions import Server
+from rollbook.protocol.waiting import beside, now
+from rollbook.wire import rows
+from rollbook.wire.engine_answer import Generation, Interrupted, token_limit, with_prompt
+from rollbook.wire.engine_failures import Dropped, Failed
+from rollbook.wire.origins import has_media
+from rollbook.wire.parsing.fields import Json, mapping
+from rollbook.wire.parsing.jsontext import dumps, loads
+
+Generate = Callable[[bytes, bytes, int], Awaitable[Generation]]
+"""Given a body, its path, and how many more rows of routed experts to leave out."""
+CHAT, TEXT = b"/chat/completions", b"/completions"
+
+_TEXT_LIMIT = 16
+"""Both engines' default for a text completion."""
+_TAIL_TOKENS = 8
+_STEPPING_S = 10.0
+"""How long a reply may go on one token at a time. On a full server each token waits in the queue."""
+_STEP_S = 0.5
+_NO_STEPPING_S = 600.0
+"""So long afterwards none tries, or each would lose that time between any two updates."""
+_HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
+
+
+class Habits:
+    """What a worker has found out about its servers, for all the replies that go on."""
+
+    def __init__(self) -> None:
+        self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty()
+        self.no_stepping_until = -math.inf
+
+    def learn(self, server: Server, body: bytes, made: Generation) -> None:
+        """From the answer to `body`."""
+        self.steps.learn(server, body, made)
+        self.ids.learn(server, made)
+
+
+class Continuation:
+    """It keeps what it has through any setback, so `finish` can be tried again, on any server."""
+
+    def __init__(
+        self, body: bytes, aborted: Generation, habits: Habits, *, chat: bool, experts: bool
+    ) -> None:
+        """With `experts`, the reply must have its routed experts."""
+        self._body, self._aborted, self._habits = body, aborted, habits
+        self._chat, self._experts = chat, experts
+        self._request: Json = loads(body)
+        self._request.pop("prompt", None)
+        match self._request:
+            case {"kv_transfer_params": {"prompt_token_ids": _}}:  # It was the first piece's prompt.
+                del self._request["kv_transfer_params"]
+        self._reply: Partial | None = None
+        self._parser: reply_parsers.Parser | None = None
+        self._limit: int | None = None
+        self._stepped = self._torn = self._ended = False
+        self._unsearched = False
+        """The engine was not asked to look for stop strings in the latest piece."""
+        self._grammar = has_grammar(self._request)
+        self._media = chat and any(map(has_media, self._request.get("messages", ())))
+        self._unexpanded: list[int] | None = None
+        self._penalty_checked = self._text_is_parsed = self._plain = False
+        self._steps_s = self._longest_step_s = 0.0
+
+    @property
+    def tokens(self) -> int:
+        return len((self._reply or self._aborted).token_ids)
+
+    async def finish(self, server: Server, generate: Generate) -> Generation:
+        """Raises `CannotContinue`, or what `generate` does."""
+        if not self._reply:
+            try:
+                self._reply = await self._begin(server)
+            except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
+                raise CannotContinue("unsupported") from None
+        reply = self._reply
+        await self._retell(server, reply)
+        while not self._ended:
+            began = now()
+            await self._mend(server, reply)
+            if reply.sglang and reply.aborted:
+                if await self._habits.steps.settle(server, self._request, reply, self._limit):
+                    break
+            elif self._unsearched and await self._ends_at_step(server, reply):
+                break
+            if (left := None if self._limit is None else self._limit - len(reply.token_ids)) == 0:
+                break
+            # One token at a time, for as long as the join may lie inside a stop string or a character.
+            # So too with a presence penalty, which a token that came again would get on top of its bias.
+            if to_the_end := bool(self._request.get("presence_penalty")):
+                self._check_pace()
+            self._stepped = self._torn or reply.may_be_in_stop() or to_the_end
+            await self._check_penalty(server, reply)
+            piece = self._extend(server, reply, generate, 1 if self._stepped else left)
+            await (_unless_queued(server, piece) if to_the_end else piece)
+            await self._retell(server, reply)
+            took = now() - began
+            self._steps_s, self._longest_step_s = self._steps_s + took, max(self._longest_step_s, took)
+        self._ended = True
+        if reply.aborted:  # Its very last token came with an abort.
+            reply.end(len(reply.token_ids), reply.text, None)
+        if self._experts and not reply.has_experts:
+            raise CannotContinue("unsupported")
+        return await self._as_chat(server, reply) if self._chat else reply.whole()
+
+    async def _ends_at_step(self, server: Server, reply: Partial) -> bool:
+        """Some releases of SGLang say `length` for an end token at the limit, which is one token here."""
+        return reply.find_stop() or (
+            reply.sglang and await self._habits.steps.settle(server, self._request, reply, self._limit)
+        )
+
+    def _check_pace(self) -> None:
+        """The longest step is left out, since the server may have held it through an update."""
+        if self._steps_s - self._longest_step_s > _STEPPING_S:
+            self._habits.no_stepping_until = now() + _NO_STEPPING_S
+        if now() < self._habits.no_stepping_until:
+            raise CannotContinue("sampling")
+
+    async def _begin(self, server: Server) -> Partial:
+        request, aborted = self._request, self._aborted
+        choice = aborted.completion["choices"][0]
+        sglang = "matched_stop" in choice
+        if not sglang and "stop_reason" not in choice:
+            raise CannotContinue("unsupported")
+        if self._grammar and (not self._chat or (sglang and forces_a_call(request))):
+            raise CannotContinue("grammar")
+        if samples_otherwise(request, sglang=sglang):
+            raise CannotContinue("sampling")
+        self._limit = await self._find_limit(server, sglang=sglang)
+        if not sglang and self._limit is not None and self._limit <= len(aborted.token_ids):
+            raise CannotContinue("unsupported")
+        if not self._chat:
+            return Partial(request, aborted, str(choice.get("text") or ""))
+        if reply_parsers.may_call(request):
+            request["skip_special_tokens"] = False  # As the chat endpoint has it: markup may be special.
+        plain = reply_parsers.plain_text(request, aborted)
+        self._plain = bool(plain)
+        if (text := plain or await self._text_of(server, aborted.token_ids)) is not None:
+            self._parser = await (
+                reply_parsers.sglangs(server, request, aborted, text)
+                if sglang
+                else reply_parsers.vllms(server, request, aborted)
+            )
+        if text is None or not (self._parser or plain):
+            raise CannotContinue("no_parser")
+        return Partial(request, aborted, text)
+
+    async def _find_limit(self, server: Server, *, sglang: bool) -> int | None:
+        """How many tokens the whole reply may have. None leaves that to SGLang's chat endpoint."""
+        model, asked = self._request.get("model"), token_limit(self._request)
+        if asked is not None and type(asked) is not int:
+            raise CannotContinue("unsupported")
+        if not self._chat:
+            return asked or _TEXT_LIMIT
+        if sglang:
+            return asked
+        if not (card := questions.model_card(await questions.look_up(server, b"/models"), model)):
+            if not asked:
+                raise CannotContinue("unsupported")
+            return asked
+        cap = await questions.reply_limit(server, model, asked) if questions.is_vllm(card) else None
+        room = questions.room_for_reply(card, self._aborted.prompt.count(b","))
+        return min(cap or room, asked or room, room)
+
+    async def _check_penalty(self, server: Server, reply: Partial) -> None:
+        model, unset = self._request.get("model"), self._request.get("repetition_penalty") is None
+        if (
+            self._penalty_checked
+            or not unset
+            or not (self._chat if reply.sglang else counts_tokens(self._request))
+        ):
+            return
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            if reply.sglang:
+                self._penalty_checked = not await self._habits.penalty.may_apply(
+                    server, model, self._aborted.prompt
+                )
+            else:
+                self._penalty_checked = await split_chat.repetition_penalty(server, model) == 1
+        if not self._penalty_checked:
+            raise CannotContinue("sampling")
+
+    async def _mend(self, server: Server, reply: Partial) -> None:
+        """A character whose bytes are in two pieces is in the text of neither."""
+        if (tail := await self._text_of(server, reply.token_ids[-_TAIL_TOKENS:])) is None:
+            last = reply.names(len(reply.token_ids) - 1)
+            if self._torn or last == [""] or HALF_A_CHARACTER in "".join((reply.text[-1:], *last)):
+                raise CannotContinue("unsupported")
+        elif (torn := tail.endswith(HALF_A_CHARACTER)) or self._torn:
+            if (text := await self._text_of(server, reply.shown_ids)) is None:
+                raise CannotContinue("unsupported")
+            reply.text, self._torn = text, torn
+
+    async def _text_of(self, server: Server, tokens: list[int]) -> str | None:
+        return await questions.text_of(
+            server, tokens, *map(self._request.get, ("model", "skip_special_tokens"))
+        )
+
+    async def _retell(self, server: Server, reply: Partial) -> None:
+        """SGLang takes the tool calls out of a piece's text, if it was offered the tools."""
+        if not self._text_is_parsed:
+            return
+        text = await self._known_text(server, reply.token_ids)
+        if reply.choice["finish_reason"] in ("stop", "tool_calls"):
+            before = await self._known_text(server, reply.token_ids[:-1])
+            found = reply.to_first_stop(text, len(before.rstrip(HALF_A_CHARACTER)))
+            text = found[0] if found else text if reply.keeps_stop else before
+            reply.choice["finish_reason"] = "stop"
+        reply.text, self._text_is_parsed = text, False
+
+    async def _known_text(self, server: Server, tokens: list[int]) -> str:
+        """With the special ones."""
+        if (text := await questions.text_of(server, tokens, self._request.get("model"), False)) is None:
+            raise CannotContinue("unsupported")
+        return text
+
+    async def _extend(self, server: Server, reply: Partial, generate: Generate, most: int | None) -> None:
+        async def piece(most: int | None) -> Generation:
+            skip = reply.experts.shape[0] if reply.experts else 0
+            body, path = await self._next_request(server, reply, most, skip)
+            try:
+                return await generate(body, path, skip)
+            except Interrupted as interrupted:
+                self._add(reply, interrupted.made)
+                raise
+            except ApiError as error:
+                if error.status >= 500 and error.code != "no_token_ids":
+                    raise
+                raise CannotContinue("unsupported") from None  # The client's own request was taken.
+
+        # The server works out such a prompt itself, so see that it is right before much is made from it.
+        if self._media and most != 1:
+            self._check_prompt(reply, await piece(1))
+        self._add(reply, made := await piece(most))
+        self._ended = not (self._stepped and reply.choice["finish_reason"] == "length" and made.token_ids)
+
+    def _check_prompt(self, reply: Partial, piece: Generation) -> None:
+        if piece.prompt != reply.prompt:
+            raise CannotContinue("media" if self._media else "unsupported")
+
+    def _add(self, reply: Partial, piece: Generation) -> None:
+        self._check_prompt(reply, piece)
+        choice, self._unsearched = piece.completion["choices"][0], self._stepped
+        reply.add(piece, str(choice.get("text") or mapping(choice, "message").get("content") or ""))
+        self._text_is_parsed = reply.sglang and self._keeps_tools and reply_parsers.may_call(self._request)
+
+    @property
+    def _keeps_tools(self) -> bool:
+        """The server has to render them, or to make a grammar of them."""
+        return self._media or self._grammar
+
+    async def _next_request(
+        self, server: Server, reply: Partial, most: int | None, skip_experts: int
+    ) -> tuple[bytes, bytes]:
+        request = _given(self._request | reply.settings(most, stops=not self._stepped))
+        if not self._chat:
+            return with_prompt(dumps(request), reply.prompt), TEXT
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            if reply.sglang:
+                return dumps(_given(request | await self._for_sglang(server, reply))), CHAT
+            # vLLM may make a grammar of any tools, as its parser and its options have it.
+            split = self._keeps_tools or reply_parsers.may_call(request)
+            if split and (body := await self._for_vllm(server, reply, request)):
+                body["sampling_params"]["routed_experts_prompt_start"] = skip_experts
+                return dumps(body), split_chat.GENERATE
+        if self._keeps_tools or reply.sglang:
+            raise CannotContinue("media" if self._media else "grammar")
+        return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
+
+    async def _for_vllm(self, server: Server, reply: Partial, request: Json) -> Json | None:
+        prompt, media = rows.prompt_ids(reply.prompt), None
+        if self._media:
+            if (media := split_chat.media_of(request)) is None:
+                return None
+            self._unexpanded = self._unexpanded or await split_chat.unexpanded(server, self._request)
+            if not self._unexpanded:
+                return None
+            prompt = self._unexpanded + reply.token_ids
+        if not (body := await split_chat.settled(server, request, prompt)):
+            return None
+        if not split_chat.grammar_is_at_rest(body, reply.text):
+            raise CannotContinue("grammar")
+        if request.get("return_tokens_as_token_ids"):  # That route does not know it.
+            if body["sampling_params"].get("structured_outputs"):
+                raise CannotContinue("grammar")
+            return None
+        return body | {"content_parts": media}
+
+    async def _for_sglang(self, server: Server, reply: Partial) -> Json:
+        """Its text endpoint lacks the model's sampling defaults. Its chat endpoint takes ids, or images."""
+        if self._grammar and not await self._is_thinking(server, reply):
+            raise CannotContinue("grammar")
+        changes: Json = {"separate_reasoning": False, "continue_final_message": self._media or None}
+        if not self._keeps_tools:
+            changes |= dict.fromkeys(("tools", "tool_choice", "parallel_tool_calls"))
+        if not self._media:
+            return changes | {"messages": questions.GREETING, "input_ids": rows.prompt_ids(reply.prompt)}
+        begun = {"role": "assistant", "content": await self._known_text(server, reply.token_ids)}
+        return changes | {"messages": [*self._request["messages"], begun]}
+
+    async def _is_thinking(self, server: Server, reply: Partial) -> bool:
+        """A grammar waits for the end of the thought, so until then it has nothing to remember."""
+        if not self._parser or may_be_json(reply.text) or _HALF_A_TAG.search(reply.text):
+            return False
+        parsed = await self._parser(server, reply)
+        thought = (parsed.reasoning or "").rstrip() if parsed and not parsed.content else ""
+        return bool(thought) and reply.text.rstrip().endswith(thought)
+
+    async def _as_chat(self, server: Server, reply: Partial) -> Generation:
+        if not (parsed := await (self._parser or reply_parsers.unparsed)(server, reply)):
+            raise CannotContinue("no_parser")
+        if self._plain and not parsed.reasoning and not parsed.calls:
+            parsed = parsed._replace(content=reply.text)  # vLLM's route for parsing shows special tokens.
+        conversation = Conversation(self._body)
+        if parsed.calls and not reply.sglang:
+            calls = await self._habits.ids.given(
+                server, self._request.get("model"), reply.token_ids, parsed.calls
+            )
+            parsed = parsed._replace(calls=calls)
+        whole = reply.whole()
+        logprobs = whole.completion["choices"][0].pop("logprobs")
+        made = conversation.as_chat(whole, parsed, secrets.token_hex(8))
+        made.completion["choices"][0]["logprobs"] = logprobs
+        if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.
+            made.completion["choices"][0]["finish_reason"] = reply.choice["finish_reason"]
+        return made
+
+
+async def _unless_queued(server: Server, step: Coroutine[Any, Any, None]) -> None:
+    """A server that keeps one token waiting while it makes others is full, and would do so with each."""
+    with beside(step) as stepping:
+        passed_over = 0
+        while not (await asyncio.wait([stepping], timeout=_STEP_S))[0]:
+            if passed_over == 2:  # The first time, a pause may have just ended.
+                raise CannotContinue("sampling")
+            passed_over = passed_over + 1 if await is_counting(server) else 0
+        stepping.result()
+
+
+def _given(request: Json) -> Json:
+    return {key: value for key, value in request.items() if value is not None}

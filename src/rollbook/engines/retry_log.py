@@ -1,0 +1,84 @@
+"""The record of a worker's tries at a generation, so that none is thrown away in silence."""
+
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from cachetools import TTLCache
+
+from rollbook.core.errors import ApiError
+from rollbook.engines.servers.engine_http import Unreached
+from rollbook.wire.engine_failures import Aborted, Setback
+
+log = logging.getLogger(__name__)
+
+_QUIET_S = 10
+"""A weight update aborts thousands of calls at once, so a server's outcome is logged once in this long."""
+_WHY_NOT = {
+    "grammar": "the engine cannot take up a grammar part way through an aborted reply",
+    "media": "the server took no images with an aborted reply's tokens. Give vLLM --enable-scale-out",
+    "sampling": "a setting such as `repetition_penalty` depends on where an aborted reply began",
+    "no_parser": "the server parses no continued reply. Give vLLM --enable-scale-out, or use token-in mode",
+    "unsupported": "the server gave no tokens to go on from, or did not take them back",
+}
+
+
+class Tally:
+    """Of all calls."""
+
+    def __init__(self) -> None:
+        self.count: Callable[[str], None] = lambda outcome: None
+        self.count_abort: Callable[[str], None] = lambda outcome: None
+        self._logged: TTLCache[tuple[str, str], bool] = TTLCache(1024, _QUIET_S)
+
+    def failed(self, server: str, rollout: str, outcome: str, what: object) -> None:
+        self.count(outcome)
+        self._log(server, rollout, outcome, what)
+
+    def restarted(self, server: str, rollout: str, why: str) -> None:
+        self.count_abort(why)
+        self._log(server, rollout, f"a restart ({why})", _WHY_NOT[why])
+
+    def _log(self, server: str, rollout: str, outcome: str, what: object) -> None:
+        if (server, outcome) not in self._logged:
+            self._logged[server, outcome] = True
+            log.warning(
+                "A try of rollout %s at model server %r ended as %s: %s", rollout, server, outcome, what
+            )
+
+
+class Tries:
+    """Of one call."""
+
+    def __init__(self, tally: Tally, rollout: str) -> None:
+        self._tally, self._rollout = tally, rollout
+        self.restarts = 0
+        """How many of them may have lost tokens."""
+
+    def restart(self, server: str, why: str) -> None:
+        """An aborted reply's tokens are thrown away."""
+        self.restarts += 1
+        self._tally.restarted(server, self._rollout, why)
+
+    @contextmanager
+    def at(self, server: str) -> Iterator[None]:
+        """Goes around a try."""
+        try:
+            yield
+        except Unreached:
+            self._tally.count("unreached")
+            raise
+        except Setback as setback:
+            if isinstance(setback, Aborted) and setback.loses_tokens:
+                self.restart(server, "unsupported")
+            else:
+                self.restarts += setback.loses_tokens
+            self._tally.failed(server, self._rollout, setback.outcome, setback)
+            raise
+        except ApiError as error:
+            if error.status < 500:
+                self._tally.count(error.code)
+            else:
+                self._tally.failed(server, self._rollout, error.code, error.message)
+            raise
+        self._tally.count("reply")

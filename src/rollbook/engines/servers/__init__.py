@@ -1,0 +1,1 @@
+"""Connections to the model servers, and the choice among them."""

@@ -1,0 +1,133 @@
+"""What a model server can be asked about itself. Each answer is None if the server does not give one."""
+
+import re
+from contextlib import suppress
+from typing import Any, Protocol
+
+from rollbook.engines.servers.engine_http import Answer, Unfinished
+from rollbook.wire.engine_answer import ASK_FOR, Generation, read_generation
+from rollbook.wire.engine_failures import Aborted, Dropped, Failed, Paused, error_in, failure
+from rollbook.wire.parsing.jsontext import dumps, loads
+
+KNOWN_S = 60
+"""How long an answer is relied on, since a server can be started again with other settings."""
+GREETING = [{"role": "user", "content": "Say hello."}]
+_NOT_IMPLEMENTED = 501
+_TRIES = 3
+_SLACK_TOKENS = 32
+"""SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
+_LIMIT = re.compile(r"max_tokens=(\d+)")
+
+
+class Server(Protocol):
+    """A worker's is the pool's `Informant`, so that no question outlasts a server's health."""
+
+    async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer: ...
+
+
+async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> tuple[int, bytes]:
+    """The status and body of a 200 or a refusal. Raises as a try at a generation does.
+
+    It asks twice, since an idle connection may have just closed.
+    """
+    for _ in range(2):
+        with suppress(Unfinished):
+            status, _, answer = await server.exchange(path, None if body is None else dumps(body), root=root)
+            if status >= 500 and status != _NOT_IMPLEMENTED:
+                raise failure(status, answer)
+            return status, answer
+    raise Dropped(f"did not finish its answer to {path.decode()}")
+
+
+async def look_up(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> Any:
+    return parsed(*await ask(server, path, body, root=root))
+
+
+def parsed(status: int, answer: bytes) -> Any:
+    with suppress(ValueError, RecursionError):
+        return loads(answer) if status == 200 else None
+    return None
+
+
+def model_card(listing: Any, model: Any) -> dict[str, Any] | None:
+    """The model's entry in the server's list. An adapter's has no length, so it gets the shortest model's."""
+    match listing:
+        case {"data": list(listed)}:
+            cards = [card for card in listed if isinstance(card, dict)]
+            cards = [card for card in cards if isinstance(card.get("max_model_len"), int)]
+            return min(cards, key=lambda card: (card.get("id") != model, card["max_model_len"]), default=None)
+    return None
+
+
+def is_vllm(card: dict[str, Any] | None) -> bool:
+    return bool(card and card.get("owned_by") == "vllm")
+
+
+def room_for_reply(card: dict[str, Any], used: int) -> int:
+    """What a prompt of `used` tokens leaves of the model's context."""
+    return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
+
+
+async def sampling_defaults(server: Server) -> Any:
+    """SGLang's word for where its chat endpoint takes them from. It is `model` unless it was changed."""
+    found = await look_up(server, b"/server_info", root=True)
+    return found.get("sampling_defaults") if isinstance(found, dict) else None
+
+
+async def text_of(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
+    """Only SGLang's route skips special tokens, which it does unless it is told not to."""
+    for _ in range(_TRIES):
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            return await detokenised(server, tokens, model, skip_special)
+    return None
+
+
+async def detokenised(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
+    """One try of `text_of`, which raises as `ask` does."""
+    asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}
+    body = {key: value for key, value in asked.items() if value is not None}
+    match await look_up(server, b"/detokenize", body, root=True):
+        case {"prompt": str(text)} | {"text": str(text)}:
+            return text
+    return None
+
+
+async def reply_limit(server: Server, model: Any, asked: int | None) -> int | None:
+    """The most tokens that vLLM would generate for a short prompt, if the request's limit were `asked`.
+
+    Its own default and its cap are listed nowhere, but it names the limit when it refuses a `min_tokens`.
+    """
+    body = {"model": model, "messages": GREETING, "max_tokens": asked, "min_tokens": 2**30}
+    status, answer = await ask(server, b"/chat/completions", body)
+    found = _LIMIT.search(error_in(answer)[1]) if status != 200 else None
+    return int(found[1]) if found else None
+
+
+async def generated(server: Server, body: dict[str, Any]) -> Generation | None:
+    """The answer to a chat or text completion that is no call's. An abort of it is raised as a pause."""
+    chat = "prompt" not in body
+    status, answer = await ask(server, b"/chat/completions" if chat else b"/completions", body)
+    try:
+        return read_generation(answer, chat=chat) if status == 200 else None
+    except Aborted:
+        raise Paused("aborted a question") from None
+
+
+async def ends_on_sglang(server: Server, model: Any, token: int) -> bool | None:
+    """Whether `token` ends a reply there. Some releases say `length` for an end token at the limit."""
+    body = {"model": model or "default", "prompt": [token], "max_tokens": 2, "logit_bias": {str(token): 100}}
+    made = await generated(server, body | ASK_FOR | {"logprobs": 0, "temperature": 0})
+    if not made or made.token_ids[:1] != [token]:
+        return None
+    return len(made.token_ids) == 1 and made.completion["choices"][0]["finish_reason"] == "stop"
+
+
+async def ends_a_reply(server: Server, model: Any, token: int) -> bool | None:
+    """Whether `token` is vLLM's end-of-sequence token. It is made to generate that token and no other."""
+    body = {"model": model, "messages": GREETING, "max_tokens": 1, "allowed_token_ids": [token], **ASK_FOR}
+    if not (made := await generated(server, body)):
+        return None
+    choice = made.completion["choices"][0]
+    if choice["finish_reason"] == "stop" and choice.get("stop_reason") is None:
+        return made.token_ids[-1:] == [token]  # There is only one such token.
+    return False if made.token_ids == [token] else None

@@ -1,0 +1,1 @@
+"""The routes that agents call. Start at `model_api.py`."""

@@ -1,0 +1,39 @@
+"""The routes that let an agent's client outlive a worker: the list of the others, and its receipts."""
+
+from aiohttp import web
+
+from rollbook.config import Config
+from rollbook.core.cluster.placement import worker_name
+from rollbook.core.commands import Declare
+from rollbook.protocol.control import records
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.worker import Worker
+from rollbook.server.calls import receipts
+from rollbook.server.calls.model_api import BASES, rollout_handler
+
+
+def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
+    """They must come before the agents' routes, which answer every other path of a rollout."""
+
+    async def workers(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
+        run = worker.process.view.run
+        sites = config.sites() | run.sites
+        hosts = [host for host in run.hosts or sites if host in sites]
+        urls = {
+            worker_name(host, index): url
+            for host in hosts
+            for index, url in enumerate(config.worker_urls(host, sites[host]))
+        }
+        # A worker that is itself outside the roster may have an old one, or none.
+        absent = [url for name, url in urls.items() if name not in run.roster] if worker.session else []
+        return web.json_response({"workers": list(urls.values()), "absent": absent})
+
+    async def take_receipts(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
+        """With none it asks nothing of the ledger, and serves as a probe."""
+        if given := receipts.parse(http.headers.get(receipts.HEADER)):
+            await records.declare(Shards(await worker.enrolled()), Declare(rollout, 0, receipts=given))
+        return web.Response(status=204)
+
+    for base in BASES:
+        app.router.add_get(f"{base}/v1/workers", rollout_handler(workers, config.token))
+        app.router.add_post(f"{base}/v1/receipts", rollout_handler(take_receipts, config.token))

@@ -1,0 +1,1 @@
+"""The APIs that agents speak. Start at `dialect.py`."""

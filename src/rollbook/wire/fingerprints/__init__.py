@@ -1,0 +1,1 @@
+"""What a request's history hashes to."""

@@ -1,0 +1,194 @@
+"""A request's messages, read without going over what its rollout's last request already had.
+
+Every call resends the whole history. A worker remembers where the hash chain stood after each rollout's
+last messages, and goes on from there if the new ones start with the very same bytes. The result is the same
+either way, so nothing here bears on which call is the parent.
+"""
+
+import json
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import msgspec
+from blake3 import blake3
+from cachetools import TTLCache
+
+from rollbook.core import limits
+from rollbook.wire.fingerprints.canonical import History, Tools, Turn
+from rollbook.wire.fingerprints.chat_turns import PROSE, turn_of, without_billing_line
+from rollbook.wire.parsing.bounds import check_shape, check_text
+from rollbook.wire.parsing.fields import Json, Malformed, invalid, read_body
+from rollbook.wire.parsing.jsontext import dumps_for_tokenizer
+from rollbook.wire.parsing.scanning import ListField
+
+_REMEMBERED_BYTES = 16 * limits.MIB
+_REMEMBERED_S = 180
+"""A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
+_MESSAGES = ListField("messages", PROSE)
+
+_decode = msgspec.json.Decoder().decode
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+class _Progress(NamedTuple):
+    """How much of the messages' JSON was seen before."""
+
+    known: "_Bookmark | None"
+    running: blake3
+    hashed: int
+    """How many bytes `running` has had."""
+
+
+class Scanned(NamedTuple):
+    """A body's `messages`, as the client wrote them."""
+
+    body: bytes
+    start: int
+    end: int
+    progress: _Progress
+    new: list[Any]
+    """Those past the bookmark."""
+    values: int
+    """How many JSON values all of them have."""
+
+
+def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
+    """Like `read_body`, but `messages` may be `Scanned`, and `tools` may be `Raw`."""
+    check_text(text)
+    try:
+        start = _MESSAGES.start(text)
+        progress = _progress(memoryview(text)[start:], place, scanned=True)
+        known = progress.known
+        new, end, values = _MESSAGES.items(text, start + (known.size if known else 0))
+        values += known.values if known else 0
+        fields = _MESSAGES.others(text, start, end, _decode_fields)
+        as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
+        tools = fields.pop("tools", None) if as_written else None
+        in_tools = _values_in_tools(bytes(memoryview(tools))) if tools else 0
+        body = {key: _decode(value) for key, value in fields.items()}
+    except ValueError:
+        return read_body(text)
+    check_shape(body, in_tools + 1 + values)
+    billed = not known and without_billing_line(new) is not new
+    body["messages"] = new if billed else Scanned(text, start, end, progress, new, values)
+    return body | {"tools": tools} if tools else body
+
+
+@lru_cache(maxsize=32)
+def _values_in_tools(text: bytes) -> int:
+    """They are stored as written, so each value of a repeated key counts."""
+    _decode(text)  # It refuses what has to be spelled otherwise.
+    listed = json.loads(text, object_pairs_hook=lambda pairs: [value for _, value in pairs])
+    return check_shape({"tools": listed})
+
+
+class _Bookmark(NamedTuple):
+    size: int
+    """Of the messages' JSON, without the closing bracket."""
+    digest: bytes
+    tools: bytes
+    history: History
+    messages: int
+    values: int
+
+
+class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
+    """By rollout, and by whether the JSON was the client's own, since only then are its values counted."""
+
+    def __init__(self) -> None:
+        super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=lambda bookmark: bookmark.history.size)
+
+
+class Place(NamedTuple):
+    """Where one rollout's bookmark is kept."""
+
+    bookmarks: Bookmarks
+    rollout: str
+
+
+class Transcript(NamedTuple):
+    history: History
+    text: bytes | memoryview
+    for_engine: bytes | memoryview
+    unquoted: list[Any] | None
+    """The messages after the last assistant turn, if there is one."""
+    has_first: bool
+    """The first message was more than a billing line."""
+    since_reply: list[Turn]
+    """The turns between the last reply and the end, or a prefill."""
+    after_turn: int | None = None
+    """With a prefill, either of the last two assistant turns may be the parent's reply. `unquoted` then
+    starts after the earlier one, and this is its number."""
+
+
+def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = False) -> Transcript:
+    """With `prefilled`, the model is to go on with the last message if that is an assistant's."""
+    if isinstance(messages, Scanned):
+        return _read(messages, tools, place, prefilled)
+    if not isinstance(messages, list) or not messages:
+        raise invalid("`messages` must be a list of at least one message.")
+    kept = without_billing_line(messages)
+    text, for_engine = dumps_for_tokenizer(kept)
+    progress = _progress(memoryview(text), place, scanned=False)
+    new = kept[progress.known.messages :] if progress.known else kept
+    made = _read(Scanned(text, 0, len(text), progress, new, 0), tools, place, prefilled, kept)
+    return made._replace(text=text, for_engine=for_engine, has_first=len(kept) == len(messages))
+
+
+def _progress(text: memoryview, place: Place | None, *, scanned: bool) -> _Progress:
+    """`text` starts with the messages' JSON."""
+    known = place.bookmarks.get((place.rollout, scanned)) if place else None
+    if not known or bytes(text[known.size : known.size + 1]) != b",":
+        return _Progress(None, blake3(), 0)
+    running = blake3(text[: known.size])
+    return _Progress(known if running.digest() == known.digest else None, running, known.size)
+
+
+def _read(
+    scan: Scanned, tools: Tools, place: Place | None, prefilled: bool, parsed: list[Any] | None = None
+) -> Transcript:
+    """`parsed` is all the messages, if the JSON is ours and not the client's."""
+    body, start, end, (known, running, hashed), new, values = scan
+    # The row needs every message since the last assistant turn.
+    if known and (prefilled or tools.digest != known.tools or not any(map(_is_assistants, new))):
+        known, new = None, parsed or _MESSAGES.items(body, start).items
+
+    first = known.messages if known else 0
+    if first + len(new) > limits.TURNS:
+        raise invalid(f"The history is over the limit of {limits.TURNS} messages.", "too_many_turns")
+    history = known.history.copy() if known else History(tools)
+    quoted, since = 0, list[Turn]()
+    for index, message in enumerate(new):
+        try:
+            turn = turn_of(message)
+        except Malformed as error:
+            raise invalid(f"`messages[{first + index}]` {error}.") from None
+        history.add(turn)
+        if turn.role == "assistant":
+            quoted = index + 1
+        elif quoted == index:
+            since = [turn]
+        else:
+            since.append(turn)
+
+    text, size = memoryview(body)[start:end], end - start - 1
+    if place and quoted < len(new) and history.size < _REMEMBERED_BYTES // 16:
+        digest = (running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])).digest()
+        bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values)
+        place.bookmarks[place.rollout, not parsed] = bookmark
+    if prefilled and history.before_last_turn():
+        *before, _ = turn_ends(new)
+        return Transcript(history, text, text, new[before[-1] :], True, since, len(before) - 1)
+    return Transcript(
+        history, text, text, new[quoted:] if quoted else None, True, since if 0 < quoted < len(new) else []
+    )
+
+
+def turn_ends(messages: list[Any]) -> list[int]:
+    """0, and then the position after each run of assistant messages."""
+    said = [*map(_is_assistants, messages), False]
+    return [0, *(at for at in range(1, len(said)) if said[at - 1] and not said[at])]
+
+
+def _is_assistants(message: object) -> bool:
+    return type(message) is dict and message.get("role") == "assistant"
