@@ -22,9 +22,11 @@ Places = tuple[int, ...]
 
 
 class Harvest:
-    def __init__(self, shards: Shards, checkpoint: Checkpoint | None = None) -> None:
+    def __init__(
+        self, shards: Shards, checkpoint: Checkpoint | None = None, *, train_unproven: bool = False
+    ) -> None:
         """`checkpoint` is the one whose samples are read, if they are not the present timeline's."""
-        self._shards = shards
+        self._shards, self._train_unproven = shards, train_unproven
         self.restored_rolls = (checkpoint or shards).restored_rolls
 
     @property
@@ -39,7 +41,7 @@ class Harvest:
 
     async def _settled(self, shard: int, rollouts: list[str]) -> list[Outline]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
-        query = commands.ListOutlines(None, chosen=rollouts)
+        query = commands.ListOutlines(None, chosen=rollouts, train_unproven=self._train_unproven)
         deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
         awaited: set[str] | None = None
         while True:
@@ -56,7 +58,9 @@ class Harvest:
 
     async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
         """Every rollout of a checkpoint, or of the present timeline."""
-        query = commands.ListOutlines(checkpoint.scope if checkpoint else None)
+        query = commands.ListOutlines(
+            checkpoint.scope if checkpoint else None, train_unproven=self._train_unproven
+        )
         for shard in self._shards.numbers:
             seen = Tally()
             async for page in self._shards.pages(shard, query):

@@ -64,6 +64,8 @@ class Branch:
     """The request and the retry count of each overtaken try with no key, until its retry comes."""
     layout: bytes = b""
     """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
+    life: int = 1
+    """It starts at 1 in each timeline, and each rewind adds one."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     def indexed(self) -> CallIndex | None:
@@ -453,7 +455,7 @@ class Rollout:
             for t, b in self.branches.items()
         ]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(4, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
+        return Packed(5, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -481,7 +483,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3, 4]
+    format: Literal[1, 2, 3, 4, 5]
     id: str
     number: int
     branches: list[_PackedBranch]
