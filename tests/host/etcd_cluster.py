@@ -117,6 +117,16 @@ def _run_member(config_path, host, crash_after):
 
     async def change(self, url, action, request, real=Peers.change):
         reached(f"start, before {action}")
+        if action == "promote" and crash_after == "catching up":
+            while not await self.answers(config.etcd_urls(host)[0]):
+                await asyncio.sleep(0.05)
+            for key in "YQ==", "Yg==":  # A write syncs what the log knows of earlier commits.
+                async with aclosing(Gateway(tls.for_etcd(config))) as gateway:
+                    await gateway.post(url, "kv/put", {"key": key})
+                    asked = config.etcd_urls(host)[0], "kv/range", {"key": key, "serializable": True}
+                    while not (await gateway.post(*asked)).get("kvs"):
+                        await asyncio.sleep(0.05)
+            reached("catching up")
         answer = await real(self, url, action, request)
         reached(action)
         return answer

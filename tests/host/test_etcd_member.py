@@ -221,6 +221,22 @@ async def lose_two_disks_and_recover(cluster):
     await recover_etcd(cluster.config, "h0", accept_loss=True)
 
 
+async def test_a_learners_disk_is_refused_as_the_survivor_and_left_as_it_was(cluster):
+    await put(cluster, "a")
+    cluster.kill("h0")
+    cluster.start("h0", crash_after="catching up")
+    cluster.wait_for_crash("h0")
+    home = cluster.config.host_dir("h0")
+
+    def files():
+        return {path: path.read_bytes() for path in home.glob("etcd*/**/*") if path.is_file()}
+
+    before = files()
+    with pytest.raises(ConfigError, match="had no vote"):
+        await lose_two_disks_and_recover(cluster)
+    assert before and files() == before
+
+
 async def test_members_that_join_a_survivor_have_what_it_has(cluster):
     cluster.leave_etcd_alone()
     async with open_control(cluster.config) as store:

@@ -36,7 +36,7 @@ from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import Json
 from rollbook.adapters.control_store.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import last_seen
-from rollbook.config import Config, ConfigError, http_url
+from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory, write_private
@@ -44,7 +44,7 @@ from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
-from rollbook.host.local_config import LOOPBACK
+from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.process import child, send
 from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
@@ -62,8 +62,6 @@ MOVE_LIMIT_S = 60.0
 REMINDER_S = 10.0
 MOST_MISSES = 10
 """Looks in a row at which the other members answer and this one does not."""
-SNAPSHOT_NOTED_S = 2.0
-"""A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
 QUORUM_TRIES = 4
 
@@ -177,9 +175,12 @@ class Member:
                 flags = await self._choose_start(peers)
             version = await asyncio.to_thread(version_of, self._program)
             command = [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
-            survivor = paths.exists(survivor_marker(self._config, self._host))
-            if survivor and (code := await self._forget_the_others(command)) is not None:
-                return code
+            if paths.exists(survivor_marker(self._config, self._host)):
+                log.warning("etcd forgets the other members, as `rollbook recover` asked")
+                code = await forget_the_others(self._config, command, self._data, self._lock)
+                if code is not None:
+                    return code
+                self._drop_survivor_marker()
             async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
                 if not await self._become_voter(peers, etcd):
@@ -201,26 +202,6 @@ class Member:
                                 )
                                 send(etcd, signal.SIGKILL)
                 return await etcd.wait()
-
-    async def _forget_the_others(self, command: list[str]) -> int | None:
-        """Runs etcd where no member can join it, so that this is safe to repeat. An exit code is a failure.
-
-        It runs until it has a new snapshot, so that members which join are given its database. They must not
-        replay its log, whose end etcd drops here even if the database has those writes.
-        """
-        log.warning("etcd forgets the other members, as `rollbook recover` asked")
-        folder = self._data / "member" / "snap"
-        earlier = set(paths.inside(folder, "*.snap"))
-        hidden = http_url((LOOPBACK, 0), tls=bool(self._config.certificates))
-        command = [*command, "--force-new-cluster", "--snapshot-count=1", f"--listen-client-urls={hidden}"]
-        async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
-            while etcd.returncode is None and set(paths.inside(folder, "*.snap")) <= earlier:
-                await asyncio.sleep(POLL_S)
-            await asyncio.sleep(SNAPSHOT_NOTED_S)
-            if etcd.returncode is not None:
-                return etcd.returncode
-        self._drop_survivor_marker()
-        return None
 
     def _drop_survivor_marker(self) -> None:
         with suppress(FileNotFoundError):

@@ -1,14 +1,19 @@
 """An operator's way out when two of etcd's three disks are lost: the third founds a cluster of one."""
 
+import shutil
+import tempfile
 from contextlib import aclosing
+from pathlib import Path
 
 from rollbook import tls
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.config import Config, ConfigError
 from rollbook.durable import write_private
+from rollbook.host.etcd_command import bootstrap_flags, standing_flags, version_of
 from rollbook.host.etcd_member import has_data, survivor_marker
 from rollbook.host.etcd_seats import Seats
-from rollbook.host.machine import claim_dir
+from rollbook.host.etcd_survivor import forget_the_others
+from rollbook.host.machine import claim_dir, find_etcd
 
 
 async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
@@ -17,7 +22,7 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
         raise ConfigError("rollbook runs no etcd for this cluster.")
     if not has_data(config, host):
         raise ConfigError(f"{config.host_dir(host)} has no etcd data. Run this on the host that has it.")
-    with claim_dir(config.host_dir(host), "rollbook node"):
+    with claim_dir(config.host_dir(host), "rollbook node") as lock:
         seats = Seats(config, host)
         async with aclosing(Peers(tls.for_etcd(config))) as peers:
             if await peers.those_in_quorum([*seats.others, *seats.elsewhere]):
@@ -34,4 +39,20 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
                 "nothing needs recovering, and with an empty one, this command can go ahead."
             )
         if accept_loss:
+            await _try_on_a_copy(config, host, lock)
             write_private(survivor_marker(config, host), b"")
+
+
+async def _try_on_a_copy(config: Config, host: str, lock: int) -> None:
+    """Only etcd can say whether its member had a vote yet. A try that fails spoils the data."""
+    program, home = find_etcd(), config.host_dir(host)
+    with tempfile.TemporaryDirectory(prefix="etcd.trial-", dir=home) as folder:
+        data = shutil.copytree(home / "etcd", Path(folder) / "etcd")
+        flags = bootstrap_flags("existing", {host: config.etcd_urls(host)[1]})
+        command = [program, *standing_flags(config, host, data, version_of(program)), *flags]
+        if await forget_the_others(config, command, data, lock) is not None:
+            raise ConfigError(
+                f"etcd cannot carry on alone from the disk of {host}: its member was still joining and had "
+                "no vote, or its data is damaged. Nothing was changed. Recover from another member's disk, "
+                "or load a checkpoint from an archive into a new cluster."
+            )
