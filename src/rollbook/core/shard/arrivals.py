@@ -1,0 +1,183 @@
+"""What becomes of a model request: a new call, a replay of an earlier one, a wait or a refusal."""
+
+from rollbook.core import commands, facts, limits
+from rollbook.core.call import (
+    ASKED_AGAIN,
+    UNCONFIRMED,
+    Call,
+    Incarnation,
+)
+from rollbook.core.commands import ABANDONED, Answer, Refused
+from rollbook.core.lineage import ENDING_BYTES
+from rollbook.core.shard import adoption, receipts, rolling
+from rollbook.core.shard.fates import Ruling
+from rollbook.core.shard.inference import evidence, parents
+from rollbook.core.shard.inference import stale_agents as survivors
+from rollbook.core.shard.inference.divergence import explainable
+from rollbook.core.shard.inference.repeats import (
+    Action,
+    Repeat,
+    find_repeat,
+    lacks,
+    outdated_by,
+    unseen_tries,
+    would_retry,
+)
+from rollbook.core.shard.state.rollout import DISPLACED, OVERTAKEN, Branch
+
+# Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
+_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
+
+
+def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answer:
+    request, attempt, retry = command.request, command.attempt, command.request.retry or 0
+    branch = entry.book.branch(request.rollout)
+    if attempt in branch.calls or attempt in branch.other_attempts:
+        return next_step(entry, request.rollout, attempt)
+    if branch.ended:
+        return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
+    parent = parents.find(entry.book, request.rollout, request.fingerprint)
+    if isinstance(parent, Refused):
+        return parent
+
+    replaces, evicted = None, False
+    index, equal = branch.indexed(), branch.equal_to(request)
+    roll = entry.book.summary.roll
+    arrived_in = rolling.epoch_of_arrival(entry.book, roll, request.rollout) if roll else command.epoch
+    epoch = max(arrived_in, entry.book.summary.open_epoch)
+    if request.receipts:
+        receipts.note(entry, request.rollout, request.receipts, epoch, entry.prove, parent.id)
+    was_open = branch.was_open(request.fingerprint.request, request.key)
+    expected = branch.awaits_retry(request)
+    repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
+    if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
+        return refusal
+    if refusal := _too_large(entry, request.rollout, index.step_bytes if index else 0, repeat):
+        return refusal
+    if repeat:
+        action, earlier, rivals = repeat
+        if action is Action.WAIT:
+            return commands.Wait()
+        if action is Action.OVERTAKEN:
+            if not request.key:
+                entry.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
+            return _OVERTAKEN
+        evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
+        entry.evict(
+            earlier,
+            "retried",
+            ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
+        )
+        for rival in filter(would_retry, rivals):
+            entry.evict(rival, "retried", commands.DISPLACED)
+            entry.add(facts.Orphaned(request.rollout, rival.id))
+        if action is Action.REPLACE:
+            replaces = earlier.id
+
+    if command.waited and entry.book.is_held(request.rollout):
+        # It was waiting for a send, and no hold is answered during one. So the snapshot has this request.
+        entry.add(facts.Joined(request.rollout, attempt))
+    fingerprint = request.fingerprint
+    quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
+    for used in parents.gone_on_from(branch, parent, quote):
+        evidence.note_use(entry, used, epoch)
+    if repeat and repeat.action is Action.REPLAY:
+        if not was_open:
+            evidence.note_replay(entry, branch, repeat.earlier, equal, epoch)
+        key = request.key or b""  # Or else the client with the old key could end this request.
+        entry.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
+        return next_step(entry, request.rollout, attempt)
+
+    for call in equal:
+        if call.state is UNCONFIRMED and not was_open and lacks(request, call):
+            entry.give_up(call, ASKED_AGAIN, epoch)
+    named = fingerprint.follows if parent.reason == "no_match" else None
+    if quoted := parent.id or named:
+        entry.prove(branch.calls[quoted], "quoted")
+    if not _is_listed(entry, request.rollout, epoch):
+        entry.add(facts.Began(request.rollout, epoch))
+    steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
+    entry.add(
+        facts.Arrived(
+            request.rollout,
+            attempt,
+            sender,
+            arrived_in,
+            fingerprint.request,
+            request.key,
+            parent,
+            replaces,
+            steps=steps if not index or explainable(branch) else steps[-ENDING_BYTES:],
+            quotes=named,
+            retry=retry,
+            quote=quote,
+            outdates=outdated_by(request, equal) if equal and not replaces else (),
+            stranger=survivors.is_stranger(entry.book, request, parent, quote),
+            clues=survivors.clues(entry.book, request),
+            came_back=expected and not replaces,
+            unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
+        )
+    )
+    branch = entry.book.branch(request.rollout)  # A new rollout has only now got one.
+    evidence.note_new_call(entry, branch, branch.calls[attempt], fingerprint, equal)
+    if command.in_pause:
+        entry.add(facts.Interrupted(request.rollout, attempt))
+    if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
+        entry.add(facts.Adopted(request.rollout, attempt, orphan.id))
+    return next_step(entry, request.rollout, attempt)
+
+
+def _is_listed(entry: Ruling, rollout: str, epoch: int) -> bool:
+    """Earlier releases noted that a rollout had begun, and listed it only once it had a row."""
+    known = entry.book.find(rollout)
+    begun = 0 < entry.book.branch(rollout).begun_in <= epoch
+    return begun and known is not None and known.number in entry.book.present.unended
+
+
+def unclaimed(entry: Ruling, rollout: str, attempt: str) -> Refused:
+    """The answer to an attempt that has lost its claim."""
+    became = entry.book.branch(rollout).other_attempts.get(attempt)
+    return _OVERTAKEN if became == OVERTAKEN else commands.DISPLACED if became == DISPLACED else ABANDONED
+
+
+def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
+    call = entry.claimed(rollout, attempt)
+    if not call:
+        return unclaimed(entry, rollout, attempt)
+    if call.stored:
+        return commands.Replay(call.stored)
+    unresolved = call.parent if call.parent.link == "unresolved" else None
+    adopts = adoption.source(entry.book, call) if call.adoption else None
+    return commands.Generate(basis(entry, call), unresolved, adopts)
+
+
+def basis(entry: Ruling, call: Call) -> bytes | None:
+    return entry.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
+
+
+def _too_large(entry: Ruling, rollout: str, step_bytes: int, repeat: Repeat | None) -> Refused | None:
+    """A call that fails leaves no row, but its steps are stored."""
+    size = step_bytes + (known.size if (known := entry.book.find(rollout)) else 0)
+    if size <= limits.ROLLOUT_SMALL_BYTES or (repeat and repeat.action in (Action.REPLAY, Action.WAIT)):
+        return None
+    if size <= entry.allowance():
+        return None
+    message = (
+        f"This rollout takes {size // limits.MIB} MiB of the ledger's disks, which is more than is "
+        "left for all the others. End it, or have the operator free or add space."
+    )
+    return Refused(503, "rollout_too_large", message)
+
+
+def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:
+    """A replay adds no call, and a retry that replaces an open call adds no open one."""
+    if repeat and repeat.action in (Action.REPLAY, Action.WAIT):
+        return None
+    swaps = bool(repeat and repeat.action is Action.REPLACE and repeat.earlier.claim)
+    if len(branch.calls) >= limits.ROLLOUT_CALLS + swaps * limits.ROLLOUT_OPEN_CALLS:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_CALLS} calls. Give each episode its own."
+        return Refused(400, "too_many_calls", message)
+    if open_calls >= limits.ROLLOUT_OPEN_CALLS and not swaps:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_OPEN_CALLS} open calls. Let some finish."
+        return Refused(503, "rollout_busy", message)
+    return None
