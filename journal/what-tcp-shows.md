@@ -52,6 +52,38 @@ because a client that pauses between calls is not in Linux's interactive mode.
 It costs three more sends a reply. It is a heuristic of one kernel, and a network card that merges segments may defeat
 it, so nothing relies on it: what is left is still cut off until a quote, replay or ack says otherwise.
 
+## Clients that stop early
+
+Those three bytes were a stream's framing. A loop that stops at `data: [DONE]`, or at `finish_reason`, is done before the last of them has
+been sent. It closes, the last byte draws a reset, and a reply that it used was `abandoned`: 49 and 67 of 600 calls in two runs, with 16 such
+clients on two cores. Every client of ours read to the end, so no test saw it.
+
+| Option | Verdict |
+| --- | --- |
+| Count a reply as taken once its content is acknowledged (argued) | A client that needs the last event, and loses it, raises and leaves a row |
+| Send the framing only after the content is acknowledged, as with a [trailer](keep-alives.md#delivery) (argued) | The same if the worker dies between the two, and every stream waits a round trip or a delayed acknowledgement |
+| **End a stream with one segment of 1,024 bytes**, after the two single bytes | Whoever has the content's last byte has all that follows. The verdict still rests on every byte |
+
+The size is fixed, so the sender needs to know nothing of dialects. A flight that the window cuts short never ends inside that tail. Under TLS a record
+is what comes whole, so the last record is made a full one and the single bytes stay last.
+
+Below are the replies never acknowledged, of 500 of 1 to 140 KB, with an MTU of 65,536 and then of 1,500. The layouts took turns on a busy machine.
+The first three clients stop 300 bytes before the end.
+
+| The last segments | Reads 64 KB, new or used connection | Reads 8 KB, new | Reads no byte more than it needs, used | Reads all and resets, used |
+| --- | --- | --- | --- | --- |
+| 1, 1, 1, as it was | 309 to 496 | 289, 468 | 499, 464 | 20, 113 |
+| **1, 1, 1,024** | 0 | 4, 0 | 368, 277 | 40, 108 |
+| 1, 1,024 | 0 | 4, 0 | 357, 210 | 233, 23 |
+| 1, 1, 1, 1,024 | 0 | 3, 0 | 399, 424 | 203, 251 |
+| 1,024 | 0 | 6, 0 | 124, 197 | 49, 69 |
+| 100, 100, 1, 1,024 | 0 | 3, 0 | 407, 462 | 20, 30 |
+| 600, 600, 1, 1,024 | 0 | 1, 0 | 459, 375 | 406, 351 |
+
+We hoped that two equal segments would lower the client's estimate of a full one, and so force an acknowledgement. No layout does that reliably, so we kept the one
+nearest to the old. What is left is a client that closes with bytes unread in its kernel, which sends a reset and no acknowledgement. That is the
+same on the wire as a reset just before the tail came. The call is unconfirmed until a quote, replay or ack settles it.
+
 ## No room
 
 A client that stops reading a large reply is not silent: it acknowledges what it has and offers no more room. Nothing is

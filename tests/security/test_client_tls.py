@@ -140,3 +140,17 @@ async def test_a_client_that_stalls_tls_has_left_at_its_refusal(client, server, 
     half_a_key_update(client, server)
     server.write(b"refusal")
     assert server.is_closing()
+
+
+@secured
+async def test_the_end_of_a_reply_is_not_divided_between_two_records(client, server, above):
+    """A client that stopped at the end of the first would close before the second had come."""
+    reply, whole, got = ClientSocket(server), bytes(2**14 - 7) + b"content" + b"framing", b""
+    assert reply.write(whole, lease())
+    sending = asyncio.create_task(settled(reply))
+    while b"content" not in got:
+        got += await asyncio.to_thread(client.recv, 2**16)  # One record each time.
+    assert got == whole
+    client.close()
+    assert not (await sending).unacknowledged
+    reply.release(reset=False)

@@ -13,6 +13,7 @@ from typing import Any, cast
 
 HANDSHAKE_S = 30.0
 _READ_BYTES = 2**16
+_RECORD_BYTES = 2**14
 _HANDSHAKE_RECORD = 0x16
 _HINT = b"This port speaks HTTPS. Use an https:// URL.\n"
 _NOT_TLS = b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(_HINT) + _HINT
@@ -36,11 +37,15 @@ class ClientTls(asyncio.Transport, asyncio.Protocol):
     def seal(self, data: bytes | bytearray | memoryview) -> bytes:
         """The ciphertext, which must be the next bytes that are sent. A close adds nothing after it.
 
+        Its last record is a full one if it can be, so that a client which can read the end has all of it.
         There is none if the client has left TLS in a state that takes no data, which ends the connection.
         """
         self._ends_with_reply = True
+        whole = memoryview(data)
         try:
-            self._tls.write(data)
+            if len(whole) > _RECORD_BYTES:
+                self._tls.write(whole[:-_RECORD_BYTES])
+            self._tls.write(whole[-_RECORD_BYTES:])
         except ssl.SSLError:
             self.tcp.abort()
             return b""
