@@ -16,6 +16,7 @@ if TYPE_CHECKING:
         Sample,
         TimelineEnded,
         Unavailable,
+        UnprovenWarning,
     )
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "Sample",
     "TimelineEnded",
     "Unavailable",
+    "UnprovenWarning",
 ]
 
 

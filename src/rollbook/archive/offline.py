@@ -29,8 +29,8 @@ class Offline:
             assert isinstance(page, commands.CallPage)
             yield [replace(row, data=self._rows[row.id]) for row in page.items]
 
-    async def outlines(self) -> AsyncIterator[list[Outline]]:
-        async for page in self._pages(commands.ListOutlines(self._scope)):
+    async def outlines(self, *, train_unproven: bool = False) -> AsyncIterator[list[Outline]]:
+        async for page in self._pages(commands.ListOutlines(self._scope, train_unproven=train_unproven)):
             assert isinstance(page, commands.OutlinePage)
             yield page.items
 

@@ -39,6 +39,9 @@ def export(
         ),
     ] = None,
     finished: Annotated[bool, Option("--finished", help="Only the samples of finished rollouts.")] = False,
+    unproven: Annotated[
+        Literal["mask", "train"], Option(help="What to do with replies that nothing proves an agent used.")
+    ] = "mask",
     calls: Annotated[bool, Option("--calls", help="A row for each call, in place of the samples.")] = False,
     force: Annotated[bool, Option("--force", help="Replace FILE if it exists.")] = False,
     as_json: Json = False,
@@ -55,6 +58,8 @@ def export(
         fail(f"The name {file} must end in .parquet or .jsonl, which sets the format.", Exit.USAGE)
     if finished and calls:
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
+    if unproven == "train" and calls:
+        fail("--unproven changes samples, so it does not go with --calls.", Exit.USAGE)
     if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
     exists = f"{file} exists. Choose another name, or add --force to replace a file."
@@ -80,7 +85,11 @@ def export(
             every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
             listed = partial(every, reply=True, tokens=True)
             samples = partial(book.all_samples, checkpoint=checkpoint)
-        rows = map(files.call_row, listed()) if calls else files.sample_rows(samples(state=state))
+        rows = (
+            map(files.call_row, listed())
+            if calls
+            else files.sample_rows(samples(state=state, unproven=unproven))
+        )
         schema = files.CALLS if calls else files.SAMPLES
         progress = _Progress("calls" if calls else "samples")
         try:

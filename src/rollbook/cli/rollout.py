@@ -1,23 +1,38 @@
-"""`rollbook rollout finish`, `cancel`, `ack` and `abandon`: the trainer's word on a rollout."""
+"""`rollbook rollout finish`, `cancel`, `ack` and `abandon`, which are the trainer's word, and `key`."""
 
+import warnings
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
 
+import rollbook
 from rollbook.cli.checkpoint import STEP_TIMEOUT_S, metadata_in
 from rollbook.cli.connect import Json, Target, with_target
 from rollbook.cli.output import plain, print_json
 
 if TYPE_CHECKING:
-    from rollbook.client import Rollout
+    from rollbook.client import Ended, Rollout
 
 app = typer.Typer(no_args_is_help=True, help="End a rollout, look into one, or delete ended ones.")
 
 Id = Annotated[str, Argument(metavar="ID", help="The rollout.")]
 LastCall = Annotated[
-    str | None, Option(metavar="CALL", help="The `id` of the last reply that the agent read.")
+    str | None,
+    Option(
+        metavar="CALL",
+        help="The `id` of the last reply that the agent read, or `latest` if the agent exited by itself.",
+        show_default="its last reply is not trained on",
+    ),
 ]
+Used = Annotated[
+    list[str] | None,
+    Option(metavar="CALL", help="Another reply that the agent used. May be repeated.", show_default=False),
+]
+OneAgent = Annotated[
+    bool, Option("--one-agent", help="Each old agent was gone before a copy went on from its snapshot.")
+]
+Life = Annotated[int, Option(min=1, help="The rollout's life. Each rewind adds one.")]
 Timeline = Annotated[
     int | None, Option(min=1, help="Fail if a restore has ended this timeline.", show_default="present")
 ]
@@ -29,8 +44,11 @@ def finish(
     target: Target,
     rollout: Id,
     last_call: LastCall = None,
+    used: Used = None,
+    one_agent: OneAgent = False,
     metadata: Annotated[str, Option(metavar="JSON", help="Stored with it, such as the reward.")] = "{}",
     timeline: Timeline = None,
+    life: Life = 1,
     as_json: Json = False,
 ) -> None:
     """End a rollout as complete.
@@ -40,14 +58,33 @@ def finish(
       rollbook rollout finish task-7 --dir run --last-call "$CALL" --metadata '{"reward": 1}' --timeline 1
     """
     value = metadata_in(metadata)
-    with target.connect(as_json) as book:
-        _print(book.finish(rollout, last_call=last_call, metadata=value, timeline=timeline), as_json)
+    with (
+        target.connect(as_json) as book,
+        warnings.catch_warnings(action="ignore", category=rollbook.UnprovenWarning),
+    ):
+        ended = book.finish(
+            rollout,
+            last_call=last_call,
+            used=used,
+            one_agent=one_agent,
+            metadata=value,
+            timeline=timeline,
+            life=life,
+        )
+        _print_ended(ended, as_json)
 
 
 @app.command()
 @with_target(STEP_TIMEOUT_S)
 def cancel(
-    target: Target, rollout: Id, last_call: LastCall = None, timeline: Timeline = None, as_json: Json = False
+    target: Target,
+    rollout: Id,
+    last_call: LastCall = None,
+    used: Used = None,
+    one_agent: OneAgent = False,
+    timeline: Timeline = None,
+    life: Life = 1,
+    as_json: Json = False,
 ) -> None:
     """Give a rollout up. Its later calls get 410.
 
@@ -56,7 +93,10 @@ def cancel(
       rollbook rollout cancel task-7 --dir run --last-call "$CALL" --timeline 1
     """
     with target.connect(as_json) as book:
-        _print(book.cancel(rollout, last_call=last_call, timeline=timeline), as_json)
+        ended = book.cancel(
+            rollout, last_call=last_call, used=used, one_agent=one_agent, timeline=timeline, life=life
+        )
+        _print_ended(ended, as_json)
 
 
 @app.command()
@@ -66,21 +106,24 @@ def ack(
     rollout: Id,
     call: Annotated[str, Argument(metavar="CALL", help="The `id` in a reply.")],
     timeline: Timeline = None,
+    life: Life = 1,
     as_json: Json = False,
 ) -> None:
-    """Declare that the agent has read a reply.
+    """Declare that the agent has used a reply.
 
     \b
     Example:
       rollbook rollout ack task-7 "$CALL" --dir run
     """
     with target.connect(as_json) as book:
-        _print(book.ack(rollout, call, timeline=timeline), as_json)
+        _print(book.ack(rollout, call, timeline=timeline, life=life), as_json)
 
 
 @app.command()
 @with_target(STEP_TIMEOUT_S)
-def abandon(target: Target, rollout: Id, timeline: Timeline = None, as_json: Json = False) -> None:
+def abandon(
+    target: Target, rollout: Id, timeline: Timeline = None, life: Life = 1, as_json: Json = False
+) -> None:
     """Declare that a rollout's unsent and in-doubt calls reached no agent. It may go on.
 
     \b
@@ -88,11 +131,41 @@ def abandon(target: Target, rollout: Id, timeline: Timeline = None, as_json: Jso
       rollbook rollout abandon task-7 --dir run
     """
     with target.connect(as_json) as book:
-        _print(book.abandon(rollout, timeline=timeline), as_json)
+        _print(book.abandon(rollout, timeline=timeline, life=life), as_json)
 
 
-def _print(rollout: "Rollout", as_json: bool) -> None:
+@app.command()
+@with_target(STEP_TIMEOUT_S)
+def key(
+    target: Target,
+    rollout: Id,
+    timeline: Annotated[
+        int | None, Option(min=1, help="The agent's timeline.", show_default="present")
+    ] = None,
+    life: Life = 1,
+    as_json: Json = False,
+) -> None:
+    """Print a new API key for one agent of a rollout.
+
+    \b
+    Example:
+      rollbook rollout key task-7 --dir run
+    """
+    with target.connect(as_json) as book:
+        made = book.key(rollout, timeline=timeline or book.timeline(), life=life)
+        if as_json:
+            print_json({"rollout": rollout, "key": made})
+        else:
+            print(made)
+
+
+def _print_ended(ended: "Ended", as_json: bool) -> None:
+    masked = f", with {ended.unproven} of {ended.replies} replies unproven and not trained on"
+    _print(ended, as_json, masked if ended.unproven else "")
+
+
+def _print(rollout: "Rollout", as_json: bool, remark: str = "") -> None:
     if as_json:
         print_json(rollout.as_json())
     else:
-        print(f"{plain(rollout.rollout)}: {rollout.state}")
+        print(f"{plain(rollout.rollout)}: {rollout.state}{remark}")

@@ -11,7 +11,7 @@ import msgspec
 from rollbook.archive.files import Archive
 from rollbook.archive.offline import Offline
 from rollbook.client import Call, Sample
-from rollbook.client.samples import Completer
+from rollbook.client.samples import Completer, Unproven
 from rollbook.core.errors import ApiError
 from rollbook.server.control_api.forms import rows_json
 from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
@@ -24,9 +24,12 @@ def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
     return map(Call.from_json, _lines(pages))
 
 
-def saved_samples(archive: Archive, name: str | None, state: Literal["finished"] | None) -> Iterator[Sample]:
+def saved_samples(
+    archive: Archive, name: str | None, state: Literal["finished"] | None, unproven: Unproven
+) -> Iterator[Sample]:
     offline = _open(archive, name)
-    pages = sample_lines(offline, offline.outlines(), None, SamplesQuery(state=state, brief=True), {})
+    query = SamplesQuery(state=state, brief=True, unproven=unproven)
+    pages = sample_lines(offline, offline.outlines(train_unproven=query.train_unproven), None, query, {})
     return map(Completer(), map(Sample.from_json, _lines(pages)))
 
 

@@ -10,6 +10,7 @@ from rollbook.client.errors import (
     RollbookError,
     TimelineEnded,
     Unavailable,
+    UnprovenWarning,
 )
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
@@ -18,6 +19,7 @@ from rollbook.client.records import (
     Checkpoint,
     CheckpointRollout,
     Deletion,
+    Ended,
     Engines,
     Hold,
     Rollout,
@@ -39,6 +41,7 @@ __all__ = [
     "CheckpointRefused",
     "CheckpointRollout",
     "Deletion",
+    "Ended",
     "EndedRollout",
     "Engines",
     "Explanation",
@@ -58,5 +61,6 @@ __all__ = [
     "Unavailable",
     "UnconfirmedCall",
     "UncutRollout",
+    "UnprovenWarning",
     "Verification",
 ]

@@ -41,6 +41,10 @@ class IncompleteListing(RollbookError):
     """A listing broke off. The rows that it gave are not the whole list."""
 
 
+class UnprovenWarning(UserWarning):
+    """Over half of a finished rollout's replies lack proof, and so are not trained on."""
+
+
 class CheckpointRefused(RollbookError):
     """A step of a checkpoint did not reach its state. `checkpoint` is where that name stands now."""
 

@@ -32,6 +32,8 @@ class Timeline:
         self.homes: Homes = ()
         """They come with the timeline. The first `glance` fixes them, so that a rollout keeps its worker."""
         self.named_urls: Sequence[str] = ()
+        self._cluster_id, self._may_have_moved = "", False
+        """A later timeline may be that of a cluster which has replaced a lost one."""
 
     @property
     def used(self) -> bool:
@@ -47,7 +49,10 @@ class Timeline:
     def named(self, timeline: int | None) -> None:
         """A program that names a later timeline has heard of the restore."""
         if timeline is not None and timeline > (self.number or 0):
-            self.number = timeline
+            self.enter(timeline)
+
+    def enter(self, timeline: int) -> None:
+        self.number, self._may_have_moved = timeline, True
 
     async def resolve(self, transport: Transport, given: int | None = None) -> int:
         """The timeline for one request and all of its retries."""
@@ -62,6 +67,7 @@ class Timeline:
         _, answer = await transport.request("GET", "/v1/timeline")
         present = parse(Present, answer)
         self._told, self.named_urls = present.homes, present.named
+        self._cluster_id, self._may_have_moved = present.cluster, False
         if self.number is None:
             since, age_s = self._blind_since, present.age_s
             restored = since is not None and age_s is not None and age_s < time.time() - since
@@ -74,11 +80,25 @@ class Timeline:
         URLs and keys are given out even while the cluster is down, so this tries briefly. An answer that
         comes later says whether the run has been restored since.
         """
-        if self._told is None and not 0 <= time.time() - self._missed_at < GLANCE_AGAIN_S:
-            try:
-                run_apart(self._ask(Transport(cluster, min(timeout_s, GLANCE_S))))
-            except RollbookError:
-                self._missed_at = time.time()
-                self._blind_since = self._blind_since or self._missed_at
+        if self._told is None:
+            self._try_briefly(cluster, timeout_s)
         if not self._glanced:  # Another thread may have given out a URL meanwhile.
             self.homes, self._glanced = cluster.usable(self._told or ()), True
+
+    def cluster_id(self, cluster: Cluster, timeout_s: float, *, needed: bool) -> str:
+        """Empty if no worker has ever answered, unless it is `needed`."""
+        if needed and not self._cluster_id:
+            run_apart(self._ask(Transport(cluster, timeout_s)))
+        self.glance(cluster, timeout_s)
+        if self._may_have_moved:
+            self._try_briefly(cluster, timeout_s)
+        return self._cluster_id
+
+    def _try_briefly(self, cluster: Cluster, timeout_s: float) -> None:
+        if 0 <= time.time() - self._missed_at < GLANCE_AGAIN_S:
+            return
+        try:
+            run_apart(self._ask(Transport(cluster, min(timeout_s, GLANCE_S))))
+        except RollbookError:
+            self._missed_at = time.time()
+            self._blind_since = self._blind_since or self._missed_at

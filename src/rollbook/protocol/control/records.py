@@ -13,10 +13,15 @@ from rollbook.protocol.waiting import every
 
 
 async def declare(shards: Shards, word: commands.Declare) -> str:
-    """Returns the rollout's state. In a pause, the word acts at once but belongs to the next epoch."""
+    """Returns the rollout's state."""
+    return (await tell(shards, word)).state
+
+
+async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
+    """In a pause, the word acts at once but belongs to the next epoch."""
     answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
     assert isinstance(answer, commands.Declared)
-    return answer.state
+    return answer
 
 
 async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:

@@ -41,7 +41,8 @@ async def timeline(request: Request) -> dict[str, Any]:
     age_s = began and max(request.worker.process.unix_time() - began, 0)
     sites, hosts = config.sites() | view.run.sites, [each.favourite for each in view.placements]
     homes = [config.worker_urls(host, sites[host]) if host in sites else [] for host in hosts]
-    return {"timeline": present, "age_s": age_s, "homes": homes, "named": config.named_urls()}
+    where = {"homes": homes, "named": config.named_urls()}
+    return {"cluster": view.run.cluster, "timeline": present, "age_s": age_s} | where
 
 
 async def _present_timeline(request: Request) -> int:

@@ -49,6 +49,14 @@ class SamplesQuery(Query):
     brief: Annotated[
         bool, Meta(description="Only a rollout's first sample need have its `metadata` and `left_out`.")
     ] = False
+    unproven: Annotated[
+        Literal["mask", "train"],
+        Meta(description="With `train`, replies that lack proof are trained on too."),
+    ] = "mask"
+
+    @property
+    def train_unproven(self) -> bool:
+        return self.unproven == "train"
 
 
 class RunSamplesQuery(SamplesQuery):
