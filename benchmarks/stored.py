@@ -54,7 +54,7 @@ async def measure(directory: Path, turns: int, group: int) -> None:
             if not turn:
                 sizes.append(await stored())
         for episode in episodes:
-            await AsyncRollbook(load.url, load.token).finish(episode.rollout)
+            await AsyncRollbook(load.url, load.token).finish(episode.rollout, last_call=episode.parent)
         first, whole = sizes[1] - sizes[0], await stored() - sizes[0]
     finally:
         await cluster.stop()

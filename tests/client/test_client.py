@@ -238,7 +238,7 @@ def test_a_number_that_json_lacks_is_refused_and_not_stored_as_null(worker, numb
     only = worker(checkpoint("prepared"), checkpoint("aborted"))
     book = Rollbook(only.url, TOKEN)
     with pytest.raises(ValueError, match="infinity or NaN"):
-        book.finish("r", metadata={"reward": number})
+        book.finish("r", last_call=None, metadata={"reward": number})
     with pytest.raises(ValueError, match="infinity or NaN"), book.checkpoint("step", metadata=[number]):
         pass
     assert [path.rpartition("/")[2] for path, _ in only.requests] == ["prepare", "abort"]
@@ -246,7 +246,7 @@ def test_a_number_that_json_lacks_is_refused_and_not_stored_as_null(worker, numb
 
 def test_metadata_may_hold_json_that_is_already_encoded(worker):
     only = worker({"rollout": "r", "state": "finished"})
-    Rollbook(only.url, TOKEN).finish("r", metadata={"trace": msgspec.Raw(b'{"a": [1]}')})
+    Rollbook(only.url, TOKEN).finish("r", last_call=None, metadata={"trace": msgspec.Raw(b'{"a": [1]}')})
     assert only.requests[0][1]["metadata"] == {"trace": {"a": [1]}}
 
 
@@ -259,7 +259,9 @@ def test_a_block_whose_metadata_is_set_to_none_commits_null(worker):
 
 def test_numpy_values_are_sent_as_numbers(worker):
     only = worker({"rollout": "r", "state": "finished"})
-    Rollbook(only.url, TOKEN).finish("r", metadata={"reward": np.mean([1, 0]), np.int64(2): np.arange(2)})
+    Rollbook(only.url, TOKEN).finish(
+        "r", last_call=None, metadata={"reward": np.mean([1, 0]), np.int64(2): np.arange(2)}
+    )
     assert only.requests[0][1]["metadata"] == {"reward": 0.5, "2": [0, 1]}
 
 
@@ -320,7 +322,7 @@ def timelines_named(worker):
 @pytest.mark.parametrize(
     "ask",
     [
-        lambda book, **named: book.finish("r", **named),
+        lambda book, **named: book.finish("r", last_call=None, **named),
         lambda book, **named: book.cancel("r", **named),
         lambda book, **named: book.ack("r", "c1", **named),
         lambda book, **named: book.abandon("r", **named),
@@ -387,7 +389,7 @@ def test_only_its_own_program_moves_a_client_to_a_later_timeline(worker, step, a
 async def test_a_retry_keeps_its_timeline_though_the_client_has_moved_on(worker):
     only = worker(NOT_NOW)
     book = AsyncRollbook(only.url, TOKEN)
-    finishing = asyncio.create_task(book.finish("r"))
+    finishing = asyncio.create_task(book.finish("r", last_call=None))
     await asyncio.to_thread(until, lambda: only.requests, "the first try")
     book.enter_timeline(4)
     tries = len(only.requests)
@@ -641,7 +643,7 @@ def test_a_client_that_missed_its_timeline_learns_whether_a_restore_came_since(w
     book.base_url("r")
     only.timeline, only.more = 3, {"age_s": age_s}
     book.status()
-    book.finish("r")
+    book.finish("r", last_call=None)
     assert only.requests[-1][1]["timeline"] == sent
 
 

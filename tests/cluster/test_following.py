@@ -61,8 +61,9 @@ def test_packed_samples_are_those_that_the_json_gives(scene):
     twin = agent.snapshot()
     twin.messages[-1] = {"role": "user", "content": "Try another way."}
     book.set_weights("second")
-    agent.delivered(), agent.turn(), twin.turn(), agent.turn()
-    book.finish(agent.rollout, metadata={"reward": 0.5, "note": "é\n"})
+    agent.delivered()
+    used = agent.turn(), twin.turn(), agent.turn()
+    book.finish(agent.rollout, used=used, metadata={"reward": 0.5, "note": "é\n"})
     checkpoint, path = scene.checkpoint().take().name, f"/v1/rollouts/{agent.rollout}/samples"
 
     expected = from_json(scene.cluster, path)

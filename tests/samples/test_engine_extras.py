@@ -15,8 +15,7 @@ def test_each_branch_has_the_experts_of_its_own_tokens(engine, tmp_path):
         agent.turn()
         twin = agent.snapshot()
         twin.messages[-1] = {"role": "user", "content": "Try another way."}
-        agent.turn(), twin.turn(), agent.turn()
-        book.finish(agent.rollout)
+        book.finish(agent.rollout, used=[agent.turn(), twin.turn(), agent.turn()])
         [ended] = book.follow(wait=False, routed_experts=True)
         assert len(ended.samples) == 2
         for sample in ended.samples:
