@@ -25,7 +25,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from uuid import uuid4
 
-from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, stub
+from rollbook import AsyncRollbook, RequestRejected, stub
 
 AGENT = Path(__file__).with_name("shell_agent.py")
 SNAPSHOT_S = 0.1
@@ -73,7 +73,7 @@ class Trainer:
     def __init__(self, cluster: Path, work: Path, agents: int, at_once: int, latency: float, crash: bool):
         self.book = AsyncRollbook.from_dir(cluster)
         self.work, self.archive = work.absolute(), work.absolute() / "archive"
-        self.work.mkdir(parents=True, exist_ok=True)
+        self.archive.mkdir(parents=True, exist_ok=True)
         self.agents, self.at_once, self.latency_s, self.crash = agents, at_once, latency, crash
         self.state = State(waiting=list(range(2 * agents)))
         self.sandboxes: dict[str, Sandbox] = {}
@@ -82,12 +82,7 @@ class Trainer:
 
     async def run(self):
         async with asyncio.TaskGroup() as self.jobs:
-            if (self.work / "restore-point").exists():
-                await self.restore((self.work / "restore-point").read_text())
-            else:  # Before any agent starts, so that a restore can undo whatever they do.
-                await self.abort_leftovers()
-                await self.roll()
-            self.timeline = await self.book.timeline()
+            await self.resume()
             rolling = self.jobs.create_task(self.keep_rolling())
             await self.learn()
             self.has_learned.set()
@@ -95,13 +90,6 @@ class Trainer:
                 rolling.cancel()
         assert sorted(self.state.learned) == list(range(2 * self.agents))
         print(f"learned from {len(self.state.learned)} tasks, and every sample matched its agent's files")
-
-    async def abort_leftovers(self):
-        """A trainer that was killed in a checkpoint leaves it open, and that refuses all others."""
-        for each in [each async for each in self.book.checkpoints(metadata=False)]:
-            if each.state in ("preparing", "prepared", "rolling"):
-                with contextlib.suppress(CheckpointRefused):  # Its commit was on its way.
-                    await self.book.abort(each.name, epoch=each.epoch)
 
     async def keep_rolling(self):
         await self.has_learned.wait()
@@ -125,26 +113,23 @@ class Trainer:
             await roll.each(snapshot, at_once=self.at_once)
             if crash:
                 die()
-        await self.book.save(roll.name, self.archive)
-        (self.work / "restore-point.new").write_text(roll.name)
-        (self.work / "restore-point.new").replace(self.work / "restore-point")
+        await self.book.save(roll.name, self.archive)  # With the cluster's own archive, use `wait_saved`.
         print(
             f"{roll.name}: {roll.committed.progress}, {roll.committed.counts.held} replies held", flush=True
         )
 
-    async def restore(self, name):
+    async def resume(self):
         """The old agents have exited with their trainer, and the timeline in their URLs would stop them."""
-        elsewhere = name not in [each.name async for each in self.book.checkpoints(metadata=False)]
-        if elsewhere:
-            await self.book.load(name, self.archive, whole=True)
-        self.timeline = await self.book.restore(name)
-        saved = await self.book.get_checkpoint(name)
+        resumed = await self.book.resume(self.archive, prefix="roll-")
+        self.timeline, saved = resumed.timeline, resumed.checkpoint
+        if not saved:
+            return
         self.state = state = State(**saved.metadata)
-        listed = {each.rollout async for each in self.book.checkpoint_rollouts(name)}
+        listed = {each.rollout async for each in self.book.checkpoint_rollouts(saved.name)}
         ended = {each.rollout for each in await self.unread_endings()}
         for rollout in state.running.keys() - ended:  # One that is not listed had made no call.
             self.launch(rollout, saved.snapshots[rollout] if rollout in listed else None)
-        print(f"restored {name}{' from the archive' * elsewhere}, and {len(listed)} agents", flush=True)
+        print(f"restored {saved.name} from the {resumed.source}, and {len(listed)} agents", flush=True)
 
     async def unread_endings(self):
         try:

@@ -4,13 +4,14 @@
     uv run examples/training_loop.py run --crash-in-step 2    # Dies of SIGKILL, with calls under way.
     uv run examples/training_loop.py run                      # Restores the last checkpoint, and finishes.
 
+If the cluster has an `--archive`, the second run may be on a new one, given the same `snapshots` folder.
+
 Its last line is the same as that of a run that never crashed, even with `--fail-snapshots 2`. The agent's
 tool, the reward and the weights are toys. Every use of rollbook is what a real trainer would write.
 """
 
 import argparse
 import asyncio
-import contextlib
 import hashlib
 import json
 import os
@@ -21,7 +22,7 @@ from pathlib import Path
 import numpy as np
 from openai import AsyncOpenAI
 
-from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected
+from rollbook import AsyncRollbook, CheckpointRefused, NotSaved, RequestRejected
 
 STEPS, GROUPS, GROUP_SIZE, TURNS = 3, 2, 4, 4
 
@@ -54,7 +55,7 @@ class Trainer:
         self.progress = asyncio.Condition()
 
     async def run(self):
-        await self.start_or_restore()
+        await self.resume()
         state = self.state
         while state.step <= STEPS:
             await self.book.set_weights(state.step)
@@ -71,26 +72,13 @@ class Trainer:
                 await self.book.delete_rollouts([each.rollout for each in ended])
         print(f"weights {state.weights:.9f}, samples {state.digest[:16]}")
 
-    async def abort_leftovers(self):
-        """A trainer that was killed in a checkpoint leaves it open, and that refuses all others."""
-        for each in [each async for each in self.book.checkpoints(metadata=False)]:
-            if each.state in ("preparing", "prepared", "rolling"):
-                with contextlib.suppress(CheckpointRefused):  # Its commit was on its way.
-                    await self.book.abort(each.name, epoch=each.epoch)
-
-    async def start_or_restore(self):
-        await self.abort_leftovers()
-        committed = [  # One that an operator took has nothing of the trainer's.
-            each
-            async for each in self.book.checkpoints()
-            if each.state == "committed" and "snapshot" in each.metadata
-        ]
-        if not committed:
-            await self.checkpoint("start")
-            return
+    async def resume(self):
         # The cluster knows which checkpoint committed. A snapshot on disk may be that of one that did not.
-        last = committed[-1]
-        self.timeline = await self.book.restore(last.name)
+        resumed = await self.book.resume(prefix="step-")  # An operator's has nothing of the trainer's.
+        self.timeline, last = resumed.timeline, resumed.checkpoint
+        self.archived = (await self.book.status()).archive is not None
+        if not last:
+            return
         saved = json.loads((self.snapshots / last.metadata["snapshot"]).read_text())
         self.state = State(**saved["trainer"])
         # The restore has cancelled those without a snapshot. One that had made no call starts again.
@@ -114,7 +102,7 @@ class Trainer:
 
     async def checkpoint(self, name):
         self.snapshots.mkdir(exist_ok=True)
-        async with self.book.checkpoint(name, on_doubt="keep") as attempt:
+        async with self.book.checkpoint(name, on_doubt="keep", wait_saved=self.archived) as attempt:
             # No reply reaches any agent inside this block, so the snapshots and the ledger agree.
             agents = dict(list(self.agents.items())[self.fail_snapshots :])
             attempt.without = [rollout for rollout in self.state.tasks if rollout not in agents]
@@ -136,8 +124,8 @@ class Trainer:
         try:
             # A committed name cannot be prepared again, and a restored run repeats its step.
             await self.checkpoint(f"step-{self.state.step}.{self.timeline}")
-        except CheckpointRefused as refusal:
-            print(refusal)  # The run goes on, and the checkpoint before this one is still good.
+        except (CheckpointRefused, NotSaved) as failure:
+            print(failure)  # The run goes on, and the checkpoint before this one is still good.
         if self.state.step == self.crash_in_step:
             await self.turns_taken(0.9)
             print("crashing", flush=True)

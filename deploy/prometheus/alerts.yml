@@ -124,6 +124,22 @@ groups:
           summary: "Checkpoints are not reaching the archive."
           description: "Look for rollbook.archive.autosave in the log of the first host."
 
+      - alert: RollbookSaveFailed
+        expr: max by (job) (rollbook_cluster_saves_failed) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A committed checkpoint cannot be saved, and would be lost with the cluster."
+          description: "`rollbook status` says why."
+
+      - alert: RollbookNotResumed
+        expr: max by (job) (rollbook_cluster_unresumed) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is new beside a used or unreadable archive, and serves no call."
+          description: "Start the trainer, or run `rollbook checkpoint resume`."
+
       - alert: RollbookCallsInDoubt
         expr: max by (job) (rollbook_cluster_calls_in_doubt) > 0
         for: 2m

@@ -216,6 +216,32 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
 
+  - name: RollbookSaveFailed fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_saves_failed{job="rollbook", instance="a"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookSaveFailed", alertstate="firing", job="rollbook", severity="critical"}'}]}
+  - name: RollbookSaveFailed stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_saves_failed{job="rollbook", instance="a"}', values: 0x39 1 0x19}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
+  - name: RollbookNotResumed fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_unresumed{job="rollbook", instance="a"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookNotResumed", alertstate="firing", job="rollbook", severity="critical"}'}]}
+  - name: RollbookNotResumed stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_unresumed{job="rollbook", instance="a"}', values: 0x39 1 0x19}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
   - name: RollbookCallsInDoubt fires
     interval: 1m
     input_series:

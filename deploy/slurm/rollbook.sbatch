@@ -9,9 +9,11 @@
 #SBATCH --cpus-per-task=6
 # The cluster survives the loss of a node, so the job should too.
 #SBATCH --no-kill
+# A preempted job starts again, and its trainer's `resume` finds the last checkpoint in the archive.
+#SBATCH --requeue
 set -euo pipefail
 
-shared=$(realpath -m "$1") upstream=$2
+shared=$(realpath -e "$1") upstream=$2
 shift 2
 
 # Each allocation has other nodes and empty disks, so each is a new cluster. Only the archive is carried over.
@@ -21,6 +23,7 @@ export ROLLBOOK_CONFIG=$shared/$job/rollbook.toml
 rollbook init --config "$ROLLBOOK_CONFIG" --dir "$data" --upstream "$upstream" --port "${PORT:-8400}" \
     --host "$(scontrol show hostnames | paste -sd,)" >/dev/null
 sed -i '1i archive = "../archive"' "$ROLLBOOK_CONFIG"
+mkdir -p "$shared/archive"
 
 # Slurm's name for a node need not be its hostname.
 on_each_node=(srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --label --no-kill --kill-on-bad-exit=0 --wait=0
@@ -37,8 +40,9 @@ stop() {
 }
 trap stop EXIT
 
+# Beside a used archive, `status` has a problem until the trainer resumes. So this waits only for the ledger.
 deadline=$((SECONDS + 120))
-until rollbook status >/dev/null 2>&1; do
+until grep -Eq '^ledger +([1-9][0-9]*) of \1 ' <(rollbook status 2>&1); do
     ((SECONDS < deadline)) || { rollbook status; break; }
     sleep 1
 done

@@ -20,3 +20,7 @@ and a live mark would hold up every roll (`test_so_are_those_whose_marks_were_de
 **Not chosen.** Sparing only finished rollouts, or marking an ending's metadata, would still delete the kept ones that were stopped, had failed or had ended before the checkpoint.
 
 **Test.** `tests/trainers/test_runner.py`, from `test_a_later_job_deletes_nothing_that_an_earlier_one_kept` on.
+
+**Later.** Those marks were ended rollouts, which is just what a user of `keep_rollouts` deletes, so a killed job's could still be lost. So there is now also one aborted checkpoint under the first job's
+prefix, which holds no rows. That job's next sweep lists all that it finds in `_rollbook-kept`, and then deletes the mark. A committed checkpoint would have kept every rollout's bytes.
+A first try dropped the old marks, but no archive carries an aborted checkpoint.

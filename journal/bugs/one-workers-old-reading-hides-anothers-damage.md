@@ -14,6 +14,9 @@ A worker that meets damage also tells all others before it goes on, so that its 
 
 **Cost.** Each damaged part costs a message to every worker, and up to 3 s if one is silent. One more question to each worker for each checkpoint that was slow to read. Where helpers read, the slowest decides.
 
-**What is left.** The word is only in memory. A worker that could not be told misses it if all that knew have since restarted or are silent. `archive verify` tells no worker. A save or a load counts only under the same location, give or take a last slash.
+That word was only in memory. A worker that could not be told missed it if all that knew had since restarted, and `archive verify` told nobody. So whoever meets damage now also leaves an
+empty file for it in the archive's `damaged/`, and a kept result counts only while the marks of its files are as they were when it began. Telling stays, for a host whose mount has turned read-only.
 
-**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading`, `test_so_does_damage_that_a_transfer_meets` and `test_damage_is_remembered_though_those_that_met_it_restart`.
+**What is left.** Damage that nobody has met, or that only `archive verify` met where it may not write.
+
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading`, `test_so_does_damage_that_a_transfer_meets`, `test_so_does_damage_that_another_process_met_and_told_nobody_of` and `test_damage_is_remembered_though_those_that_met_it_restart`.

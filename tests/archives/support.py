@@ -1,9 +1,31 @@
+import fcntl
 import json
+import os
+import signal
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
+from rollbook import Rollbook
 from tests.support.cluster import ROLLBOOK
 from tests.support.scene import Checkpoint
+
+
+def create(location):
+    """A bucket's prefix needs no creating."""
+    if not str(location).startswith("s3://"):
+        Path(location).mkdir()
+    return location
+
+
+def client(scene):
+    return Rollbook.from_dir(scene.cluster.dir)
+
+
+def checkpoint(book, name, **options):
+    with book.checkpoint(name, **options) as attempt:
+        pass
+    return attempt.committed
 
 
 def save(checkpoint, location):
@@ -44,6 +66,17 @@ def rot(file):
     data = bytearray(file.read_bytes())
     data[len(data) // 2] ^= 1
     file.write_bytes(data)
+
+
+@contextmanager
+def unopenable(file):
+    lease = os.open(file, os.O_RDONLY)
+    fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+    fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Whoever opens the file waits.
+    try:
+        yield
+    finally:
+        os.close(lease)
 
 
 def rollbook(*arguments, code=0):

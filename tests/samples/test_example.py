@@ -43,10 +43,10 @@ def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
         assert train(cluster, "--keep-all", "--crash-in-step=2", status=-signal.SIGKILL)[-1] == "crashing"
         assert (
             train(cluster, "--keep-all", "--crash-in-step=3", status=-signal.SIGKILL)[0]
-            == "restored step-2.1 as timeline 2"
+            == "restored step-2.2 as timeline 3"
         )
         lines = train(cluster, "--keep-all")
-        assert (lines[0], lines[-1]) == ("restored step-3.2 as timeline 3", result)
+        assert (lines[0], lines[-1]) == ("restored step-3.3 as timeline 4", result)
         assert samples(cluster) == expected
 
     with running_cluster(tmp_path / "deleting", workers=1) as cluster:
@@ -55,7 +55,7 @@ def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
         assert samples(cluster) == []
         kept = [each.name for each in Rollbook.from_dir(cluster.dir).checkpoints()]
         assert kept == sorted(file.stem for file in (cluster.dir / "snapshots").iterdir())
-        assert kept == ["step-2.2", "step-3.2"]
+        assert kept == ["step-2.3", "step-3.3"]
 
     with running_cluster(tmp_path / "unsnapped", workers=1) as cluster:
         options = "--crash-in-step=2", f"--fail-snapshots={ROLLOUTS - 1}"
@@ -77,14 +77,14 @@ def test_it_resumes_after_the_recipe_for_a_full_disk_and_from_an_archive(tmp_pat
         book = Rollbook.from_dir(cluster.dir)
         train(cluster, "--keep-all", "--crash-in-step=2", status=-signal.SIGKILL)
         subprocess.run(["sh", "-ec", recipe], cwd=tmp_path, env=path, check=True, timeout=60)
-        assert [each.name for each in book.checkpoints()] == ["start", "step-2.1"]
+        assert [each.name for each in book.checkpoints()] == ["step-2.2"]
         with book.checkpoint("an-operators"):
             pass
-        book.save("step-2.1", tmp_path / "archive")
-        book.delete_checkpoints(["step-2.1"])
-        book.load("step-2.1", tmp_path / "archive")
+        book.save("step-2.2", tmp_path / "archive")
+        book.delete_checkpoints(["step-2.2"])
+        book.load("step-2.2", tmp_path / "archive")
         lines = train(cluster)
-        assert (lines[0], lines[-1]) == ("restored step-2.1 as timeline 2", result)
+        assert (lines[0], lines[-1]) == ("restored step-2.2 as timeline 3", result)
 
 
 def test_it_starts_after_a_trainer_that_died_in_its_first_checkpoint(tmp_path):

@@ -52,7 +52,5 @@ def test_it_starts_after_a_kill_in_its_first_roll_and_after_one_that_follows_a_l
         Rollbook.from_dir(cluster.dir).open("a-dead-trainers")
         train(cluster, work, "--crash", status=-signal.SIGKILL)
     with running_cluster(tmp_path / "second", hosts=1, workers=1) as cluster:
-        book, name = Rollbook.from_dir(cluster.dir), (work / "restore-point").read_text()
-        book.load(name, work / "archive")
-        book.restore(name)
+        assert Rollbook.from_dir(cluster.dir).resume(work / "archive").source == "archive"
         assert train(cluster, work)[-1].startswith("learned from 12 tasks")

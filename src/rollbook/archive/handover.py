@@ -6,7 +6,8 @@ from rollbook.archive.archivist import Archivist
 from rollbook.archive.custody import find_saved
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
-from rollbook.archive.parts import FindSaved, Moved, SaveWhole, Whole
+from rollbook.archive.newest import find_newest
+from rollbook.archive.parts import FindNewest, FindSaved, Moved, SaveWhole, Whole
 from rollbook.protocol.messages import Reply
 from rollbook.protocol.workers.worker import Worker
 
@@ -18,6 +19,8 @@ def errand_runner(worker: Worker) -> Callable[[bytes], Awaitable[Reply]]:
 async def _do_whole(worker: Worker, job: Whole) -> Moved:
     if isinstance(job, FindSaved):
         return await find_saved(worker.process.view.run, job, errands=Errands(worker))
+    if isinstance(job, FindNewest):
+        return await find_newest(job)
     if isinstance(job, SaveWhole):
         return await Archivist(worker).save_here(job.checkpoint, job.location)
     return await Loader(worker).do(job)

@@ -4,10 +4,11 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Set
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
 from rollbook.archive.files import DAMAGE, Archive, Manifest, Part
+from rollbook.archive.stores import Entry
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 
@@ -17,6 +18,7 @@ UNREAD = "archive_unread"
 _KEPT_S = 86_400
 """How long a reading that outlasted its request counts. It is more than the time between two checkpoints."""
 _STUCK_S = 15
+_MARKS = "damaged"
 
 Tell = Callable[[str, Set[str]], Awaitable[None]]
 """Tells every worker of damage in these files of that archive."""
@@ -27,6 +29,8 @@ class _Reading(NamedTuple):
     task: asyncio.Task[None]
     since: float
     """No part of it was read before this."""
+    marks: dict[str, Entry]
+    """The archive's marks of damage in its files, as they were then."""
 
     @property
     def is_sound(self) -> bool:
@@ -105,14 +109,29 @@ def note_damage(location: str, files: Set[str]) -> None:
 
 @asynccontextmanager
 async def noting_damage(location: str, read: Part | Manifest, tell: Tell | None) -> AsyncIterator[None]:
-    """For whatever reads the part, or the manifest's metadata."""
+    """For whatever reads the part, or the manifest's metadata.
+
+    It marks the files in the archive, for workers that cannot be told. Telling serves if that is read-only.
+    """
     try:
         yield
     except DAMAGE:
         note_damage(location, files := _files_of(read))
         if tell:
             await tell(location, files)
+        with suppress(ApiError):
+            for file in files:
+                await Archive(location).store.write(_mark(file), b"")
         raise
+
+
+def _mark(file: str) -> str:
+    return f"{_MARKS}/{file.partition('/')[2]}"
+
+
+async def _marks(archive: Archive, manifest: Manifest) -> dict[str, Entry]:
+    found = await archive.store.entries(_MARKS)
+    return {mark: found[mark] for mark in found.keys() & map(_mark, manifest.files)}
 
 
 def damage_met(location: str) -> dict[str, float]:
@@ -141,19 +160,20 @@ async def read_back(
 
     A part that has been read after `since` is not read again.
     At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result,
-    unless that one asks `afresh`.
+    unless that one asks `afresh`, or damage has been marked since.
     """
     await archive.require_files(manifest)
     reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
     unread = ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
-    if afresh and key in reader.readings:
+    marks = await _marks(archive, manifest)
+    if key in reader.readings and (afresh or marks != reader.readings[key].marks):
         if not reader.readings[key].task.done():
             raise unread
         del reader.readings[key]
     if own := key not in reader.readings:
         task = asyncio.create_task(reader.read(archive, manifest, since, tell))
-        reader.readings[key] = _Reading(manifest, task, since)
-    _, reading, read_since = reader.readings[key]
+        reader.readings[key] = _Reading(manifest, task, since, marks)
+    _, reading, read_since, _ = reader.readings[key]
 
     def forget() -> None:
         if key in reader.readings and reader.readings[key].task is reading:

@@ -79,6 +79,12 @@ def open_store(location: str) -> Store:
     return Directory(Path(path))
 
 
+async def require_directory(store: Store) -> None:
+    """A missing directory lists as empty, since a save creates it. A missing bucket fails by itself."""
+    if isinstance(store, Directory):
+        await store.require()
+
+
 class BadBlock(ApiError):
     """The file may be damaged. A mount that has failed can say the same."""
 
@@ -134,12 +140,17 @@ class Directory:
         return await self._do(name, read)
 
     async def size(self, name: str) -> int:
+        return await self._glance(name, lambda path: found.st_size if (found := paths.status(path)) else 0)
+
+    async def require(self) -> None:
+        if not await self._glance("", paths.is_directory):
+            raise unusable(self._root, "there is no such directory. Mount it, or create it for a new run")
+
+    async def _glance(self, name: str, look: Callable[[Path], T]) -> T:
         """Every job begins with this, so a mount that hangs shows here."""
         try:
             async with asyncio.timeout(RETRY_S):
-                return await self._do(
-                    name, lambda path: found.st_size if (found := paths.status(path)) else 0
-                )
+                return await self._do(name, look)
         except TimeoutError:
             raise unusable(self._root / name, f"it has not answered in {RETRY_S} s") from None
 

@@ -71,6 +71,10 @@ async def _is_under_way(store: Store, kind: str) -> bool:
     return found
 
 
+async def is_saving(store: Store) -> bool:
+    return await _is_under_way(store, "save")
+
+
 async def others_are_saving(store: Store) -> bool:
     """It takes a turn, since only a marker of its own can show that another has lapsed."""
     async with turn(store, "save") as mine:

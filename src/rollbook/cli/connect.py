@@ -42,6 +42,7 @@ class Exit(IntEnum):
     REFUSED = 3
     UNKNOWN = 4
     DEGRADED = 5
+    NOT_SAVED = 6
 
 
 def fail(message: object, code: Exit) -> NoReturn:
@@ -66,15 +67,19 @@ class Target:
 
         While the block lasts, stderr says what it is `doing`. None is for a command that shows progress.
         """
-        from rollbook.client import CheckpointRefused, IncompleteListing, RollbookError, Unavailable
+        from rollbook.client import CheckpointRefused, IncompleteListing, NotSaved, RollbookError, Unavailable
 
         try:
             with working(doing):
-                yield self._client()
+                yield _in_timeline(self._client())
         except CheckpointRefused as refusal:
             if as_json:
                 print_json(refusal.checkpoint.as_json())
             fail(refusal, Exit.REFUSED)
+        except NotSaved as unsaved:
+            if as_json:
+                print_json(unsaved.checkpoint.as_json())
+            fail(unsaved, Exit.NOT_SAVED)
         except (Unavailable, IncompleteListing) as error:
             fail(error, Exit.UNKNOWN)
         except RollbookError as error:
@@ -109,6 +114,15 @@ class Target:
         if not (token := os.environ.get("ROLLBOOK_TOKEN")):
             raise ValueError("With a URL, set ROLLBOOK_TOKEN to the cluster's token.")
         return Rollbook(urls, token, timeout_s=self.timeout_s, ca=os.environ.get("ROLLBOOK_CA"))
+
+
+def _in_timeline(book: "Rollbook") -> "Rollbook":
+    """Each command is a new client, so only its script can say which timeline it works in."""
+    if named := os.environ.get("ROLLBOOK_TIMELINE"):
+        if not named.isdecimal() or not int(named):
+            raise ValueError(f"ROLLBOOK_TIMELINE must be a timeline's number, not {named!r}.")
+        book.enter_timeline(int(named))
+    return book
 
 
 def path_in(variable: str) -> Path | None:

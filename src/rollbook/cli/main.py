@@ -48,6 +48,7 @@ app = typer.Typer(
       3  the checkpoint was refused
       4  no whole answer came, so the outcome is unknown: ask again
       5  the cluster answers, but has a problem
+      6  the checkpoint is committed, but not in the archive
     """,
     no_args_is_help=True,
     add_completion=False,
@@ -96,6 +97,7 @@ checkpoint.app.command()(rolling.hold)
 checkpoint.app.command()(rolling.release)
 checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
+checkpoint.app.command()(archive.resume)
 checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(rollout.app, name="rollout")
 rollout.app.command("delete")(delete.rollouts)

@@ -7,7 +7,15 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.checkpoint import STEP_TIMEOUT_S, Epoch, Name, metadata_in, print_checkpoint, print_fields
+from rollbook.cli.checkpoint import (
+    STEP_TIMEOUT_S,
+    Epoch,
+    Name,
+    WaitSaved,
+    metadata_in,
+    print_checkpoint,
+    print_fields,
+)
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import print_json
 
@@ -39,6 +47,7 @@ def roll(
     over: Annotated[float, Option(min=0, metavar="SECONDS", help="Spread the snapshots over this long.")] = 0,
     limit: Limit = 600,
     on_doubt: OnDoubt = "refuse",
+    wait_saved: WaitSaved = False,
     as_json: Json = False,
 ) -> None:
     """Take a rolling checkpoint: hold, snapshot and release each rollout while the others run, and commit.
@@ -54,7 +63,10 @@ def roll(
         lines = _output(snapshot, rollout).strip().splitlines()
         return lines[-1] if lines else None
 
-    with target.connect(as_json) as book, book.rolling(name, limit_s=limit, on_doubt=on_doubt) as rolling:
+    with (
+        target.connect(as_json) as book,
+        book.rolling(name, limit_s=limit, on_doubt=on_doubt, wait_saved=wait_saved) as rolling,
+    ):
         if first:
             try:
                 rolling.metadata = metadata_in(_output(first).strip() or "{}", "--first")

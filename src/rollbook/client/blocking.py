@@ -130,6 +130,7 @@ class Rollbook(ClientBase):
     commit = _blocking(AsyncRollbook.commit)
     abort = _blocking(AsyncRollbook.abort)
     restore = _blocking(AsyncRollbook.restore)
+    resume = _blocking(AsyncRollbook.resume)
     timeline = _blocking(AsyncRollbook.timeline)
     save = _blocking(AsyncRollbook.save)
     load = _blocking(AsyncRollbook.load)

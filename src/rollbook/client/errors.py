@@ -45,6 +45,22 @@ class UnprovenWarning(UserWarning):
     """Over half of a finished rollout's replies lack proof, and so are not trained on."""
 
 
+class NotSaved(RollbookError):
+    """The checkpoint is committed, and the cluster's archive lacks it."""
+
+    def __init__(self, checkpoint: Checkpoint, code: str, message: str) -> None:
+        super().__init__(checkpoint, code, message)
+        self.checkpoint = checkpoint
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return (
+            f"Checkpoint {self.checkpoint.name!r} is committed, but not saved: {self.message} ({self.code})\n"
+            "Keep its snapshots and those of the last saved one. Commit it again to wait for another try."
+        )
+
+
 class CheckpointRefused(RollbookError):
     """A step of a checkpoint did not reach its state. `checkpoint` is where that name stands now."""
 
@@ -81,6 +97,8 @@ class CheckpointRefused(RollbookError):
             lines.append(f"Rollouts in doubt: {', '.join(found.doubted[:10])}{more}.")
         lines.append(
             "The last committed checkpoint is still the restore point: "
-            "keep its snapshots, and discard any taken for this attempt. The name may be prepared again."
+            "keep its snapshots, and discard any taken for this attempt."
+            + " The name may be prepared again."
+            * (found.reason != "name_taken")
         )
         return "\n".join(lines)

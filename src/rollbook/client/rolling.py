@@ -60,10 +60,15 @@ class Roll(Attempt):
         metadata: Any = None,
         limit_s: float = ROLL_LIMIT_S,
         on_doubt: "OnDoubt" = "refuse",
+        wait_saved: bool = False,
         opened: Checkpoint | None = None,
     ) -> None:
         super().__init__(
-            book, name, {} if metadata is None else metadata, {"limit_s": math.inf if opened else limit_s}
+            book,
+            name,
+            {} if metadata is None else metadata,
+            {"limit_s": math.inf if opened else limit_s},
+            wait_saved=wait_saved,
         )
         self._on_doubt: OnDoubt = on_doubt
         self.snapshots: dict[str, str | None] = {}
@@ -93,6 +98,7 @@ class Roll(Attempt):
             without=self.without,
             snapshots={rollout: each for rollout, each in self.snapshots.items() if rollout not in without},
             on_doubt=self._on_doubt,
+            wait_saved=self._wait_saved,
         )
 
     async def each(

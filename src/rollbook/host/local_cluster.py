@@ -152,14 +152,20 @@ class _Cluster:
             for index in range(self._config.workers):
                 while node.returncode is None and await listens(self._config.http_endpoint(name, index)):
                     waited = time.monotonic() - started
-                    if self._hurried or waited > DRAIN_S:
+                    if self._hurried or (waited > DRAIN_S and not await self._is_saving(name, index)):
                         for each in nodes.values():
                             send(each, signal.SIGUSR2)
                         return
                     if waited > 1 and not said:
                         said = True
-                        self._say("Waiting for open calls to finish. Ctrl-C again stops at once.")
+                        self._say("Waiting for open calls and saves to finish. Ctrl-C again stops at once.")
                     await asyncio.sleep(POLL_S / 2)
+
+    async def _is_saving(self, host: str, worker: int) -> bool:
+        if not self._config.archive:
+            return False
+        async with readiness(self._config) as ready:
+            return await ready.is_saving(self._config.worker_urls(host)[worker])
 
     async def _run_part(self, part: _Part) -> None:
         """A part that dies stays dead."""

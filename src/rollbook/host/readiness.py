@@ -4,6 +4,7 @@ import asyncio
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from typing import Any
 
 import aiohttp
 
@@ -31,14 +32,25 @@ class Readiness:
                 return await self._on_its_way_out(host)
         return True
 
+    async def is_saving(self, url: str) -> bool:
+        """Whether that worker says that a checkpoint is on its way to the archive, and has not failed."""
+        archive = (await self._get(f"{url}/v1/status")).get("archive")
+        return bool(archive and archive["saving"] and archive["failed"].keys().isdisjoint(archive["saving"]))
+
     async def _on_its_way_out(self, host: str) -> bool:
         """Such a host is never healthy."""
-        url, key = self._config.worker_urls(host)[0], {"Authorization": f"Bearer {self._config.token}"}
+        hosts = (await self._get(f"{self._config.worker_urls(host)[0]}/v1/hosts")).get("hosts", ())
+        states = {each["name"]: each["state"] for each in hosts}
+        return bool(states) and states.get(host) != "active"
+
+    async def _get(self, url: str) -> Any:
+        """Empty if no answer came."""
         with suppress(aiohttp.ClientError, TimeoutError):
-            async with self._session.get(f"{url}/v1/hosts", headers=key) as response:
-                states = {h["name"]: h["state"] for h in (await response.json()).get("hosts", ())}
-                return bool(states) and states.get(host) != "active"
-        return False
+            async with self._session.get(
+                url, headers={"Authorization": f"Bearer {self._config.token}"}
+            ) as response:
+                return await response.json()
+        return {}
 
 
 @asynccontextmanager

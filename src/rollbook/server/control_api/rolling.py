@@ -5,6 +5,7 @@ from typing import Any
 
 from aiohttp import web
 
+from rollbook.archive.setting import has_name
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import ROLL_OVER, HoldOutcome, Released, Uncut
 from rollbook.core.request import checked_name
@@ -17,7 +18,8 @@ async def begin(request: Request) -> Checkpoint:
     body = await request.body(forms.Open)
     roller = await request.roller(body.timeline)
     versions = await lookout.weight_versions() if (lookout := request.worker.lookout) else ()
-    return await roller.open(request.checkpoint, body.limit_s, body.request_id, versions)
+    archived = await has_name(request.config.archive, request.checkpoint)
+    return await roller.open(request.checkpoint, body.limit_s, body.request_id, versions, archived=archived)
 
 
 async def hold(request: Request) -> dict[str, Any]:

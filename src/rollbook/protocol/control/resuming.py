@@ -1,0 +1,109 @@
+"""A resume: choose a checkpoint, load it if need be, and leave the timeline as a restore does.
+
+It may be repeated on any worker, even at the same time.
+"""
+
+from typing import NamedTuple, Protocol
+
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.obeyed import Guard
+from rollbook.core.cluster.resuming import Archived, choose
+from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
+from rollbook.core.errors import ApiError
+from rollbook.protocol.control import restoring
+from rollbook.protocol.process import Process
+from rollbook.protocol.workers.shard_client import Ledger
+
+
+class Saves(Protocol):
+    """The archive that a resume names."""
+
+    async def newest(self, prefix: str) -> Archived: ...
+
+    async def load(self, name: str, timeline: int) -> Checkpoint: ...
+
+
+class Resumed(NamedTuple):
+    source: Source
+    timeline: int
+    checkpoint: Checkpoint | None
+
+
+async def resume(
+    process: Process,
+    ledger: Ledger,
+    timeline: int,
+    request_id: str,
+    saves: Saves | None = None,
+    prefix: str = "",
+    *,
+    fresh: bool = False,
+) -> Resumed:
+    """Returns once no worker can take a call into `timeline`. With `fresh`, no checkpoint is chosen."""
+    view, guard = process.view, Guard("restore *", request_id, request_id)
+    try:
+        guard.require((await view.read(timeline=timeline)).run)
+        archived = None if fresh else await saves.newest(prefix) if saves else Archived()
+        while view.run.timeline == timeline:
+            await _try(process, ledger, timeline, guard, saves, archived, prefix)
+    except ApiError as error:
+        await restoring.note_refusal(view, guard, error, timeline)
+        if (await view.read()).run.timeline <= timeline:
+            raise
+    if not (origin := view.run.resume_of(request_id, timeline)):  # This try's, or another's.
+        raise barrier.timeline_ended(view.run.timeline, timeline)
+    await restoring.make_known(process, ledger)
+    assert origin.resumed
+    return Resumed(origin.resumed, origin.timeline, await _base(process, origin))
+
+
+async def _try(
+    process: Process,
+    ledger: Ledger,
+    timeline: int,
+    guard: Guard,
+    saves: Saves | None,
+    archived: Archived | None,
+    prefix: str,
+) -> None:
+    """It stays in the timeline if a checkpoint is committed, loaded or deleted between choice and restore."""
+    view = process.view
+
+    async def choice() -> tuple[Run, Source, Checkpoint | None]:
+        run = (await view.read(timeline=timeline)).run
+        return (
+            (run, *choose(run, await view.checkpoints(), archived, prefix))
+            if archived
+            else (run, "fresh", None)
+        )
+
+    chosen_in, source, checkpoint = await choice()
+    if saves and checkpoint and source == "archive":
+        checkpoint = await saves.load(checkpoint.name, timeline)
+        chosen_in, source, _ = await choice()
+        if source != "archive":
+            return
+    if checkpoint:
+        await restoring.require_intact(ledger, checkpoint)
+
+    def write(run: Run, stored: Checkpoint | None) -> Change | None:
+        if checkpoint:
+            restoring.require_kept(checkpoint, stored)
+        guard.require(run)
+        if (run.kept, run.committed_at) != (chosen_in.kept, chosen_in.committed_at):
+            return None
+        if checkpoint:
+            return barrier.restore(run, checkpoint, guard.request_id, process.unix_time(), source)
+        return barrier.start_afresh(run, guard.request_id, process.unix_time(), beside_archive=bool(saves))
+
+    await view.update(write, checkpoint.name if checkpoint else None, timeline=timeline)
+
+
+async def _base(process: Process, origin: Origin) -> Checkpoint | None:
+    """A repeat may come after its deletion, and then gets only what names it."""
+    if origin.resumed == "fresh":
+        return None
+    stored = (await process.view.read(origin.name)).stored
+    if stored and stored.scope == origin.base:
+        return stored
+    return Checkpoint(origin.name, "committed", origin.base.epoch, origin.committed_in, metadata=b"null")
