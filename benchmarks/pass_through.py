@@ -17,6 +17,8 @@ async def make_app(upstream: str, *, cuts_ids: bool = False) -> web.Application:
             text = await answer.read()
         if cuts_ids and (start := text.find(b'"prompt_token_ids":[')) >= 0:
             text = text[:start] + b'"prompt_token_ids":[' + text[text.index(b"]", start) :]
+        if cuts_ids and (start := text.find(b'"logprobs":{"content":[')) >= 0:
+            text = text[:start] + b'"logprobs":null' + text[text.index(b"}]}", start) + 3 :]
         return web.Response(body=text, status=answer.status)
 
     app = web.Application(client_max_size=64 << 20)

@@ -2,15 +2,21 @@
 
     python benchmarks/plain_proxy.py serve 8400 http://127.0.0.1:9000/v1      # in place of each worker
     python benchmarks/plain_proxy.py load tenfold --urls http://a:8400 ... --part 0 6  # for the agents
+    python benchmarks/plain_proxy.py cost --rollouts 2500   # all of it here, for the stub's and agents' CPU
 
-The proxy asks the model for token ids and leaves them out of its reply, as rollbook does. No call streams,
-and no client gives up. Each machine prints the figures of its own agents, for the second half of the run.
+The proxy asks the model for token ids and logprobs, and leaves them out of its reply, as rollbook does. No
+call streams, and no client gives up. Each machine prints its own agents' figures for the run's second half.
 """
 
 import argparse
 import asyncio
+import os
+import subprocess
+import sys
 import tempfile
 import time
+from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 import uvloop
@@ -18,6 +24,8 @@ from aiohttp import web
 from msgspec.structs import replace
 from pass_through import make_app
 
+from rollbook.drill import processes
+from rollbook.drill.cluster import free_ports
 from rollbook.drill.figures import Spread
 from rollbook.drill.record import Attempt, read
 from rollbook.drill.scale.figures import added_s
@@ -33,8 +41,10 @@ async def load(options: argparse.Namespace, directory: str) -> None:
     setup = Setup("plain", 7, 0, profile, options.urls, "none", 1, directory, 0, parts * each)
     async with open_fleet(setup, range(part * each, (part + 1) * each)) as fleet:
         await fleet.start(within_s=profile.cycle_s)
-        await asyncio.sleep(options.seconds)
-        until = time.time()
+        await asyncio.sleep(options.seconds / 2)
+        before = cpu_s()
+        await asyncio.sleep(options.seconds / 2)
+        until, used = time.time(), cpu_s() - before
         await asyncio.sleep(profile.cycle_s)
     events = (event for path in Path(directory).glob("clients-*") for event in read(path))
     timed = [e for e in events if isinstance(e, Attempt) and until - options.seconds / 2 < e.sent < until]
@@ -43,6 +53,25 @@ async def load(options: argparse.Namespace, directory: str) -> None:
     print(
         f"{added.count} calls, {errors} errors, added {1000 * added.p50:.1f} ms, p99 {1000 * added.p99:.1f}"
     )
+    costs = (f"{kind} {1000 * used[kind] / len(timed):.2f}" for kind in ("stub", "generator") if used[kind])
+    print(f"{2 * len(timed) / options.seconds:.0f} calls/s, CPU ms a call: {', '.join(costs)}")
+
+
+def cpu_s() -> Counter[str]:
+    return sum((Counter({each.kind: each.cpu_s}) for each in processes.family(os.getpid())), Counter())
+
+
+def cost(options: argparse.Namespace, directory: str) -> None:
+    """One process of the stub and one of agents, with three proxies between them."""
+    stub, *ports = range(first := free_ports(4), first + 4)
+    commands = [[__file__, "serve", str(port), f"http://127.0.0.1:{stub}/v1"] for port in ports]
+    with ExitStack() as stack:
+        for words in ["-m", "rollbook", "stub", f"--port={stub}"], *commands:
+            started = subprocess.Popen([sys.executable, *words], stdout=subprocess.DEVNULL)
+            stack.callback(stack.enter_context(started).kill)
+        time.sleep(2)
+        options.urls = [f"http://127.0.0.1:{port}" for port in ports]
+        asyncio.run(load(options, directory))
 
 
 if __name__ == "__main__":
@@ -59,10 +88,14 @@ if __name__ == "__main__":
     add("--processes", type=int, default=6)
     add("--rollouts", type=int)
     add("--seconds", type=float, default=40)
+    alone = commands.add_parser("cost")
+    alone.add_argument("--rollouts", type=int, default=2500)
+    alone.add_argument("--seconds", type=float, default=30)
+    alone.set_defaults(plan="tenfold", part=(0, 1), processes=1)
     given = parser.parse_args()
     if given.command == "serve":
         app, loop = make_app(given.upstream, cuts_ids=True), uvloop.new_event_loop()
         web.run_app(app, host=given.listen, port=given.port, access_log=None, backlog=8192, loop=loop)
     else:
         with tempfile.TemporaryDirectory(prefix="rollbook-plain-") as folder:
-            asyncio.run(load(given, folder))
+            cost(given, folder) if given.command == "cost" else asyncio.run(load(given, folder))

@@ -6,15 +6,14 @@ import uuid
 from base64 import b64encode
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache
 from typing import Any
 
 import msgspec
 
+from rollbook.stub.logprobs import entries
 from rollbook.stub.model import Request
 from rollbook.stub.vocabulary import Sampled, Toy, Vocabulary
 
-CONTEXT_TOKENS = 2**22
 _LAYERS, _TOP_K, _EXPERTS = 3, 2, 61
 _CLOCK = uuid.uuid4().hex[:8]
 """Names this stub, with the processes that it forks, so that a reader can tell whose clock a time is from."""
@@ -60,7 +59,9 @@ class Engine:
                 "completion_tokens": tokens,
             },
         }
-        prompt = msgspec.Raw(sampled.prompt) if request.return_token_ids else None
+        prompt = sampled.prompt if request.return_token_ids else None
+        if isinstance(prompt, bytes):
+            prompt = msgspec.Raw(prompt)
         token_ids = sampled.token_ids if request.return_token_ids else None
         edges = (0, tokens) if versions[0] == versions[1] else (0, tokens // 2, tokens)
         spans = [
@@ -97,28 +98,17 @@ class Engine:
                 "content": message["content"] or "",
                 "reasoning_content": message.pop("reasoning", None),
             }
-        entries = [
-            _Logprob(token, logprob, numbers)
-            for (token, numbers), logprob in zip(map(_spelled, sampled.pieces), sampled.logprobs, strict=True)
-        ]
-        if request.return_tokens_as_token_ids:
-            for entry, token in zip(entries, sampled.token_ids, strict=True):
-                entry.token = f"token_id:{token}"
-        logprobs = {"content": entries} if request.logprobs else None
+        logprobs = {"content": _entries(request, sampled)} if request.logprobs else None
         ending = _plain_ending(sampled) if request.input_ids else sampled.finish_reason
         return {"message": message, "logprobs": logprobs, "finish_reason": ending}
 
 
-class _Logprob(msgspec.Struct, gc=False):
-    token: str
-    logprob: float
-    bytes: msgspec.Raw
-    top_logprobs: tuple[()] = ()
-
-
-@lru_cache(4096)
-def _spelled(piece: bytes) -> tuple[str, msgspec.Raw]:
-    return piece.decode(), msgspec.Raw(msgspec.json.encode([*piece]))
+def _entries(request: Request, sampled: Sampled) -> msgspec.Raw:
+    if request.return_tokens_as_token_ids:
+        text = entries(sampled.pieces, sampled.logprobs, sampled.token_ids)
+    else:
+        text = sampled.entries or entries(sampled.pieces, sampled.logprobs)
+    return msgspec.Raw(b"[%b]" % text[:-1])
 
 
 def _text(request: Request, sampled: Sampled) -> dict[str, Any]:
@@ -135,7 +125,7 @@ def _plain_ending(sampled: Sampled) -> str:
 
 
 def _experts(sampled: Sampled, start: int) -> list[int]:
-    rows = routed_experts(msgspec.json.decode(sampled.prompt) + sampled.token_ids)
+    rows = routed_experts(sampled.prompt_ids() + sampled.token_ids)
     return [expert for row in rows[start:] for expert in row]
 
 

@@ -3,23 +3,24 @@
 import hashlib
 import math
 import random
-import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from statistics import NormalDist
 from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta, Struct
 
-from rollbook.stub import template
+from rollbook.stub import outline, template
+from rollbook.stub.logprobs import draw_logprobs
+from rollbook.stub.outline import PATTERN, Outline
 from rollbook.stub.script import Reply, Script
-from rollbook.stub.template import END, TOKEN_BYTES, Function, Message, ToolCall
+from rollbook.stub.template import END, TOKEN_BYTES, WORDS, Function, Message, ToolCall
 
+CONTEXT_TOKENS = 2**22
 MAX_REPLY_TOKENS = 1_000_000
 _Z_P99 = NormalDist().inv_cdf(0.99)
-# Three letters and a space: one token a word.
-_WORDS = [f"{a}{b}{c}" for a in "bcdfghjklmnprstvw" for b in "aeiou" for c in "bdgklmnprstx"]
 _DRAW_WORDS = 4
 _ARGUMENT_OF_TYPE: dict[str, Any] = {"integer": 1, "number": 0.5, "boolean": True, "array": [], "object": {}}
 
@@ -35,9 +36,10 @@ class Steering(Struct, frozen=True, forbid_unknown_fields=True):
     status: Annotated[int, Meta(ge=200, le=599)] = 200
     finish_reason: str | None = None
     vary: bool | None = None
+    outline: Annotated[str, Meta(pattern=PATTERN)] | None = None
 
 
-class Request(Struct):
+class Request(Struct, dict=True):
     """A chat completion has `messages`, and a text completion has `prompt`."""
 
     messages: list[Message] = []
@@ -64,6 +66,13 @@ class Request(Struct):
     def __post_init__(self) -> None:
         if bool(self.messages) == bool(self.prompt):
             raise ValueError("Expected either `messages` or `prompt`, of length >= 1")
+        if self.outline and self.outline.tokens > CONTEXT_TOKENS:
+            raise ValueError(f"This model's maximum context length is {CONTEXT_TOKENS} tokens.")
+
+    @cached_property
+    def outline(self) -> Outline | None:
+        """It stands for the messages and the tools."""
+        return Outline(self.stub.outline) if self.messages and self.stub and self.stub.outline else None
 
 
 @dataclass(frozen=True)
@@ -90,8 +99,14 @@ class Generation:
     logprobs: list[float]
     """Each is exact in a 32-bit float, like an engine's."""
     latency_s: float
-    rendered_prompt: bytes
+    prompt: bytes | Outline
     rendered_reply: bytes
+    entries: bytes
+    """Of the logprobs, if they were made beforehand."""
+
+    @property
+    def rendered_prompt(self) -> bytes:
+        return self.prompt if isinstance(self.prompt, bytes) else self.prompt.rendered()
 
     @property
     def prompt_token_ids(self) -> list[int]:
@@ -118,13 +133,14 @@ class Model:
         if not isinstance(request, Request):
             request = msgspec.convert(request, Request)
         steering = request.stub or Steering()
-        prompt = template.render_prompt(request.messages, request.tools)
-        digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else prompt).hexdigest()
+        prompt = request.outline or template.render_prompt(request.messages, request.tools)
+        read = prompt if isinstance(prompt, bytes) else prompt.text
+        digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else read).hexdigest()
         rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
         latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
         if draw is None:
             varies = self.vary if steering.vary is None else steering.vary
-            draw = " ".join(random.SystemRandom().choices(_WORDS, k=_DRAW_WORDS * varies))
+            draw = " ".join(random.SystemRandom().choices(WORDS, k=_DRAW_WORDS * varies))
         if draw:
             rng.seed(f"{rng.getrandbits(64)}/{draw}")
 
@@ -137,20 +153,26 @@ class Model:
             message, finish_reason = Message("assistant", text), "length"
             generated = template.render_body(message)
 
-        token_ids = template.encode(generated)
+        wire = _wire_form(message)
+        if request.outline:
+            generated, logprobs, entries = outline.tokens_of_reply(wire, limit)
+        else:
+            logprobs, entries = draw_logprobs(rng, len(generated) // TOKEN_BYTES), b""
         return Generation(
-            message=_wire_form(message),
+            message=wire,
             finish_reason=steering.finish_reason or finish_reason,
-            token_ids=token_ids,
-            logprobs=draw_logprobs(rng, len(token_ids)),
+            token_ids=template.encode(generated),
+            logprobs=logprobs,
             latency_s=latency_s if steering.latency_s is None else steering.latency_s,
-            rendered_prompt=prompt,
+            prompt=prompt,
             rendered_reply=generated,
+            entries=entries,
         )
 
     def _compose(self, request: Request, steering: Steering, rng: random.Random, draw: str) -> Message:
         tokens = steering.tokens or min(max(2, round(self.tokens.draw(rng))), MAX_REPLY_TOKENS)
-        text = _sentence(rng, tokens - 1, draw) if steering.text is None else steering.text
+        sentence = outline.sentence if request.outline else _sentence
+        text = sentence(rng, tokens - 1, draw) if steering.text is None else steering.text
         if self.script and not request.stub:
             offered_names = {str(function.get("name")) for function in _functions(request)}
             # Off the script there is only text: a real agent would run a made-up tool call.
@@ -173,10 +195,6 @@ class Model:
         )
 
 
-def draw_logprobs(rng: random.Random, count: int) -> list[float]:
-    return [-((draw >> 8) + 1) / 2**22 for draw in struct.unpack(f"<{count}I", rng.randbytes(4 * count))]
-
-
 def draw_of(message: Mapping[str, Any]) -> str:
     """The draw that made a varied reply, read from its text."""
     return " ".join(
@@ -186,7 +204,7 @@ def draw_of(message: Mapping[str, Any]) -> str:
 
 def _sentence(rng: random.Random, words: int, opening: str = "") -> str:
     chosen = opening.split()
-    chosen += rng.choices(_WORDS, k=max(0, words - len(chosen)))
+    chosen += rng.choices(WORDS, k=max(0, words - len(chosen)))
     return " ".join(chosen) + "." if chosen else ""
 
 

@@ -53,7 +53,7 @@ class Rests:
     def cut(self, whole: Sampled, latency_s: float, tokens: int, why: str) -> Sampled:
         """Its first tokens. The others are kept for `after`."""
         start, rest = self._part(whole, slice(tokens)), self._part(whole, slice(tokens, None))
-        key = _key(msgspec.json.decode(whole.prompt) + start.token_ids)
+        key = _key(whole.prompt_ids() + start.token_ids)
         left_s = latency_s * len(rest.token_ids) / len(whole.token_ids)
         record = msgspec.msgpack.encode((key, Rest(rest._replace(prompt=b""), left_s)))
         if tokens:
@@ -64,7 +64,7 @@ class Rests:
         ids = whole.token_ids[part]
         text = self._vocabulary.decode(ids)
         return whole._replace(
-            token_ids=ids, logprobs=whole.logprobs[part], pieces=whole.pieces[part], text=text
+            token_ids=ids, logprobs=whole.logprobs[part], pieces=whole.pieces[part], text=text, entries=b""
         )
 
 

@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import re
 import signal
 import socket
 import struct
@@ -14,15 +15,19 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from rollbook.memory import tune_memory
 from rollbook.stub import markup
-from rollbook.stub.answers import CONTEXT_TOKENS, Engine
-from rollbook.stub.model import Model, Request
+from rollbook.stub.answers import Engine
+from rollbook.stub.model import CONTEXT_TOKENS, Model, Request
+from rollbook.stub.outline import Outline
 from rollbook.stub.partial import Rest, Rests
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
 _LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv
 _TICK_S = 0.01
+_SETTINGS_BYTES = 2**14
+_OUTLINED = re.compile(rb'"stub":\{[^{}]*?"outline":"')
 _request_decoder = msgspec.json.Decoder(Request)
 
 
@@ -53,7 +58,7 @@ def make_app(
     counts, engine, updates = counters or Counters(), engine or Engine(), updates or Updates()
     turn, rests = asyncio.Lock(), rests or Rests(engine.vocabulary)
 
-    async def complete(http: web.Request) -> web.Response:
+    async def complete(http: web.Request) -> web.StreamResponse:
         counts.add("requests")
         counts.add("in_flight")
         outcome = "failed"
@@ -99,12 +104,12 @@ async def _answer(
     http: web.Request,
     turn: asyncio.Lock,
     counts: Counters,
-) -> web.Response:
+) -> web.StreamResponse:
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
 
     received = time.monotonic() - _unread_s(http)
-    body = await http.read()
+    body = await _read(http)
     async with turn:  # A crowd is read first, or its wait for this process would seem to be the sender's.
         await asyncio.sleep(0)
     try:
@@ -140,7 +145,39 @@ async def _answer(
         reached = int(tokens * (time.monotonic() - began) / latency_s) if latency_s else 0
         sampled = rests.cut(sampled, latency_s, min(max(1, reached), tokens - 1), "abort")
     late_s = max(0.0, time.monotonic() - received - latency_s)
-    return _json(engine.answer(request, sampled, (version, updates.version if finished else version), late_s))
+    answer = engine.answer(request, sampled, (version, updates.version if finished else version), late_s)
+    if isinstance(sampled.prompt, Outline) and request.return_token_ids:
+        return await _send_in_pieces(http, answer, sampled.prompt)
+    return _json(answer)
+
+
+async def _send_in_pieces(http: web.Request, answer: dict[str, Any], prompt: Outline) -> web.StreamResponse:
+    """The prompt's ids go from the tape to the kernel. No JSON has a zero byte, so one marks their place."""
+    before, after = msgspec.json.encode(answer, enc_hook=lambda _: msgspec.Raw(b"\0")).split(b"\0")
+    pieces = [before, *prompt.ids_as_json(), after]
+    response = web.StreamResponse(headers={"Content-Type": "application/json"})
+    response.content_length = sum(map(len, pieces))
+    await response.prepare(http)
+    if http.transport:
+        http.transport.writelines(pieces)
+    return response
+
+
+async def _read(http: web.Request) -> bytes:
+    """Messages that have an outline are dropped. No list of objects follows them but the tools, so no parser
+    need look for their end."""
+    chunks = []
+    async for chunk in http.content.iter_any():  # `read` would keep them all through the generation.
+        chunks.append(chunk)
+        if http.content.total_bytes > MAX_BODY_BYTES:
+            raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, http.content.total_bytes)
+    body = b"".join(chunks) or await http.read()  # A middleware may have read it.
+    start = body.find(b',"messages":[{')
+    tools = body.rfind(b'}],"tools":[', -_SETTINGS_BYTES)
+    end = tools if tools > start else body.rfind(b"}]")
+    if not 0 < start < end or not (_OUTLINED.search(body, 0, start) or _OUTLINED.search(body, end)):
+        return body
+    return body[:start] + b',"messages":[{"role":"user"' + body[end:]
 
 
 def _sample(model: Model, engine: Engine, rests: Rests, request: Request) -> Rest:
@@ -179,6 +216,7 @@ def serve(model: Model, engine: Engine, listen: str, port: int, processes: int) 
         listener = socket.create_server((listen, port), family=family, reuse_port=processes > 1)
         uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates, rests), listener))
 
+    tune_memory()
     fork = multiprocessing.get_context("fork")
     for row in range(1, processes):
         fork.Process(target=run, args=(row,), daemon=True).start()

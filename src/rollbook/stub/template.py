@@ -9,6 +9,7 @@ is why a prompt extends its parent's prompt and reply.
 """
 
 import binascii
+import struct
 from bisect import bisect_right
 from collections.abc import Sequence
 from typing import Any
@@ -18,6 +19,9 @@ from msgspec import Struct
 
 TOKEN_BYTES = 4
 END = b"<||>"
+# Three letters and a space: one token a word.
+WORDS = [f"{a}{b}{c}" for a in "bcdfghjklmnprstvw" for b in "aeiou" for c in "bdgklmnprstx"]
+_TOKEN = struct.Struct(f"{TOKEN_BYTES}s")
 _PAD = b"\x7f"  # Never part of escaped text.
 # Characters are numbered from 04 to 99. JSON forbids leading zeros, so the six that have one are rare ones.
 _RARE = b"$?@^`~"
@@ -65,7 +69,7 @@ def decode(token_ids: Sequence[int]) -> str:
 
 def pieces(rendered: bytes) -> list[bytes]:
     """Each token's own characters, still escaped."""
-    return [rendered[at : at + TOKEN_BYTES].rstrip(_PAD) for at in range(0, len(rendered), TOKEN_BYTES)]
+    return [piece.rstrip(_PAD) for (piece,) in _TOKEN.iter_unpack(rendered)]
 
 
 def truncate(text: str, tokens: int) -> str:

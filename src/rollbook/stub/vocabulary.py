@@ -7,12 +7,14 @@ from typing import Any, NamedTuple, Protocol
 import msgspec
 
 from rollbook.stub import template
-from rollbook.stub.model import Generation, Request, draw_logprobs
+from rollbook.stub.logprobs import draw_logprobs
+from rollbook.stub.model import Generation, Request
+from rollbook.stub.outline import Outline
 
 
 class Sampled(NamedTuple):
-    prompt: bytes
-    """The JSON of its token ids."""
+    prompt: Any
+    """The JSON of its token ids, or the `Outline` that gives them."""
     prompt_tokens: int
     token_ids: list[int]
     logprobs: list[float]
@@ -20,6 +22,12 @@ class Sampled(NamedTuple):
     text: str
     message: dict[str, Any]
     finish_reason: str
+    entries: bytes = b""
+
+    def prompt_ids(self) -> list[int]:
+        if isinstance(self.prompt, Outline):
+            return template.encode(self.prompt.rendered())
+        return msgspec.json.decode(self.prompt, type=list[int])
 
 
 class Vocabulary(Protocol):
@@ -35,15 +43,23 @@ class Toy:
 
     def sample(self, request: Request, generation: Generation) -> Sampled:
         chat, tokens = request.prompt is None, generation.token_ids
+        prompt: bytes | Outline
+        if request.prompt:
+            prompt, count = _json(request.prompt), len(request.prompt)
+        elif isinstance(text := generation.prompt, bytes):
+            prompt, count = template.encode_as_json(text), len(text) // template.TOKEN_BYTES
+        else:
+            prompt, count = text, text.tokens
         return Sampled(
-            template.encode_as_json(generation.rendered_prompt) if chat else _json(request.prompt),
-            len(request.prompt or ()) or len(generation.rendered_prompt) // template.TOKEN_BYTES,
+            prompt,
+            count,
             tokens,
             generation.logprobs,
             template.pieces(generation.rendered_reply),
             "" if chat else self.decode(tokens),
             generation.message,
             generation.finish_reason,
+            generation.entries,
         )
 
 

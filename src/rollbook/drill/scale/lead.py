@@ -23,13 +23,15 @@ from rollbook.drill import record, runner
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
 from rollbook.drill.readings import few_at_a_time
-from rollbook.drill.record import End, Pause, Restore, Start, Writer
+from rollbook.drill.record import End, Pause, Restore, Row, Start, Writer
+from rollbook.drill.samples import MOST_KB
 from rollbook.drill.scale import member
 from rollbook.drill.scale.clock import Teller
 from rollbook.drill.scale.learner import learning
 from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.readings import BulkReadings
 from rollbook.drill.snapshots import Taken
+from rollbook.drill.traffic.episode import is_outlined
 from rollbook.drill.traffic.fleet import Fleet
 from rollbook.drill.trainer import ROLL_SPARE_S, Trainer
 from rollbook.host.process import child
@@ -39,7 +41,7 @@ RECORDS_LIMIT_S = 180.0
 REPLIES_READ = 10_000
 """About this many of a timeline's replies are compared with what the agents got."""
 SAMPLED_CALLS = 500
-"""And the samples of about this many with the stub's tokens."""
+"""And the samples of about this many with the stub's tokens: as many of those that it read as of the rest."""
 MARGIN_S = 0.5
 
 
@@ -250,9 +252,20 @@ class _Run:
             rows = (await self._readings.audit(timeline)).rows
             trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
         trainer.say(f"Read {len(trainer.committed)} checkpoints")
-        chosen = sorted({row.rollout for row in rows})[:: 1 + len(rows) // REPLIES_READ]
+        chosen = _rollouts_with(REPLIES_READ, rows)
         await few_at_a_time([partial(trainer.readings.replies, timeline, each) for each in chosen], 16)
         profile = trainer.settings.profile
-        most_kb = 1 + round(SAMPLED_CALLS * (profile.first_kb + profile.last_kb) / 2)
-        trainer.writer.write(await trainer.samples.of_run(timeline, rows, most_kb))
+        kinds: dict[bool, list[Row]] = defaultdict(list)
+        for row in rows:
+            kinds[is_outlined(row.rollout, profile)].append(row)
+        sampled = {rollout for kind in kinds.values() for rollout in _rollouts_with(SAMPLED_CALLS, kind)}
+        theirs = [row for row in rows if row.rollout in sampled]
+        samples = await trainer.samples.of_run(timeline, theirs, MOST_KB)
+        samples.unread = len({row.rollout for row in rows}) - len(samples.rollouts)
+        trainer.writer.write(samples)
         trainer.say("Read some rollouts' replies and samples")
+
+
+def _rollouts_with(calls: int, rows: list[Row]) -> list[str]:
+    """An even share of the rollouts, which has about that many of the rows."""
+    return sorted({row.rollout for row in rows})[:: 1 + len(rows) // calls]

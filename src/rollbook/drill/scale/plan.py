@@ -90,13 +90,18 @@ def rolled(plan: Plan) -> Plan:
     return replace(plan, settings=replace(plan.settings, rolling=Rolling(), hold_s=2.0, leave=leave))
 
 
+def _cheap(profile: Profile) -> Profile:
+    """The stub reads one agent's messages in a hundred, and tokens are checked only after the timed part."""
+    return replace(profile, outlined=0.99, token_sample=0)
+
+
 def _agents(name: str, rollouts: int) -> Plan:
     """One call a second for every 8 rollouts, and 250 KB a request on average."""
-    profile = Profile(rollouts, first_kb=50, last_kb=450, latency_s=3.6, think_s=2.8, token_sample=0)
-    return Plan(name, Settings(profile, hosts=16, workers=4, checkpoints=20, hold_s=0, play_s=12))
+    profile = Profile(rollouts, first_kb=50, last_kb=450, latency_s=3.6, think_s=2.8)
+    return Plan(name, Settings(_cheap(profile), hosts=16, workers=4, checkpoints=20, hold_s=0, play_s=12))
 
 
-_SATURATED = Settings(replace(SATURATING, token_sample=0), checkpoints=1, restores=0, hold_s=1, play_s=3)
+_SATURATED = Settings(_cheap(SATURATING), checkpoints=1, restores=0, hold_s=1, play_s=3)
 PLANS = {
     plan.name: plan
     for plan in (

@@ -14,7 +14,7 @@ import socket
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
 CONNECT_TIMEOUT_S = 3.0
@@ -25,6 +25,7 @@ _LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv
 _TICK_S = 0.01
 _END = re.compile(rb"^(data: \[DONE\]|event: response\.completed|event: message_stop)$", re.MULTILINE)
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
+Piece = bytes | memoryview
 
 
 class Response:
@@ -264,7 +265,7 @@ def _resolve(url: str) -> tuple[int, tuple[str, int]]:
     return family, (str(address[0]), int(address[1]))
 
 
-def post(url: str, path: str, key: str, body: list[bytes], headers: str = "") -> bytes:
+def post(url: str, path: str, key: str, body: Sequence[Piece], headers: str = "") -> bytes:
     head = (
         f"POST {path} HTTP/1.1\r\nHost: {url.removeprefix('http://')}\r\nAuthorization: Bearer {key}\r\n"
         f"Content-Type: application/json\r\nContent-Length: {sum(map(len, body))}\r\n{headers}\r\n"

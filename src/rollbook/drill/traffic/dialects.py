@@ -7,7 +7,7 @@ from zlib import crc32
 import msgspec
 
 from rollbook.drill.traffic.answers import error_code, read_answer, reply_from
-from rollbook.drill.traffic.connection import Response
+from rollbook.drill.traffic.connection import Piece, Response
 from rollbook.drill.traffic.episode import Reply
 
 Json = dict[str, Any]
@@ -15,7 +15,7 @@ Json = dict[str, Any]
 
 class Dialect(NamedTuple):
     path: str
-    spell: Callable[[list[bytes]], list[bytes]]
+    spell: Callable[[list[Piece]], list[Piece]]
     """Takes the pieces of a chat request's body."""
     read: Callable[[Response], Reply | str]
 
@@ -101,7 +101,7 @@ def _translated(
     assemble: Callable[[list[Json]], Json],
     reply_of: Callable[[Json], Reply],
 ) -> Dialect:
-    def spell(parts: list[bytes]) -> list[bytes]:
+    def spell(parts: list[Piece]) -> list[Piece]:
         return [msgspec.json.encode(body_of(msgspec.json.decode(b"".join(parts))))]
 
     def read(response: Response) -> Reply | str:

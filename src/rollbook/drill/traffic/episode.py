@@ -7,15 +7,22 @@ a restored agent repeats the request that it was waiting on, as a real one does.
 import math
 import random
 from dataclasses import dataclass, replace
+from functools import lru_cache
+from itertools import accumulate
 from typing import Any, Literal
 
 import msgspec
 
 from rollbook.drill.record import Role, digest, reply_digest
+from rollbook.drill.traffic.connection import Piece
 from rollbook.drill.traffic.profile import Profile
+from rollbook.stub import outline
 
 _BLOCK_BYTES = 512
+_RUN_BLOCKS = 32
+"""Text is taken in runs of this many, since each piece of a request costs more than its bytes do."""
 _LATENCY_SIGMA = math.log(8) / 2.326
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 _encode = msgspec.json.encode
 _TOOLS = _encode(
     [
@@ -44,7 +51,7 @@ class Episode:
     """How many rollouts this agent has played before."""
     rollout: str
     turn: int
-    messages: tuple[bytes, ...]
+    messages: tuple[Piece, ...]
     """Pieces of JSON, most of them shared with other episodes."""
     history: str
     """A digest of the messages."""
@@ -56,6 +63,8 @@ class Episode:
     rerun: int = 0
     """The timeline in which the last tool was run again, which its output shows."""
     ending: Literal["finish", "cancel"] | None = None
+    outline: str = ""
+    """Of the messages, if the stub is not to read them."""
 
     @property
     def side_calls(self) -> list[str]:
@@ -66,7 +75,7 @@ class Episode:
         """Its log ends with the last tool call, so it runs that again, and has lost this turn's replies."""
         return replace(self, replies=(), rerun=timeline) if self.parent else self
 
-    def transcript(self) -> tuple[tuple[bytes, ...], str]:
+    def transcript(self) -> tuple[tuple[Piece, ...], str]:
         """`messages` and `history`, as the last run of the tool leaves them."""
         if not self.rerun:
             return self.messages, self.history
@@ -76,7 +85,7 @@ class Episode:
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    body: list[bytes]
+    body: list[Piece]
     """Unclosed, so that `stream` can be added."""
     identity: str
     key: str
@@ -85,12 +94,28 @@ class Request:
     latency_s: float
     varied: bool
 
-    def parts(self, *, stream: bool) -> list[bytes]:
+    def parts(self, *, stream: bool) -> list[Piece]:
         return [*self.body, b',"stream":true}' if stream else b"}"]
+
+
+def _outline_of(episode: Episode) -> str:
+    """As the last run of the tool leaves it."""
+    reran = episode.outline and episode.rerun
+    return episode.outline + outline.part(str(episode.rerun), 0) if reran else episode.outline
+
+
+@lru_cache(2**14)
+def _first_draw(seed: str) -> float:
+    return random.Random(seed).random()
 
 
 def agent_of(rollout: str) -> int:
     return int(rollout.split("-")[-2])
+
+
+def is_outlined(rollout: str, profile: Profile) -> bool:
+    """The other agents are evenly spread, from the first on, so that even a small run has some."""
+    return agent_of(rollout) * _GOLDEN_RATIO % 1 >= 1 - profile.outlined and profile.steered
 
 
 class Script:
@@ -109,28 +134,32 @@ class Script:
         )
         text = "".join(rng.choice(shapes).format(*rng.choices(names, k=3)) for _ in range(60_000))
         step = _BLOCK_BYTES * 95 // 100  # Escapes take the rest.
-        self._blocks = [_encode(text[at : at + step])[1:-1] for at in range(0, len(text) - step, step)]
+        blocks = [_encode(text[at : at + step])[1:-1] for at in range(0, len(text) - step, step)]
+        self._code, self._edges = memoryview(b"".join(blocks)), [0, *accumulate(map(len, blocks))]
 
     def begin(self, agent: int, number: int) -> Episode:
         profile, rollout = self._profile, f"{self._run}-{agent}-{number}"
         # First rollouts start at any length, so that sizes are those of a long run from the start.
         turn = 0 if number else agent // profile.group * 7 % profile.turns
         task = f"{self._seed}/{agent // profile.group}/{number}"
+        size_kb = profile.first_kb + turn * self._growth_kb
         messages = (
             b'{"role":"system","content":"You are a careful coding agent."},{"role":"user","content":"',
-            *self._text(random.Random(task), profile.first_kb + turn * self._growth_kb),
+            *self._text(random.Random(task), size_kb),
         )
-        return Episode(number, rollout, turn, messages, digest(task, turn))
+        parts = outline.part(task, int(1000 * size_kb)) if is_outlined(rollout, profile) else ""
+        return Episode(number, rollout, turn, messages, digest(task, turn), outline=parts)
 
     def roles(self, episode: Episode) -> list[Role]:
         """One for each reply that the agent wants to this turn."""
-        profile, rng = self._profile, self._rng(episode, "second")
-        draw = rng.random()
+        profile, draw = self._profile, _first_draw(self._purpose(episode, "second"))
         if draw < profile.resample:
             return ["next", "resample"]
         if draw < profile.resample + profile.fork:
             return ["next", "fork"]
         if draw < profile.resample + profile.fork + profile.parallel and self._varies(episode):
+            rng = self._rng(episode, "second")
+            rng.random()
             return ["parallel"] * rng.choice((2, 3, 4, 8))
         return ["next"]
 
@@ -145,10 +174,13 @@ class Script:
         latency_s = (
             min(profile.latency_s * rng.lognormvariate(0, _LATENCY_SIGMA), profile.max_latency_s) / speed
         )
-        steering = {"latency_s": round(latency_s, 4), "tokens": profile.reply_tokens, "reasoning": False}
+        steering: dict[str, Any] = {"latency_s": round(latency_s, 4), "tokens": profile.reply_tokens}
+        steering["reasoning"] = False
         steering["tool_calls"] = rng.choices((0, 1, 2), (3, 6, 1))[0]
         if varied:
             steering["vary"] = True
+        if episode.outline:
+            steering["outline"] = _outline_of(episode)
         rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.steered * (
             b',"stub":' + _encode(steering)
         )
@@ -176,8 +208,12 @@ class Script:
         said = b"," + _encode(reply.message)
         size_kb = max(0, self._growth_kb - len(said) / 1000) * rng.expovariate(1) / len(heads)
         results = [piece for head in heads for piece in (head, *self._text(rng, size_kb))]
+        if parts := _outline_of(episode):
+            parts += outline.of_reply(reply.message)
+            parts += outline.part(episode.rollout + history, sum(map(len, results)))
         return replace(
             episode,
+            outline=parts,
             turn=episode.turn + 1,
             messages=(*messages, said, *results),
             history=digest(history, reply_digest(reply.message)),
@@ -189,17 +225,22 @@ class Script:
         )
 
     def _varies(self, episode: Episode) -> bool:
-        return self._habit(episode) < self._profile.varied
+        return bool(self._profile.varied) and self._habit(episode) < self._profile.varied
 
     def _habit(self, episode: Episode) -> float:
         """From 0 to 1, and the same for a whole rollout."""
         return int(digest(self._seed, episode.rollout.removeprefix(self._run))[:8], 16) / 16**8
 
     def _rng(self, episode: Episode, purpose: str) -> random.Random:
-        return random.Random(
-            f"{self._seed}/{episode.rollout.removeprefix(self._run)}/{episode.turn}/{purpose}"
-        )
+        return random.Random(self._purpose(episode, purpose))
 
-    def _text(self, rng: random.Random, size_kb: float) -> list[bytes]:
+    def _purpose(self, episode: Episode, purpose: str) -> str:
+        return f"{self._seed}/{episode.rollout.removeprefix(self._run)}/{episode.turn}/{purpose}"
+
+    def _text(self, rng: random.Random, size_kb: float) -> list[Piece]:
         """The rest of a message whose content has been opened."""
-        return [*rng.choices(self._blocks, k=round(size_kb * 1000 / _BLOCK_BYTES)), b'Done."}']
+        pieces: list[Piece] = []
+        for left in range(round(size_kb * 1000 / _BLOCK_BYTES), 0, -_RUN_BLOCKS):
+            first = rng.randrange(len(self._edges) - _RUN_BLOCKS)
+            pieces.append(self._code[self._edges[first] : self._edges[first + min(left, _RUN_BLOCKS)]])
+        return [*pieces, b'Done."}']

@@ -48,6 +48,10 @@ class Profile(Struct, frozen=True):
     token_sample: float = 0.01
     steered: bool = True
     """Requests tell the stub how long to take and what to say, in a field that other gateways may refuse."""
+    outlined: float = 0
+    """The share of rollouts whose requests carry an outline, which the stub reads in place of their messages.
+    That saves most of its CPU. It is off because the stub would miss a worker's damage to those messages, so
+    turn it on only to time a run. See journal/cheap-load.md."""
     route: str = "/r/{rollout}"
     """What comes before `/v1`. Other gateways have their own."""
     varied: float = 0
