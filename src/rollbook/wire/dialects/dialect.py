@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, ClassVar
 
 from rollbook.core.errors import ApiError
+from rollbook.wire import marks
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine_failures import error_in
 from rollbook.wire.fingerprints.transcript import Place
@@ -28,6 +29,7 @@ class Dialect(ABC):
     """The call whose history the request names instead of repeating it."""
     completions: Mapping[str, bytes] = {}
     """By call, the replies that `request` has asked for by raising `Unread`."""
+    adds_marks = True
 
     @staticmethod
     @abstractmethod
@@ -41,6 +43,12 @@ class Dialect(ABC):
     @abstractmethod
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ModelRequest:
         """`earlier` is the rows of `follows` and its ancestors, oldest first."""
+
+    def marked(self, completion: Json) -> Json:
+        """A recorded chat completion, changed so that its tool calls have the ids that a client gets."""
+        if self.adds_marks:
+            marks.add(completion)
+        return completion
 
     @abstractmethod
     def reply(self, completion: bytes) -> bytes:

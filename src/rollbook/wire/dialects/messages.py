@@ -43,10 +43,10 @@ class Messages(Dialect):
         return request
 
     def reply(self, completion: bytes) -> bytes:
-        return dumps(_message(reply_of(loads(completion))))
+        return dumps(_message(reply_of(self.marked(loads(completion)))))
 
     def events(self, completion: Json) -> bytes:
-        return server_sent(_events(_message(reply_of(completion))), named=True)
+        return server_sent(_events(_message(reply_of(self.marked(completion)))), named=True)
 
     def keep_alive(self, call: str, now: int) -> bytes:
         return server_sent([{"type": "ping"}], named=True)

@@ -57,10 +57,10 @@ class Responses(Dialect):
         )
 
     def reply(self, completion: bytes) -> bytes:
-        return dumps(self._response(reply_of(loads(completion))))
+        return dumps(self._response(reply_of(self.marked(loads(completion)))))
 
     def events(self, completion: Json) -> bytes:
-        reply = reply_of(completion)
+        reply = reply_of(self.marked(completion))
         response = self._response(reply)
         events: list[Json] = []
         if not self._announced:

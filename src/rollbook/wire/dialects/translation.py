@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from rollbook.wire.fingerprints.canonical import ToolCall
 from rollbook.wire.fingerprints.chat_turns import turn_of
+from rollbook.wire.marks import Taken
 from rollbook.wire.parsing.fields import Json, without_blanks
 from rollbook.wire.parsing.jsontext import Text
 
@@ -98,12 +99,12 @@ def chat_body(body: Json, own_fields: frozenset[str], translated: Json, stored: 
 
 def _results_in_call_order(messages: list[Json], stored: int) -> list[Json]:
     """Agents list results as their tools finish. Under a template that prints no ids, order is all."""
-    ordered = messages[:stored]
+    ordered, bare = messages[:stored], Taken().off  # A stored call lacks the mark that its result has.
     for role, group in groupby(messages[stored:], key=lambda message: message["role"]):
         run = list(group)
         if role == "tool" and len(run) > 1 and ordered:
-            places = {call.id: place for place, call in enumerate(turn_of(ordered[-1]).calls)}
-            run.sort(key=lambda result: places.get(result["tool_call_id"], len(places)))
+            places = {bare(call.id): place for place, call in enumerate(turn_of(ordered[-1]).calls)}
+            run.sort(key=lambda result: places.get(bare(result["tool_call_id"]), len(places)))
         ordered += run
     return ordered
 

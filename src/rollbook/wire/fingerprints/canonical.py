@@ -179,12 +179,17 @@ class History:
         else:
             self._feed(turn)
 
-    def fingerprint(self, settings: bytes, follows: str | None = None) -> Fingerprint:
-        """Of a request with the turns so far. `settings` is the spelling of all its other fields."""
+    def fingerprint(self, settings: bytes, follows: str | None = None, marked: str = "") -> Fingerprint:
+        """Of a request with the turns so far. `settings` is the spelling of all its other fields.
+
+        `follows` is the call that it names, and `marked` is the name in its last mark.
+        """
         end = self._ending_with()
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
         if follows:  # Requests that go on from two equal replies are not repeats of each other.
             settings += _field(b"F", utf8(follows))
+        if marked:
+            settings += _field(b"M", marked.encode())
         request, before = sha256(digests + settings).digest(), Quote(gist=self._gist) if self._open else None
         return Fingerprint(request, end._quote(), bytes(end._steps), follows, goes_on_from=before)
 

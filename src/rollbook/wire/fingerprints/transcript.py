@@ -14,16 +14,19 @@ from blake3 import blake3
 from cachetools import TTLCache
 
 from rollbook.core import limits
+from rollbook.core.request import ToolMark
+from rollbook.wire import marks
 from rollbook.wire.fingerprints.canonical import History, Tools, Turn
 from rollbook.wire.fingerprints.chat_turns import PROSE, turn_of, without_billing_line
 from rollbook.wire.parsing.bounds import check_shape, check_text
 from rollbook.wire.parsing.fields import Json, Malformed, invalid, read_body
 from rollbook.wire.parsing.jsontext import dumps_for_tokenizer
-from rollbook.wire.parsing.scanning import ListField
+from rollbook.wire.parsing.scanning import Items, ListField
 
 _REMEMBERED_BYTES = 16 * limits.MIB
 _REMEMBERED_S = 180
 """A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
+_SLICE_BYTES = 128
 _MESSAGES = ListField("messages", PROSE)
 
 _decode = msgspec.json.Decoder().decode
@@ -39,6 +42,35 @@ class _Progress(NamedTuple):
     """How many bytes `running` has had."""
 
 
+class _Unmarking(marks.Taken):
+    """Takes the marks off as the scanner meets the ids, and notes where the messages' JSON has them."""
+
+    def __init__(self, body: bytes, start: int, known: "_Bookmark | None" = None) -> None:
+        super().__init__(known.marks if known else ())
+        self._body, self._start = body, start
+        self.between = list(known.between) if known else []
+
+    def items(self, after: int) -> Items:
+        return _MESSAGES.items(
+            self._body, after, {"tool_call_id": self._cut, "tool_calls": {"id": self._cut}}
+        )
+
+    def _cut(self, id: str, start: int, end: int) -> str:
+        if not (found := marks.find(id)):
+            return id
+        at, spelled = start + found[0], id[found[0] : found[0] + marks.SIZE]
+        if end - start != len(id):
+            if self._body.count(spelled.encode(), start, end) != id.count(spelled):
+                raise ValueError  # The mark itself is written with escapes.
+            at = self._body.rindex(spelled.encode(), start, end)
+        self.between.append(slice(_after(self.between), at - self._start))
+        return self.take(id, *found)
+
+
+def _after(between: list[slice]) -> int:
+    return between[-1].stop + marks.SIZE if between else 0
+
+
 class Scanned(NamedTuple):
     """A body's `messages`, as the client wrote them."""
 
@@ -50,6 +82,9 @@ class Scanned(NamedTuple):
     """Those past the bookmark."""
     values: int
     """How many JSON values all of them have."""
+    marks: tuple[ToolMark, ...]
+    between: list[slice]
+    """The stretch of their JSON before each mark."""
 
 
 def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
@@ -59,7 +94,8 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
         start = _MESSAGES.start(text)
         progress = _progress(memoryview(text)[start:], place, scanned=True)
         known = progress.known
-        new, end, values = _MESSAGES.items(text, start + (known.size if known else 0))
+        ids = _Unmarking(text, start, known)
+        new, end, values = ids.items(start + (known.size if known else 0))
         values += known.values if known else 0
         fields = _MESSAGES.others(text, start, end, _decode_fields)
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
@@ -69,8 +105,7 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
     except ValueError:
         return read_body(text)
     check_shape(body, in_tools + 1 + values)
-    billed = not known and without_billing_line(new) is not new
-    body["messages"] = new if billed else Scanned(text, start, end, progress, new, values)
+    body["messages"] = Scanned(text, start, end, progress, new, values, ids.marks, ids.between)
     return body | {"tools": tools} if tools else body
 
 
@@ -90,13 +125,18 @@ class _Bookmark(NamedTuple):
     history: History
     messages: int
     values: int
+    marks: tuple[ToolMark, ...]
+    between: list[slice]
+
+    def memory(self) -> int:
+        return self.history.size + _SLICE_BYTES * len(self.between)
 
 
 class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
     """By rollout, and by whether the JSON was the client's own, since only then are its values counted."""
 
     def __init__(self) -> None:
-        super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=lambda bookmark: bookmark.history.size)
+        super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=_Bookmark.memory)
 
 
 class Place(NamedTuple):
@@ -108,6 +148,7 @@ class Place(NamedTuple):
 
 class Transcript(NamedTuple):
     history: History
+    marks: tuple[ToolMark, ...]
     text: bytes | memoryview
     for_engine: bytes | memoryview
     unquoted: list[Any] | None
@@ -124,14 +165,20 @@ class Transcript(NamedTuple):
 def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = False) -> Transcript:
     """With `prefilled`, the model is to go on with the last message if that is an assistant's."""
     if isinstance(messages, Scanned):
-        return _read(messages, tools, place, prefilled)
-    if not isinstance(messages, list) or not messages:
+        if messages.progress.known or without_billing_line(messages.new) is messages.new:
+            return _read(messages, tools, place, prefilled)
+        messages, taken = messages.new, marks.Taken(messages.marks)
+    elif isinstance(messages, list) and messages:
+        (taken := marks.Taken()).off_messages(messages)
+    else:
         raise invalid("`messages` must be a list of at least one message.")
     kept = without_billing_line(messages)
     text, for_engine = dumps_for_tokenizer(kept)
     progress = _progress(memoryview(text), place, scanned=False)
     new = kept[progress.known.messages :] if progress.known else kept
-    made = _read(Scanned(text, 0, len(text), progress, new, 0), tools, place, prefilled, kept)
+    made = _read(
+        Scanned(text, 0, len(text), progress, new, 0, taken.marks, []), tools, place, prefilled, kept
+    )
     return made._replace(text=text, for_engine=for_engine, has_first=len(kept) == len(messages))
 
 
@@ -148,10 +195,10 @@ def _read(
     scan: Scanned, tools: Tools, place: Place | None, prefilled: bool, parsed: list[Any] | None = None
 ) -> Transcript:
     """`parsed` is all the messages, if the JSON is ours and not the client's."""
-    body, start, end, (known, running, hashed), new, values = scan
+    body, start, end, (known, running, hashed), new, values, taken, between = scan
     # The row needs every message since the last assistant turn.
     if known and (prefilled or tools.digest != known.tools or not any(map(_is_assistants, new))):
-        known, new = None, parsed or _MESSAGES.items(body, start).items
+        known, new = None, parsed or _Unmarking(body, start).items(start).items
 
     first = known.messages if known else 0
     if first + len(new) > limits.TURNS:
@@ -172,15 +219,24 @@ def _read(
             since.append(turn)
 
     text, size = memoryview(body)[start:end], end - start - 1
-    if place and quoted < len(new) and history.size < _REMEMBERED_BYTES // 16:
+    if place and quoted < len(new):
         digest = (running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])).digest()
-        bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values)
-        place.bookmarks[place.rollout, not parsed] = bookmark
+        bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values, taken, between)
+        if bookmark.memory() < _REMEMBERED_BYTES // 16:
+            place.bookmarks[place.rollout, not parsed] = bookmark
+    if between:
+        text = memoryview(b"".join([*map(text.__getitem__, between), text[_after(between) :]]))
     if prefilled and history.before_last_turn():
         *before, _ = turn_ends(new)
-        return Transcript(history, text, text, new[before[-1] :], True, since, len(before) - 1)
+        return Transcript(history, taken, text, text, new[before[-1] :], True, since, len(before) - 1)
     return Transcript(
-        history, text, text, new[quoted:] if quoted else None, True, since if 0 < quoted < len(new) else []
+        history,
+        taken,
+        text,
+        text,
+        new[quoted:] if quoted else None,
+        True,
+        since if 0 < quoted < len(new) else [],
     )
 
 

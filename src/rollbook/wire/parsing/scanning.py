@@ -18,8 +18,11 @@ from rollbook.wire.parsing.bounds import check_shape, check_text
 from rollbook.wire.parsing.fields import Json, read_body
 from rollbook.wire.parsing.jsontext import Text
 
-Places: TypeAlias = dict[str, "Places"]
-"""A tree of the keys under which a long string is left as `Text`. Lists take no step in it."""
+Places: TypeAlias = dict[str, "Places | Callable[[str, int, int], object]"]
+"""A tree of the keys under which a long string is left as `Text`. Lists take no step in it.
+
+A function in it replaces the string at its key. It is also told where the body has that, inside the quotes.
+"""
 
 _LONG_BYTES = 256
 _STAND_IN = b'"%b"' % secrets.token_hex(16).encode()
@@ -65,10 +68,11 @@ class ListField:
             raise ValueError
         return found.end()
 
-    def items(self, body: bytes, after: int) -> Items:
+    def items(self, body: bytes, after: int, more: Places | None = None) -> Items:
         """Those that follow the list's bracket, or one of its commas."""
         most = limits.NESTING - 1, limits.VALUES
-        return Items(*native.items(body, after + 1, *most, self._places, _LONG_BYTES, Text, _decode))
+        places = self._places | more if more else self._places
+        return Items(*native.items(body, after + 1, *most, places, _LONG_BYTES, Text, _decode))
 
     def others(self, body: bytes, start: int, end: int, decode: Callable[[bytes], Any]) -> Json:
         """The body's other fields, given where the list lies."""
