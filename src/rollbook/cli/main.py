@@ -19,6 +19,7 @@ from rollbook.cli import (
     export,
     host,
     init,
+    launch,
     matrix,
     node,
     recover,
@@ -82,6 +83,7 @@ app.command()(up.up)
 app.command()(init.init)
 app.command()(node.node)
 app.command()(doctor.doctor)
+app.command("exec", context_settings={"allow_interspersed_args": False})(launch.launch)
 app.command()(status.status)
 app.command()(explain.explain)
 app.command()(export.export)
@@ -115,7 +117,10 @@ def main() -> None:
     # Collecting during imports and at exit would be a quarter of a short command's time.
     gc.set_threshold(10_000)
     atexit.register(gc.freeze)
+    arguments = sys.argv[1:]
+    if arguments[:1] != ["exec"]:  # Those are an agent's.
+        arguments = [*map(at_home, arguments)]
     try:
-        app([*map(at_home, sys.argv[1:])], prog_name="rollbook")
+        app(arguments, prog_name="rollbook")
     except OSError as error:
         sys.exit(f"rollbook: {plain(str(error))}")

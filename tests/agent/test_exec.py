@@ -1,0 +1,398 @@
+"""`rollbook exec`: as a command, before stand-ins for workers, and before a real cluster."""
+
+import ast
+import http.client
+import json
+import os
+import queue
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from contextlib import ExitStack, closing, contextmanager, suppress
+from urllib.parse import urlsplit
+
+import pytest
+
+from rollbook import Rollbook
+from rollbook.agent import rollbook_exec
+from rollbook.wire.dialects.messages import Messages
+from tests.support.cluster import ROLLBOOK, running_cluster
+from tests.support.http import Exchange, bearer, fetch
+from tests.support.scene import Scene
+from tests.support.waiting import PATIENCE_S, until
+
+COUNT = "x-stainless-retry-count"
+STREAM = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+
+class Try:
+    def __init__(self, sock, headers, body):
+        self.sock, self.headers, self.body = sock, headers, body
+        self.key, self.count = headers["idempotency-key"], int(headers[COUNT])
+
+    def answer(self, body=b"{}", status=200, connection=b"close"):
+        head = b"HTTP/1.1 %d X\r\nConnection: %b\r\n" % (status, connection)
+        self.sock.sendall(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+        return self
+
+    def refuse(self, code, status=503):
+        return self.answer(json.dumps({"error": {"code": code}}).encode(), status)
+
+    def drop(self):
+        self.sock.shutdown(socket.SHUT_RDWR)
+        return self
+
+    def is_left(self):
+        return self.sock.recv(1) == b""
+
+
+class Worker:
+    """It answers probes, and leaves each call to the test."""
+
+    def __init__(self, stack):
+        self._stack, self._tries = stack, queue.Queue()
+        self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
+        self.door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
+        stack.callback(self.refuse_connections)
+        rollbook_exec.in_background(self._accept)
+
+    def refuse_connections(self):
+        with suppress(OSError):
+            self.door.shutdown(socket.SHUT_RDWR)
+
+    def _accept(self):
+        with suppress(OSError):
+            while True:
+                rollbook_exec.in_background(self._serve, self._stack.enter_context(self.door.accept()[0]))
+
+    def _serve(self, sock):
+        sock.settimeout(PATIENCE_S)
+        with suppress(OSError), sock.makefile("rb") as file:
+            line, headers = file.readline(), http.client.parse_headers(file)
+            if line.startswith(b"POST"):
+                self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
+            elif line and not self.frozen:
+                body = json.dumps(self.listing).encode()
+                sock.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+                sock.shutdown(socket.SHUT_WR)
+                self.probes += 1
+
+    def next(self):
+        return self._tries.get(timeout=PATIENCE_S)
+
+    @property
+    def asked(self):
+        return not self._tries.empty()
+
+
+@pytest.fixture
+def workers():
+    with ExitStack() as stack:
+        made = [Worker(stack) for _ in range(2)]
+        for worker in made:
+            worker.listing["workers"] = [each.url for each in made]
+        yield made
+
+
+@pytest.fixture
+def own(workers):
+    return workers[0]
+
+
+@pytest.fixture
+def send(own, monkeypatch):
+    """Sends a request to a relay in this process, which probes more often than usual."""
+    monkeypatch.setattr(rollbook_exec, "PROBE_EVERY_S", 0.02)
+    monkeypatch.setattr(rollbook_exec, "TICK_S", 0.02)
+    relay, over = (
+        rollbook_exec.Relay(rollbook_exec.Cluster(f"{own.url}/r/r", "k", "", None)),
+        threading.Event(),
+    )
+
+    def send(headers=None, body=b'{"model": "m"}'):
+        exchange = Exchange("POST", f"http://127.0.0.1:{send.port}/r/r/v1/messages", body, headers)
+        return stack.enter_context(closing(exchange))
+
+    with socket.create_server(("127.0.0.1", 0)) as door, ExitStack() as stack:
+        send.port = door.getsockname()[1]
+        (thread := threading.Thread(target=relay.serve, args=(door, lambda: not over.is_set()))).start()
+        yield send
+        over.set()
+        thread.join()
+
+
+def test_equal_requests_that_each_get_a_reply_have_keys_of_their_own(own, send):
+    together = [send({COUNT: "0"}) for _ in range(2)]
+    tries = [own.next(), own.next()]
+    for each in tries:
+        each.answer()
+    assert [each.answer().status for each in together] == [200, 200]
+    send()
+    tries.append(own.next())
+    assert len({each.key for each in tries}) == 3 and {each.count for each in tries} == {0}
+    assert not [name for each in tries for name in each.headers if name.lower().startswith("rollbook")]
+
+
+@pytest.mark.parametrize("headers", [{}, {COUNT: "0"}, {"Idempotency-Key": "its-own"}])
+def test_a_worker_sees_an_agent_leave_and_its_retry_goes_on_counting(own, send, headers):
+    tries = []
+    for _ in range(3):
+        exchange = send(headers)
+        tries.append(own.next())
+        exchange.close()
+    assert all(each.is_left() for each in tries)
+    key = headers.get("Idempotency-Key", tries[0].key)
+    assert [(each.key, each.count) for each in tries] == [(key, 0), (key, 1), (key, 2)]
+
+
+def test_an_agent_that_leaves_during_the_upload_is_seen_to(own, send, monkeypatch):
+    accepted = queue.Queue()
+    monkeypatch.setattr(own, "_serve", lambda sock: sock.recv(4) == b"POST" and accepted.put(sock))
+    exchange = send(body=bytes(size := 2**25))
+    sock = accepted.get(timeout=PATIENCE_S)
+    ended = threading.Event()
+    monkeypatch.setattr(rollbook_exec.Calls, "end", lambda *_, **__: ended.set())
+    exchange.close()
+    assert ended.wait(PATIENCE_S) and sum(map(len, iter(lambda: sock.recv(2**20), b""))) < size
+
+
+def test_a_connection_is_used_again_until_the_worker_closes_it(own, send):
+    exchange, first = send(), own.next().answer(connection=b"keep-alive")
+    exchange.answer()
+    exchange = send()
+    assert first.sock.recv(2**16).endswith(first.body)
+    first.answer(connection=b"keep-alive").drop()
+    exchange.answer()
+    send()
+    assert own.next().count == 0
+
+
+def test_a_counted_retry_replaces_a_try_whose_socket_stayed_open(own, send):
+    send({COUNT: "0"})
+    first = own.next()
+    send({COUNT: "1"})
+    assert ((second := own.next()).key, second.count) == (first.key, 1)
+
+
+def test_a_counted_retry_never_takes_the_key_of_another_callers_request(own, send):
+    failed = send({COUNT: "0"})
+    own.next().refuse("ledger_busy")
+    assert failed.answer().status == 503
+    send({COUNT: "0"})
+    others = own.next()
+    send({COUNT: "1"})
+    assert own.next().key != others.key
+
+
+def test_a_reply_that_the_agent_left_unread_is_asked_for_again_once(own, send):
+    keys = []
+    for _ in range(3):
+        exchange = send()
+        keys.append(own.next().answer().key)
+        assert exchange.has_bytes(PATIENCE_S)
+        exchange.close()
+    assert keys[0] == keys[1] != keys[2]
+
+
+@pytest.mark.parametrize("fail", [Try.drop, lambda first: first.refuse("worker_stopping")])
+def test_a_failed_try_goes_to_another_worker_and_the_agents_retry_counts_on(workers, send, fail):
+    own, other = workers
+    exchange, first = send({COUNT: "0"}), own.next()
+    until(lambda: own.probes > 3, "the others to be known")
+    fail(first)
+    second = other.next().refuse("upstream_unavailable")
+    assert exchange.answer().json["error"]["code"] == "upstream_unavailable"
+    send({COUNT: "1"})
+    tries = first, second, other.next()
+    assert [(each.key, each.count, each.body) for each in tries] == [
+        (first.key, n, first.body) for n in range(3)
+    ]
+
+
+def test_with_no_worker_the_agent_is_told_why(workers, send, monkeypatch):
+    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0.1)
+    for worker in workers:
+        worker.refuse_connections()
+    answer = send().answer()
+    assert answer.status == 503 and "Connection refused" in answer.json["error"]["message"]
+
+
+def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_silent(workers, send):
+    own, other = workers
+    exchange, first = send(), own.next()
+    until(lambda: own.probes > 5, "probes")
+    assert not other.asked
+    own.frozen = True
+    assert other.next().answer(b"elsewhere").key == first.key
+    assert exchange.answer().body == b"elsewhere" and first.is_left()
+
+
+def test_it_stays_with_a_draining_worker_until_the_cluster_drops_that(workers, send):
+    own, other = workers
+    send()
+    first = own.next()
+    until(lambda: own.probes > 3, "the others to be known")
+    own.refuse_connections()
+    before = other.probes
+    until(lambda: other.probes > before + 5, "several rounds of probes")
+    assert not other.asked
+    other.listing["absent"] = [own.url]
+    assert other.next().key == first.key
+
+
+def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(workers, send, monkeypatch):
+    own, other = workers
+    exchange, first, failures = send(), own.next(), []
+    until(lambda: own.probes > 3, "the others to be known")
+
+    def stopped(*_):
+        failures.append(1)
+        raise TimeoutError
+
+    other.refuse_connections()
+    before = own.probes
+    until(lambda: own.probes > before + 2, "the last witness to be forgotten")
+    monkeypatch.setattr(rollbook_exec.Cluster, "connect", stopped)
+    until(lambda: len(failures) > 9, "probes to fail")
+    first.answer(b"stayed")
+    assert exchange.answer().body == b"stayed"
+
+
+@pytest.mark.parametrize("event", [Messages({}).keep_alive("msg_1", 0), b'data: {"id": "chatcmpl-1"}\n\n'])
+def test_keep_alives_are_passed_on_and_no_other_call_follows_one_that_names_its_own(workers, send, event):
+    own, other = workers
+    with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
+        agent.request("POST", "/r/r/v1/messages", b"{}")
+        (first := own.next()).sock.sendall(STREAM + rollbook_exec.chunk(event))
+        response = agent.getresponse()
+        assert response.read(len(event)) == event
+        until(lambda: own.probes > 3, "the others to be known")
+        first.drop()
+        if b"ping" in event:
+            other.next().answer(b"the reply")
+            assert response.read() == b"the reply"
+        else:
+            with pytest.raises(http.client.IncompleteRead):
+                response.read()
+            send(body=b"{}")
+            assert other.next().key == first.key
+
+
+def test_it_takes_a_chunked_upload_and_passes_on_interim_responses(own, send):
+    with socket.create_connection(("127.0.0.1", send.port), PATIENCE_S) as agent:
+        agent.sendall(
+            b"POST /r/r/generate HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
+        )
+        assert agent.recv(99) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        agent.sendall(b"1\r\n{\r\n1\r\n}\r\n0\r\n\r\n")
+        (first := own.next()).sock.sendall(b"HTTP/1.1 102 Processing\r\n\r\n")
+        assert first.body == b"{}" and agent.recv(99) == b"HTTP/1.1 102 Processing\r\n\r\n"
+        first.answer()
+        assert agent.recv(99).endswith(b"\r\n\r\n{}")
+        agent.sendall(b"POST /r/r/generate HTTP/1.1\r\nContent-Length: -1\r\n\r\n")
+        assert agent.recv(999).startswith(b"HTTP/1.1 400")
+
+
+def run(own, *command, launcher=(ROLLBOOK, "exec"), **env):
+    env = os.environ | {"ROLLOUT_URL": f"{own.url}/t/2/r/r", "ROLLOUT_KEY": "k"} | env
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    return subprocess.Popen([*launcher, "--", *command], env=env, text=True, process_group=0, **pipes)
+
+
+def test_its_source_is_a_program_that_gives_the_agent_its_variables_input_and_exit_code(own, tmp_path):
+    source = subprocess.check_output([ROLLBOOK, "exec", "--source"], text=True)
+    ast.parse(source, feature_version=(3, 6))
+    (copy := tmp_path / "rollbook_exec.py").write_text(source)
+    script = (
+        'echo $ROLLOUT_URL $ANTHROPIC_BASE_URL $OPENAI_BASE_URL $OPENAI_API_KEY $no_proxy "$@"; cat; exit 7'
+    )
+    for launcher in (sys.executable, "-I", "-S", copy), (ROLLBOOK, "exec"):
+        process = run(own, "sh", "-c", script, "sh", "--json", "~", launcher=launcher, no_proxy="a.org")
+        url, anthropic, openai, *rest = process.communicate("input")[0].split()
+        assert url == anthropic == openai.removesuffix("/v1") and urlsplit(url).path == "/t/2/r/r"
+        assert not url.startswith(f"{own.url}/")
+        assert (rest, process.returncode) == (["k", "a.org,127.0.0.1", "--json", "~", "input"], 7)
+
+
+@pytest.mark.parametrize(
+    ("command", "env", "code", "words"),
+    [
+        ("no-such-agent", {}, 127, "no-such-agent"),
+        ("true", {"ROLLOUT_KEY": ""}, 2, "ROLLOUT_KEY"),
+        ("true", {"ROLLOUT_URL": "task-17"}, 2, "ROLLOUT_URL"),
+    ],
+)
+def test_it_says_what_is_wrong(own, command, env, code, words):
+    process = run(own, command, **env)
+    [said] = process.communicate()[1].splitlines()
+    assert words in said and process.returncode == code
+
+
+def test_an_agent_that_is_told_to_stop_can_still_call_and_nothing_outlives_it(own):
+    agent = """
+import os, signal, urllib.request
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print(os.environ["ROLLOUT_URL"], flush=True)
+signal.sigwait([signal.SIGTERM])
+urllib.request.urlopen(os.environ["OPENAI_BASE_URL"] + "/responses", b"last words")
+"""
+    with run(own, sys.executable, "-c", agent) as process:
+        idle = socket.create_connection(("127.0.0.1", urlsplit(process.stdout.readline()).port), PATIENCE_S)
+        os.killpg(process.pid, signal.SIGTERM)
+        assert (last := own.next()).body == b"last words"
+        process.kill()
+    assert process.returncode == -signal.SIGKILL and last.is_left()
+    with idle:
+        assert idle.recv(1) == b""
+
+
+@contextmanager
+def relayed(book, rollout, worker, **env):
+    """The origin that an agent of this rollout would be given."""
+    env = os.environ | {"ROLLOUT_URL": f"{worker}/r/{rollout}/v1", "ROLLOUT_KEY": book.key(rollout)} | env
+    command = [ROLLBOOK, "exec", "--", "sh", "-c", "echo $ROLLOUT_URL; cat"]
+    with subprocess.Popen(
+        command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as process:
+        yield process.stdout.readline().partition("/r/")[0]
+
+
+def test_a_checkpoint_holds_only_the_held_call_whose_agent_stayed(scene, book):
+    stays, leaves = agents = scene.agents(2)
+    with ExitStack() as stack:
+        origins = [stack.enter_context(relayed(book, each.rollout, book.urls[0])) for each in agents]
+        staying, leaving = (agent.generating(at=at) for agent, at in zip(agents, origins, strict=True))
+        (checkpoint := scene.checkpoint()).prepare().ok()
+        stays.let_generate(), leaves.let_generate()
+        scene.cluster.wait_for_calls("held", 2)
+        leaving.close()
+        scene.cluster.wait_for_calls("held", 1)
+        checkpoint.commit().ok()
+        assert checkpoint.kinds() == {staying.answer().id: "held"}
+        leaves.wait_for_fates("abandoned")
+
+
+def test_a_request_that_is_too_large_gets_the_workers_refusal(scene, book):
+    with relayed(book, "large", book.urls[0]) as at:
+        assert (
+            fetch("POST", f"{at}/r/large/v1/messages", bytes(2**26 + 1), bearer(book.key("large"))).status
+            == 413
+        )
+
+
+def test_it_speaks_https_and_its_call_outlives_a_host(upstream, tmp_path):
+    with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url], options=["--tls"]) as cluster:
+        book, agent, host = Rollbook.from_dir(cluster.dir), Scene(cluster, upstream).agent(), cluster.hosts[2]
+        with relayed(book, agent.rollout, host.workers[0]) as at:
+            assert "ROLLBOOK_CA" in agent.ask(at=at).json["error"]["message"]
+        with relayed(book, agent.rollout, host.workers[0], ROLLBOOK_CA=book.ca) as at:
+            first = agent.turn(at=at)
+            exchange = agent.generating(at=at)
+            host.kill()
+            agent.let_generate()
+            agent.wait_for_fate(second := exchange.answer().id, "delivered")
+        assert agent.link(second) == ("verified", first)
+        agent.wait_for_fates("delivered", "abandoned", "delivered")
