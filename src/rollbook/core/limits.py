@@ -64,6 +64,8 @@ EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS
 """The most calls with an equal request or reply that are compared."""
 CANDIDATES_SHOWN = 8
 """Of an ambiguous link."""
+PROOFS_FOLLOWED = 32
+"""How many calls are followed back from a proof, to find the marks and echoes that need not be stored."""
 TOKEN_PARENTS = 4096
 """The most calls that a rollout may have for a worker to be sent them all, for a prompt of token ids."""
 THREAD_CALLS = 4096

@@ -50,9 +50,9 @@ def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
     return (retry.after_pause and met_pause) or (retry.in_roll and was_held(book, call))
 
 
-def leave_orphan(entry: Entry, call: Call, interruption: Interruption) -> None:
+def leave_orphan(entry: Entry, call: Call, cause: str, interruption: Interruption) -> None:
     """Only in the entry that abandons the call, so that a late copy cannot undo the trainer's word."""
-    left = call.state is DROPPED and call.cause in LEFT and not (call.adoption and call.adoption.given_up)
+    left = call.state is DROPPED and cause in LEFT and not (call.adoption and call.adoption.given_up)
     if left and (interruption == "pause" or was_held(entry.book, call)):
         entry.add(facts.Orphaned(call.rollout, call.id))
 

@@ -9,10 +9,9 @@ from rollbook.core.call import (
 )
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES
-from rollbook.core.shard import adoption, receipts, rolling
+from rollbook.core.shard import adoption, receipts, rolling, senders
 from rollbook.core.shard.fates import Ruling
-from rollbook.core.shard.inference import evidence, parents
-from rollbook.core.shard.inference import stale_agents as survivors
+from rollbook.core.shard.inference import parents, proofs
 from rollbook.core.shard.inference.divergence import explainable
 from rollbook.core.shard.inference.repeats import (
     Action,
@@ -36,12 +35,17 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return next_step(entry, request.rollout, attempt)
     if branch.ended:
         return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
-    parent = parents.find(entry.book, request.rollout, request.fingerprint)
-    if isinstance(parent, Refused):
+    if refusal := senders.refusal(entry.book, branch, request.sender):
+        return refusal
+    if isinstance(parent := parents.find(entry.book, request), Refused):
         return parent
+    if isinstance(shown := proofs.shown(entry.book, request, parent), Refused):
+        return shown
 
     replaces, evicted = None, False
     index, equal = branch.indexed(), branch.equal_to(request)
+    if certain := shown.quoted + shown.marked:  # It is no retry of a call whose reply it has.
+        equal = [call for call in equal if call.id not in certain]
     roll = entry.book.summary.roll
     arrived_in = rolling.epoch_of_arrival(entry.book, roll, request.rollout) if roll else command.epoch
     epoch = max(arrived_in, entry.book.summary.open_epoch)
@@ -77,23 +81,19 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if command.waited and entry.book.is_held(request.rollout):
         # It was waiting for a send, and no hold is answered during one. So the snapshot has this request.
         entry.add(facts.Joined(request.rollout, attempt))
-    fingerprint = request.fingerprint
-    quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
-    for used in parents.gone_on_from(branch, parent, quote):
-        evidence.note_use(entry, used, epoch)
-    if repeat and repeat.action is Action.REPLAY:
-        if not was_open:
-            evidence.note_replay(entry, branch, repeat.earlier, equal, epoch)
+    fingerprint, replays = request.fingerprint, repeat and repeat.action is Action.REPLAY
+    for id in (parent.id, *certain) if parent.id and not replays else certain:
+        entry.prove(branch.calls[id], "quoted")
+    asked = senders.asked(entry.book, request, epoch, shown)
+    senders.note_key(entry, request)
+    if repeat and replays:
         key = request.key or b""  # Or else the client with the old key could end this request.
-        entry.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
+        entry.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry, asked))
         return next_step(entry, request.rollout, attempt)
 
     for call in equal:
         if call.state is UNCONFIRMED and not was_open and lacks(request, call):
             entry.give_up(call, ASKED_AGAIN, epoch)
-    named = fingerprint.follows if parent.reason == "no_match" else None
-    if quoted := parent.id or named:
-        entry.prove(branch.calls[quoted], "quoted")
     if not _is_listed(entry, request.rollout, epoch):
         entry.add(facts.Began(request.rollout, epoch))
     steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
@@ -108,18 +108,13 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             parent,
             replaces,
             steps=steps if not index or explainable(branch) else steps[-ENDING_BYTES:],
-            quotes=named,
             retry=retry,
-            quote=quote,
             outdates=outdated_by(request, equal) if equal and not replaces else (),
-            stranger=survivors.is_stranger(entry.book, request, parent, quote),
-            clues=survivors.clues(entry.book, request),
+            asked=asked,
             came_back=expected and not replaces,
             unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
         )
     )
-    branch = entry.book.branch(request.rollout)  # A new rollout has only now got one.
-    evidence.note_new_call(entry, branch, branch.calls[attempt], fingerprint, equal)
     if command.in_pause:
         entry.add(facts.Interrupted(request.rollout, attempt))
     if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from rollbook.core.call import Proof
+from rollbook.core.asked import Proof
 from rollbook.core.commands import Step
 from rollbook.core.errors import ensure
 

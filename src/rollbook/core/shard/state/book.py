@@ -3,14 +3,17 @@
 from typing import Literal
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from rollbook.core import epochs, facts
+from rollbook.core.asked import Asked
 from rollbook.core.call import (
     ASKED_AGAIN,
     CUT,
     CUT_OFF,
     DELIVERED,
     IN_DOUBT,
+    LEDGER_LOST,
     OWED,
     PROVEN,
     TAKEN,
@@ -304,6 +307,9 @@ class Book(Lookup):
                 self._end(branch, saved.ended)
             rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
             branch.unanswered = saved.unanswered or branch.unanswered
+            branch.unkept = saved.unkept or branch.unkept
+            for asked in (*saved.unkept, *(asked for call in saved.calls for asked in call.asked)):
+                self.summary.ticks = max(self.summary.ticks, asked.tick + 1)
             if saved.without:
                 timeline.without.setdefault(LOADING, set()).add(rollout.number)
             if branch.ended:
@@ -376,6 +382,8 @@ class Book(Lookup):
                 call.rekey(call.key if fact.key is None else fact.key or None, shard.open_epoch)
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.note_attempt(fact.attempt, call.id)
+                if fact.asked:
+                    self._note_request(branch, call, fact.asked)
                 if branch.index:
                     branch.index.claimed(call)
             case facts.Streaming():
@@ -402,6 +410,15 @@ class Book(Lookup):
                 for id, was in fact.behind.items():
                     call = branch.calls[id]
                     call.left_behind = epochs.postponed(call.left_behind, fact.epoch, was=was)
+                for id, at in fact.asked:
+                    asked = branch.calls[id].asked
+                    branch.calls[id].asked = (
+                        *asked[:at],
+                        replace(asked[at], epoch=fact.epoch),
+                        *asked[at + 1 :],
+                    )
+            case facts.Rekeyed():
+                branch.rekeyed = True
             case facts.Withdrawn():
                 branch.note_attempt(fact.attempt, None)
             case facts.Displaced():
@@ -444,8 +461,6 @@ class Book(Lookup):
             case facts.LeftBehind():
                 for call in map(branch.calls.__getitem__, fact.calls):
                     self._set_behind(call, fact.epoch, on=True)
-                if fact.by:
-                    branch.calls[fact.by].diverged = True
             case facts.Used():
                 used = branch.calls.get(fact.call)
                 if used and fact.replayed:
@@ -489,25 +504,36 @@ class Book(Lookup):
             arrived_in=fact.epoch,
             quote=fact.quote,
             unseen_tries=fact.unseen_tries,
-            stranger=fact.stranger,
-            clues=fact.clues,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])
         if quoted := fact.parent.id or fact.quotes:
-            parent = branch.calls[quoted]
-            epoch = max(
-                fact.epoch, self.summary.open_epoch
-            )  # A late quote never changes a sealed checkpoint.
-            if self.summary.roll and not parent.quoted_in and (hold := self._hold(fact.rollout)):
-                hold.quoted.append(quoted)
-            parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
+            # A late quote never changes a sealed checkpoint.
+            self._note_quote(branch.calls[quoted], max(fact.epoch, self.summary.open_epoch))
+        if fact.asked:
+            self._note_request(branch, branch.calls[fact.call], fact.asked)
         if fact.replaces:
             branch.calls[fact.replaces].retried = True
         for id in fact.outdates:
             branch.calls[id].outdated = True
         if fact.came_back:
             branch.note_came_back(fact.request, fact.retry)
+
+    def _note_request(self, branch: Branch, call: Call, asked: Asked) -> None:
+        """It has just got the call's claim."""
+        assert call.claim
+        if any(each.undated == asked.undated for each in call.asked):
+            return
+        if (hold := self._hold(call.rollout)) and call.claim.attempt not in hold.attempts:
+            hold.asked.append((call.id, len(call.asked)))
+        call.asked += (asked,)
+        for id in asked.certain:
+            self._note_quote(branch.calls[id], asked.epoch)
+
+    def _note_quote(self, quoted: Call, epoch: int) -> None:
+        if not quoted.quoted_in and (hold := self._hold(quoted.rollout)):
+            hold.quoted.append(quoted.id)
+        quoted.has_child, quoted.quoted_in = True, min(quoted.quoted_in or epoch, epoch)
 
     def _move(self, call: Call, fact: facts.Moved) -> None:
         if fact.event is not TAKEN:
@@ -537,6 +563,9 @@ class Book(Lookup):
             WORKER_LOST,
         ):
             call.cause = fact.cause
+            call.as_restored, call.ledger_lost = False, fact.cause == LEDGER_LOST
+            if fact.event is UNKNOWN:
+                call.worker_lost = fact.cause == WORKER_LOST
         call.state, call.stamp = fact.state, fact.stamp
         if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
             hold.discarded.append(call.id)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from rollbook.core import limits
 from rollbook.core.call import Call
-from rollbook.core.request import CallRequest
+from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
 SCANNED_CALLS = 64
@@ -22,12 +22,9 @@ class CallIndex:
         self._by_reply: defaultdict[bytes, list[Call]] = defaultdict(list)
         self._by_key: dict[tuple[bytes, bytes], Call] = {}
         self._claimed: dict[str, Call] = {}
-        self.inherited: dict[str | bytes | None, list[Call]] = {}
-        """By their `quoted_history`."""
+        self._by_mark: defaultdict[str, list[Call]] = defaultdict(list)
         self.prefixes: PrefixIndex | None = None
         for call in calls:
-            if call.inherited:
-                self.inherited.setdefault(call.quoted_history, []).append(call)
             self.arrived(call)
             self.recorded(call)
 
@@ -39,8 +36,10 @@ class CallIndex:
     def recorded(self, call: Call) -> None:
         for chain in call.mark.chains if call.mark else ():
             self._by_chain[chain].append(call)
-        for reply in call.mark.replies if call.mark else ():
+        for reply in call.mark.whole if call.mark else ():
             self._by_reply[reply].append(call)
+        if call.mark:
+            self._by_mark[mark_name(call.id)].append(call)
         if self.prefixes:
             self.prefixes.recorded(call)
 
@@ -66,6 +65,9 @@ class CallIndex:
 
     def ending_in(self, chain: bytes) -> list[Call]:
         return self._by_chain.get(chain, [])
+
+    def marked(self, name: str) -> list[Call]:
+        return self._by_mark.get(name, [])
 
     def replying(self, reply: bytes) -> list[Call]:
         return self._by_reply.get(reply, [])[-limits.EQUAL_CALLS :]

@@ -29,6 +29,8 @@ class Hold(Struct, array_like=True, gc=False):
     """Those that were left behind or used, and whether each was left behind before."""
     discarded: list[str] = []
     """The unconfirmed calls that were asked for again."""
+    asked: list[tuple[str, int]] = []
+    """The requests that have come, as in `ProofPostponed`."""
 
 
 class Roll(Struct, array_like=True):

@@ -17,6 +17,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core import facts, limits
+from rollbook.core.asked import Asked
 from rollbook.core.call import (
     CUT_OFF,
     DELIVERED,
@@ -31,9 +32,8 @@ from rollbook.core.call import (
     Unanswered,
 )
 from rollbook.core.epochs import counts_as_of, flag_as_of
-from rollbook.core.lineage import Gist
-from rollbook.core.request import CallRequest
-from rollbook.core.shard.state import verdicts
+from rollbook.core.request import CallRequest, mark_name
+from rollbook.core.shard.state import legacy_calls, legacy_verdicts
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
@@ -59,11 +59,14 @@ class Branch:
     begun_in: int = 0
     """The epoch of its first request, whatever became of that."""
     unanswered: Unanswered = field(default_factory=dict)
-    """In the checkpoint that it was restored from. To repeat one of these is not to go another way."""
+    """In the checkpoint that it was restored from. One of these has had no reply, so it gets no replay."""
     turned_away: tuple[tuple[bytes, int], ...] = ()
     """The request and the retry count of each overtaken try with no key, until its retry comes."""
     layout: bytes = b""
     """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
+    unkept: tuple[Asked, ...] = ()
+    """The requests in the checkpoint that it was restored from, of the calls that are not."""
+    rekeyed: bool = False
     life: int = 1
     """It starts at 1 in each timeline, and each rewind adds one."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
@@ -91,22 +94,16 @@ class Branch:
         return [call for call in self.calls.values() if call.request == request.fingerprint.request]
 
     def replying(self, reply: bytes) -> list[Call]:
-        """The latest calls that have this `Gist.REPLY`, whatever they were asked."""
+        """The latest calls with this in `Mark.whole`, whatever they were asked."""
         if index := self.indexed():
             return index.replying(reply)
-        return [call for call in self.calls.values() if call.mark and reply in call.mark.replies]
+        return [call for call in self.calls.values() if call.mark and reply in call.mark.whole]
 
-    def inherited_after(self, history: str | bytes, *, forget: bool) -> list[Call]:
-        """A checkpoint's calls with this `quoted_history`. With `forget`, perhaps for the last time."""
+    def marked(self, name: str) -> list[Call]:
+        """The calls with a reply that have this `mark_name`."""
         if index := self.indexed():
-            return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
-        return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
-
-    def has_cut(self, call: Call) -> bool:
-        """Whether its request has only the start of the reply that it goes on from."""
-        if not (call.quote and call.quote.gist and (source := self.calls.get(call.quote.call or ""))):
-            return False
-        return bool(source.mark and call.quote.gist[Gist.REPLY] not in source.mark.replies)
+            return index.marked(name)
+        return [c for id, c in self.calls.items() if name in id and c.mark and mark_name(id) == name]
 
     def was_open(self, request: bytes, key: bytes | None) -> bool:
         return key in self.unanswered.get(request, ())
@@ -191,22 +188,19 @@ class Branch:
             return {}
         # For each, whether it stands even if an equal one came later, which was then a parallel sample.
         asked: dict[tuple[bytes, bytes | None], bool] = {}
-        earlier, diverging = self.unanswered, set[bytes]()
+        earlier = self.unanswered
         # Those that had failed, by what they quoted. A later call there is what the client did instead.
         failed: dict[str | bytes | None, set[tuple[bytes, bytes | None]]] = {}
         for call in self.calls.values():
             name = call.request, call.key_in(epoch)
             if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
-                diverging.discard(call.request)
                 for each in failed.pop(call.quoted_history, ()) if failed else ():
                     if each[0] != call.request:
                         asked.pop(each, None)
-                if earlier and call.cause != RESTORED and call.arrived_in:
+                if earlier and not call.as_restored:
                     earlier = {}  # The restored agent has run, and has asked again for what it still wanted.
                 if asked and not asked.get(name, True):
                     del asked[name]
-            elif call.diverged or call.request in diverging:  # Only its first try is marked.
-                diverging.add(call.request)
             elif _was_asked_by(call, epoch):
                 if outlasted := self._outlasted(call, epoch):
                     failed.get(call.quoted_history, set()).discard(name)
@@ -219,40 +213,23 @@ class Branch:
             found.setdefault(request, []).append(key)
         return found
 
-    def gone_past_in(self, epoch: int) -> set[str]:
-        """The rows after whose delivery their agent asked something else at the same point, with no restore.
-
-        That is its habit, as when each step is one prompt with the history in it, and so a restored agent
-        that does it again says nothing against them. An earlier restore's finding stands.
-        """
-        asked = [call for call in self.calls.values() if call.arrived_in <= epoch]
-        firsts, rows = {call.id for call in first_calls(asked)}, self.calls_in(epoch)
-        fresh = [call for call in rows if call.arrived_in and call.cause != RESTORED]
-        latest: dict[str | bytes | None, list[Call]] = {}  # At each point, the last two different requests.
-
-        def point(call: Call) -> str | bytes | None:
-            return "root" if call.id in firsts else call.quoted_history
-
-        for call in reversed(asked):
-            found = latest.setdefault(point(call), [])
-            if len(found) < 2 and all(each.request != call.request for each in found):
-                found.append(call)
-        latest.pop(None, None)
-        return {call.id for call in rows if call.went_on} | {
-            call.id
-            for call in fresh
-            if any(
-                later.request != call.request and later.clues and later.clues.arrival >= call.delivery
-                for later in latest.get(point(call), ())
-            )
-        }
+    def unkept_in(self, epoch: int) -> tuple[Asked, ...]:
+        """The checkpoint's requests whose calls it lacks. They prove as much as any."""
+        found = {asked.undated: asked for asked in self.unkept}
+        for call in self.calls.values():
+            if not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)):
+                parent = (call.parent.id,) if call.parent.id else ()
+                for each in call.asked_by(epoch):
+                    asked = replace(each, quoted=each.quoted + parent)
+                    found.setdefault(asked.undated, asked)
+        return tuple(found.values())
 
     def _outlasted(self, call: Call, epoch: int) -> bool:
         """It was still open at the checkpoint, or until its snapshot dropped the connection."""
         adoption = call.adoption or Adoption()
         if adoption.orphaned or (adoption.adopter and self.calls[adoption.adopter].arrived_in > epoch):
             return True
-        return not any(sighting.epoch <= epoch for sighting in call.trail)
+        return not 0 < call.troubled_in <= epoch
 
     def tombstone(self) -> "Branch":
         """As much of a deleted branch as it takes to turn its late calls away."""
@@ -272,8 +249,9 @@ class Branch:
         named = {call.quote.call for call in rows if call.quote}
         parents = {call.parent.id for call in rows}
         parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
-        went_on = _echoed(kept) | _side_calls(rows, epoch) | (set() if ended else self.gone_past_in(epoch))
-        beaten = verdicts.superseded(rows, epoch)
+        requests = [asked for call in rows for asked in call.asked_by(epoch)]
+        parents |= {id for asked in requests for id in asked.certain}
+        beaten = {} if requests else legacy_verdicts.superseded(rows, epoch)
 
         def state(call: Call) -> State:
             if call.unconfirmed_in(epoch):
@@ -308,61 +286,31 @@ class Branch:
                 resent=call.resent and call.held_in(epoch),
                 replayed_in=0,
                 replayed_before=call.replayed_by(epoch),
-                diverged=False,
-                went_on=call.id in went_on,
+                asked=call.asked_by(epoch),
+                went_back=call.went_back or not own,
+                as_restored=True,
+                worker_lost=False,
+                ledger_lost=False,
+                troubled_in=call.troubled_in if call.troubled_in <= epoch else 0,
                 superseded_by=beaten.get(call.id),
             )
             for call in kept
         }
         begun_in = self.begun_by(epoch) or (epoch if kept else 0)
         unanswered = self.unanswered_in(epoch) if kept and not ended else {}
-        return Branch(copies, ended=ended, place=place, begun_in=begun_in, unanswered=unanswered)
+        return Branch(
+            copies,
+            ended=ended,
+            place=place,
+            begun_in=begun_in,
+            unanswered=unanswered,
+            unkept=self.unkept_in(epoch),
+        )
 
 
 def _was_asked_by(call: Call, epoch: int) -> bool:
     """A request that arrived in the pause may have been made before its sandbox's snapshot."""
     return call.arrived_in <= epoch + bool(call.adoption and call.adoption.interrupted)
-
-
-def _side_calls(rows: list[Call], epoch: int) -> set[str]:
-    """The first calls of threads that were answered before a reply that the agent is known to have read.
-
-    Its process was running then. That another thread starts after a restore says nothing against them.
-    """
-    quoted = {call.parent.id or (call.quote and call.quote.call) for call in rows}
-    read = (c for c in rows if c.id in quoted or 0 < c.quoted_in <= epoch or 0 < c.acked_in <= epoch)
-    last = max((call.delivery for call in read), default=0)
-    return {call.id for call in first_calls(rows) if call.delivery < last}
-
-
-def first_calls(calls: Collection[Call]) -> list[Call]:
-    """Those that quote no reply of the rollout. An assistant's turn in them is the harness's example."""
-    replies = {reply for call in calls if call.mark for reply in call.mark.replies}
-    return [
-        call
-        for call in calls
-        if call.quoted_history == "root"
-        or (call.quote and not call.quote.call and call.quote.gist[Gist.REPLY] not in replies)
-    ]
-
-
-def _echoed(calls: list[Call]) -> set[str | None]:
-    """A reply may recur, and a quote of it then speaks for every earlier call that gave it.
-
-    One that no call gave is an edit, and speaks for those that answered the same turn after the same replies.
-    """
-    echoed, replies, edited = set[str | None](), set[bytes](), set[tuple[bytes, bytes]]()
-    for call in reversed(calls):
-        if replies and (mark := call.mark):
-            point = mark.gist[Gist.EARLIER], mark.gist[Gist.IDS]
-            if point in edited or not replies.isdisjoint(mark.replies):
-                echoed.add(call.id)
-        if call.quote:
-            echoed.add(call.quote.call)
-            replies.add(call.quote.gist[Gist.REPLY])
-            if call.quote.gist and not call.quote.call:
-                edited.add((call.quote.gist[Gist.EARLIER], call.quote.gist[Gist.IDS]))
-    return echoed
 
 
 def layout_of(places: list[int | None]) -> bytes:
@@ -451,6 +399,8 @@ class Rollout:
                 b.unanswered,
                 b.turned_away,
                 b.layout,
+                b.unkept,
+                b.rekeyed,
             )
             for t, b in self.branches.items()
         ]
@@ -469,6 +419,8 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     unanswered: Unanswered = {}
     turned_away: tuple[tuple[bytes, int], ...] = ()
     layout: bytes = b""
+    unkept: tuple[Asked, ...] = ()
+    rekeyed: bool = False
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
@@ -477,7 +429,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
         )
         rest = self.deleted_in, begun_in, self.unanswered, self.turned_away, self.layout
-        return Branch(calls, self.other_attempts, self.ended, self.place, *rest)
+        return Branch(calls, self.other_attempts, self.ended, self.place, *rest, self.unkept, self.rekeyed)
 
 
 class Packed(Struct, array_like=True, gc=False):
@@ -498,6 +450,9 @@ class Packed(Struct, array_like=True, gc=False):
     pool: list[Call] = []
 
     def unpacked(self) -> Rollout:
+        if self.format < 5:
+            for call in chain(self.pool, *(branch.calls for branch in self.branches)):
+                legacy_calls.convert(call)
         branches = {branch.timeline: branch.unpacked() for branch in self.branches}
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         # Before format 3, ids had no timeline. They count in the last one that touched the rollout.

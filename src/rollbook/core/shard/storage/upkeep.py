@@ -172,7 +172,9 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
     """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
     shard, cards = decision.book.summary, list[Card]()
     for at, saved in enumerate(ended):
-        branch = Branch(ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in)
+        branch = Branch(
+            ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in, unkept=saved.unkept
+        )
         rollout = Rollout(
             saved.id, shard.numbered + at, {timeline: branch}, resting=True, echoes=saved.echoes
         )

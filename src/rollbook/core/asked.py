@@ -1,0 +1,65 @@
+"""What the ledger keeps of one request: who sent it, when, and which replies it shows its sender to have."""
+
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+Proof = Literal["acked", "quoted", "marked", "echoed", "socket"]
+"""The best first. `socket` is none at all."""
+
+LifeName = tuple[int, int]
+"""A timeline, and one of a rollout's lives in it."""
+
+
+class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """A request that made a call or replayed one. Field order is a stored format."""
+
+    epoch: int
+    """The first whose checkpoint has it. That is never a sealed one."""
+    tick: int
+    """The shard's `ticks`, so it arrived before each delivery with a higher one."""
+    timeline: int
+    life: int
+    sole: bool
+    """No agent from before this life can have sent it."""
+    key: str | None = None
+    """The random part of its API key. It is None in a rollout's first life, where keys are not told apart."""
+    quoted: tuple[str, ...] = ()
+    """Here and below, its call's parent is left out, and so is any call that the others lead to."""
+    marked: tuple[str, ...] = ()
+    echoed: tuple[str, ...] = ()
+
+    @property
+    def life_name(self) -> LifeName:
+        return self.timeline, self.life
+
+    @property
+    def order(self) -> tuple[int, int, int]:
+        return self.tick, self.timeline, self.life
+
+    @property
+    def undated(self) -> "Asked":
+        """Equal for two requests of which the later adds nothing."""
+        return replace(self, epoch=0, tick=0)
+
+    @property
+    def certain(self) -> tuple[str, ...]:
+        """The proofs that settle a call's fate. An echo rests on odds, and settles nothing."""
+        return self.quoted + self.marked
+
+    def proofs(self) -> Iterator[tuple[str, Proof]]:
+        yield from ((id, "quoted") for id in self.quoted)
+        yield from ((id, "marked") for id in self.marked)
+        yield from ((id, "echoed") for id in self.echoed)
+
+    def proves(self, call: str) -> bool:
+        return call in self.quoted or call in self.marked or call in self.echoed
+
+
+def shared_proofs(requests: tuple[Asked, ...]) -> list[tuple[str, Proof]]:
+    """What a client has that got its reply by one of these requests, whichever that was."""
+    if not requests or not (requests[0].certain or requests[0].echoed):
+        return []
+    return [each for each in requests[0].proofs() if all(other.proves(each[0]) for other in requests[1:])]

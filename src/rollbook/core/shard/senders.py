@@ -1,0 +1,67 @@
+"""Whose a request is, by its key and its URL.
+
+A request is *sole* if no agent from before the rollout's present life can have sent it. A memory image keeps
+its old key, so such a key is served, until one that was made for this life shows that the agent is another.
+"""
+
+import sys
+
+from rollbook.core import facts
+from rollbook.core.asked import Asked
+from rollbook.core.commands import Refused
+from rollbook.core.request import CallRequest, Sender
+from rollbook.core.shard.inference.proofs import Shown
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.entry import Entry
+from rollbook.core.shard.state.rollout import Branch
+
+_REPLACED = Refused(
+    410,
+    "agent_replaced",
+    "This key was made for an earlier life of the rollout, and another agent has taken it over.",
+)
+
+
+def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None:
+    if not sender or _is_present(book, branch, sender):
+        return None
+    # A key with no random part is the same in every life, so the new agent may have it too.
+    return _REPLACED if branch.rekeyed and sender.name else None
+
+
+def note_key(entry: Entry, request: CallRequest) -> None:
+    """For a request that is served."""
+    book, branch = entry.book, entry.book.branch(request.rollout)
+    present = request.sender and _is_present(book, branch, request.sender)
+    if present and not branch.rekeyed and book.restored_in(branch):
+        entry.add(facts.Rekeyed(request.rollout))
+
+
+def asked(book: Book, request: CallRequest, epoch: int, shown: Shown) -> Asked:
+    branch, shard = book.branch(request.rollout), book.summary
+    name = request.sender.name if request.sender else ""
+    key = None if _is_first_life(book, request.rollout) else sys.intern(name)
+    return Asked(
+        epoch, shard.ticks, shard.timeline, branch.life, _is_sole(book, branch, request), key, *shown
+    )
+
+
+def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:
+    return (sender.timeline, sender.life) == (book.summary.timeline, branch.life)
+
+
+def _is_sole(book: Book, branch: Branch, request: CallRequest) -> bool:
+    if (request.timeline, 1) == (book.summary.timeline, branch.life):
+        return True
+    return _is_present(book, branch, request.sender) if request.sender else not book.restored_in(branch)
+
+
+def _is_first_life(book: Book, rollout: str) -> bool:
+    """The life's first request settles it, since the ledger may forget earlier lives."""
+    known, branch = book.find(rollout), book.branch(rollout)
+    if not known or not (restored_in := book.restored_in(branch)):
+        return True
+    if (first := next(iter(branch.calls.values()), None)) and (first.went_back or first.asked):
+        return not first.went_back and first.asked[0].key is None
+    earlier = any(each.calls or each.begun_in for each in book.served_before(rollout))
+    return not (earlier or known.echoes or branch.life > 1 or 0 < branch.begun_in < restored_in)
