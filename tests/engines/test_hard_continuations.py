@@ -134,7 +134,7 @@ async def test_a_reply_that_goes_on_a_token_at_a_time_ends_where_sglang_says_len
 class Splitting(Reciter):
     """It has vLLM's chat endpoint in halves, and SGLang's way with an assistant's last turn."""
 
-    repetition, retokenises = 1.0, False
+    repetition, retokenises, takes_ids = 1.0, False, True
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -150,6 +150,7 @@ class Splitting(Reciter):
     async def render(self, request):
         body = await request.json()
         ids = body.get("kv_transfer_params", {}).get("prompt_token_ids", PROMPT)
+        ids = ids if self.takes_ids else PROMPT  # As vLLM 0.36 without `--enable-prompt-token-ids`.
         text, grammar = self.decode(token for token in ids if token not in PROMPT), None
         if "response_format" in body:
             grammar = {"json_object": True}
@@ -267,12 +268,27 @@ async def test_a_reply_goes_on_just_if_its_grammar_has_nothing_to_remember(name,
 
 
 @pytest.mark.parametrize("at, restarts", [(2, 0), (8, 1)])
-async def test_a_grammar_that_vllm_adds_by_itself_counts_too(at, restarts):
+@pytest.mark.parametrize("takes_ids", [True, False])
+@pytest.mark.parametrize("fields", [{"tools": TOOLS, "parallel_tool_calls": False}, {"tools": STRICT}])
+async def test_a_grammar_that_vllm_makes_of_tools_lasts_through_an_abort(fields, takes_ids, at, restarts):
     engine = Splitting("vllm", "Run it.<call>sh{}</call>")
-    engine.aborts = [at]
+    engine.aborts, engine.takes_ids = [at], takes_ids
     async with asking(engine.serve()) as upstreams:
-        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
-    assert made.restarts == restarts and not engine.paths["/v1/completions"]
+        made = await ask(upstreams, "chat", fields)
+    assert (made.token_ids, made.restarts) == (engine.tokens, restarts)
+    assert not engine.paths["/v1/completions"] and not engine.unconstrained
+
+
+@pytest.mark.parametrize("status", [400, 500])
+async def test_a_reply_with_tools_starts_again_if_vllm_does_not_say_whether_it_has_a_grammar(status):
+    async def refuse(_):
+        return web.Response(status=status)
+
+    engine = Splitting("vllm", "Run it.<call>sh{}</call>")
+    engine.aborts, engine.routes["/v1/chat/completions/render"] = [2], refuse
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert made.restarts == 1 and not engine.paths["/v1/completions"]
 
 
 @pytest.mark.parametrize("parallel, restarts", [(True, 0), (False, 1)])

@@ -64,6 +64,8 @@ async def test_the_engines_reason_reaches_the_agent_and_the_log_as_plain_text(ca
         (answer(logprobs=[-1, math.nan], finish_reason="abort"), "numerical_failure"),
         (answer(matched_stop="NaN happened"), "numerical_failure"),
         (answer(logprobs=[-1, math.nan]), "numerical_failure"),
+        (answer(logprobs=[-1, -9999.0]), "numerical_failure"),
+        (answer(logprobs=[-1, -9999.0], finish_reason="abort"), "numerical_failure"),
         (answer(logprobs=[-1, 24.25]), "bad_upstream_reply"),
         (answer(logprobs=[-math.inf, math.inf]), "bad_upstream_reply"),
         (answer(logprobs=[-1, None]), "bad_upstream_reply"),
@@ -96,7 +98,7 @@ async def test_a_refusal_that_only_quotes_nan_is_the_agents():
 
 
 def test_logprobs_at_either_end_are_read_as_the_engine_meant_them():
-    assert read(answer(logprobs=[-9999.0, 1e-7])).logprobs == [-math.inf, 1e-7]
+    assert read(answer(logprobs=[-math.inf, 1e-7])).logprobs == [-math.inf, 1e-7]
 
 
 def test_a_count_of_the_prompt_may_leave_out_the_opening_of_the_reply():

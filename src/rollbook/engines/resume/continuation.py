@@ -285,7 +285,7 @@ class Continuation:
         request = _given(self._request | reply.settings(most, stops=not self._stepped))
         if not self._chat:
             return with_prompt(dumps(request), reply.prompt), TEXT
-        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+        try:
             if reply.sglang:
                 return dumps(_given(request | await self._for_sglang(server, reply))), CHAT
             # vLLM may make a grammar of any tools, as its parser and its options have it.
@@ -293,26 +293,32 @@ class Continuation:
             if split and (body := await self._for_vllm(server, reply, request)):
                 body["sampling_params"]["routed_experts_prompt_start"] = skip_experts
                 return dumps(body), split_chat.GENERATE
-        if self._keeps_tools or reply.sglang:
-            raise CannotContinue("media" if self._media else "grammar")
+        except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            raise self._needs_more_than_ids() from None
+        if self._keeps_tools:
+            raise self._needs_more_than_ids()
         return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
 
+    def _needs_more_than_ids(self) -> CannotContinue:
+        return CannotContinue("media" if self._media else "grammar")
+
     async def _for_vllm(self, server: Server, reply: Partial, request: Json) -> Json | None:
+        """None only if the server has shown that it makes no grammar of the request."""
         prompt, media = rows.prompt_ids(reply.prompt), None
         if self._media:
             if (media := split_chat.media_of(request)) is None:
-                return None
+                raise CannotContinue("media")
             self._unexpanded = self._unexpanded or await split_chat.unexpanded(server, self._request)
             if not self._unexpanded:
-                return None
+                raise CannotContinue("media")
             prompt = self._unexpanded + reply.token_ids
-        if not (body := await split_chat.settled(server, request, prompt)):
-            return None
-        if not split_chat.grammar_is_at_rest(body, reply.text):
+        if not (settled := await split_chat.settled(server, request, prompt)):
+            raise self._needs_more_than_ids()
+        body, grammar = split_chat.for_generate(settled, prompt), split_chat.grammar_of(settled)
+        by_id = request.get("return_tokens_as_token_ids")  # That route does not know it.
+        if grammar and (by_id or not split_chat.grammar_is_at_rest(body, reply.text)):
             raise CannotContinue("grammar")
-        if request.get("return_tokens_as_token_ids"):  # That route does not know it.
-            if body["sampling_params"].get("structured_outputs"):
-                raise CannotContinue("grammar")
+        if by_id or not (grammar or media or settled.get("token_ids") == prompt):
             return None
         return body | {"content_parts": media}
 

@@ -18,20 +18,35 @@ _OF_THE_MESSAGES = ("continue_final_message", "add_generation_prompt")
 
 
 async def settled(server: Server, request: Json, prompt: list[int]) -> Json | None:
-    """A body for `GENERATE`, with the settings of the chat completion `request` and another prompt."""
+    """The first half's answer to the chat completion `request` with another prompt.
+
+    vLLM 0.36 ignores that prompt unless it was started with `--enable-prompt-token-ids`.
+    """
     body = {key: value for key, value in request.items() if key not in _OF_THE_MESSAGES}
     body |= {"messages": questions.GREETING, "kv_transfer_params": {"prompt_token_ids": prompt}}
     match await questions.look_up(server, b"/chat/completions/render", body):
-        case {"token_ids": list(ids), "sampling_params": dict()} as found if ids == prompt:
-            found.pop("request_id", None)
-            found["sampling_params"].setdefault("max_tokens", _UNLISTED_LIMIT)
-            return dict(found) | {"return_token_ids": True, "output_mode": "text"}
+        case {"sampling_params": dict()} as found:
+            return dict(found)
     return None
 
 
+def for_generate(body: Json, prompt: list[int]) -> Json:
+    """What the second half takes for a `settled` body."""
+    body = {key: value for key, value in body.items() if key not in ("request_id", "cache_salt")}
+    body["sampling_params"] = {"max_tokens": _UNLISTED_LIMIT} | body["sampling_params"]
+    if body.get("token_ids") != prompt and not body.get("reasoning_ended"):
+        body["reasoning_ended"] = None  # The engine then looks in the prompt itself.
+    return body | {"token_ids": prompt, "return_token_ids": True, "output_mode": "text"}
+
+
+def grammar_of(body: Json) -> Json:
+    """Empty if a `settled` body has none."""
+    return mapping(body["sampling_params"], "structured_outputs")
+
+
 def grammar_is_at_rest(body: Json, text: str) -> bool:
-    """Whether a `settled` body's grammar, if it has one, is as it began once the reply has said `text`."""
-    if not (grammar := mapping(body["sampling_params"], "structured_outputs")):
+    """Whether the grammar in a body for `GENERATE`, if any, is as it began once the reply has said `text`."""
+    if not (grammar := grammar_of(body)):
         return True  # Many tool parsers make none of a `strict` tool.
     match questions.parsed(200, str(grammar.get("structural_tag")).encode()):
         case {"format": {"type": "triggered_tags", "triggers": list(triggers), "at_least_one": False} as tag}:
