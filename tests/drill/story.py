@@ -23,7 +23,7 @@ class Story:
 
     def ask(self, request, parent=None, **fields):
         """A request that gets no reply."""
-        now = self._step()
+        now, fields = self._step(), {"sole": self.timeline == 1} | fields
         attempt = Attempt(ROLLOUT, self.timeline, "w", request, parent, 1, now, ended=now + 1, **fields)
         self.record.attempts.append(attempt)
         return attempt
@@ -37,9 +37,10 @@ class Story:
         self.rows[call] = Row(call, ROLLOUT, fate, link, reply=attempt.reply)
         return attempt
 
-    def tell(self, verb, call=None, status=200):
+    def tell(self, verb, call=None, status=200, one_agent=False):
         now = self._step()
-        self.record.words.append(records.Word(ROLLOUT, self.timeline, verb, call, now, now + 1, status))
+        word = records.Word(ROLLOUT, self.timeline, verb, call, now, now + 1, status, one_agent)
+        self.record.words.append(word)
 
     def fault(self):
         self.record.faults.append(records.Fault("killed", self._now + 1, self._now + 1, killed=["w"]))

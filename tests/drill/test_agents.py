@@ -13,10 +13,9 @@ from rollbook.drill.traffic.profile import awkward
 PROVOKED = {
     "left out as superseded",
     "left out as unproven",
-    "left out as left_behind",
     "spans with proof quoted",
     "spans with proof acked",
-    "spans with proof socket",
+    "unread replies left out",
     "unconfirmed calls that their agents had read",
     "rows confirmed after a restore",
     "rollouts cancelled for want of a snapshot",

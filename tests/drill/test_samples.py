@@ -128,7 +128,7 @@ def test_a_cluster_that_drops_a_sample(real_run):
     record = records.load(real_run)
     [sample] = lone_sample(record)
     record.samples[0].accounts[History(record).first_receipt[sample.calls[0]].rollout].trained.clear()
-    assert "used reply not trained on" in Report.of(record).verdicts[5].violations
+    assert "proven reply not trained on" in Report.of(record).verdicts[5].violations
 
 
 def test_a_cluster_that_keeps_a_reply_that_no_agent_read(real_run):
@@ -139,7 +139,7 @@ def test_a_cluster_that_keeps_a_reply_that_no_agent_read(real_run):
     audit.rows.append(replace(history.audit(audit.timeline)[call], id="twin"))
     record.attempts.append(replace(made, call="twin", reply="another", taken=False))
     record.samples[0].accounts[made.rollout].trained.append(("twin", "socket"))
-    assert "unread reply trained on" in Report.of(record).verdicts[5].violations
+    assert "lacked reply trained on" in Report.of(record).verdicts[5].violations
 
 
 def test_a_cluster_that_alters_a_checkpoints_sample(real_run):

@@ -99,7 +99,7 @@ async def stage(
             raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
         book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
         try:
-            timeline = (await book.status()).timeline
+            status = await book.status()
             homes = await _homes(target) if settings.profile.at_home and not settings.proxy else ()
         except RollbookError as error:
             raise DrillError(str(error)) from error
@@ -114,11 +114,12 @@ async def stage(
             profile=settings.profile,
             workers=workers,
             token=target.token,
-            timeline=timeline,
+            timeline=status.timeline,
             directory=str(directory),
             index=0,
             processes=settings.process_count,
             homes=homes,
+            cluster=status.cluster,
         )
         yield setup, book, cluster
 

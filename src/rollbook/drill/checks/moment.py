@@ -75,7 +75,6 @@ class Moment:
         return self.acked(rollout, surely=False) | {a.parent for a in self.attempts(rollout) if a.parent}
 
     def ended(self, rollout: str, *, surely: bool) -> bool:
-        """The drill names `last_call` in every finish, so an ending always disowns what came later."""
         words = self.words(rollout, surely=surely)
         return rollout in self._without or any(word.verb in ("cancel", "finish") for word in words)
 
@@ -85,7 +84,8 @@ class Moment:
         timeline, until = self.timeline, math.inf
         while True:
             tries = (each for each in history.of_rollout.get(rollout, ()) if each.timeline == timeline)
-            calls.update(each.call for each in tries if each.call and each.taken and each.ended < until)
+            taken = (each for each in tries if each.taken and each.role != "stale")
+            calls.update(each.call for each in taken if each.call and each.ended < until)
             if (remembered := history.remembered.get((timeline, rollout))) is not None:
                 return calls.union(*map(history.ancestry, remembered))
             if not (origin := history.origins.get(timeline)):

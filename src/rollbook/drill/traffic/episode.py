@@ -65,6 +65,9 @@ class Episode:
     ending: Literal["finish", "cancel"] | None = None
     outline: str = ""
     """Of the messages, if the stub is not to read them."""
+    key: str = ""
+    key_timeline: int = 0
+    """The one that its API key names. A memory image keeps its key, and a disk's copy gets a new one."""
 
     @property
     def side_calls(self) -> list[str]:
@@ -206,11 +209,13 @@ class Script:
             for call in reply.message.get("tool_calls") or ()
         ] or [b',{"role":"user","content":"']
         said = b"," + _encode(reply.message)
-        size_kb = max(0, self._growth_kb - len(said) / 1000) * rng.expovariate(1) / len(heads)
+        # Ids count toward no size, since the check of tokens plays this again without their marks.
+        ids = sum(len(call["id"]) for call in reply.message.get("tool_calls") or ())
+        size_kb = max(0, self._growth_kb - (len(said) - ids) / 1000) * rng.expovariate(1) / len(heads)
         results = [piece for head in heads for piece in (head, *self._text(rng, size_kb))]
         if parts := _outline_of(episode):
             parts += outline.of_reply(reply.message)
-            parts += outline.part(episode.rollout + history, sum(map(len, results)))
+            parts += outline.part(episode.rollout + history, sum(map(len, results)) - ids)
         return replace(
             episode,
             outline=parts,
