@@ -35,7 +35,7 @@ def test_every_page_and_picture_can_be_reached_from_the_readme():
 
 def test_the_journal_s_index_has_each_file_once():
     listed = Counter(target for target, _ in targets("journal/README.md") if target.startswith("journal/"))
-    assert listed == Counter(set(find("journal/*.md")) - {"journal/README.md"})
+    assert listed == Counter(set(find("journal/*.md")) - {"journal/README.md"} | {"journal/bugs/README.md"})
 
 
 def test_the_pages_that_code_and_alerts_name_exist():
