@@ -1,4 +1,4 @@
-"""Pairs of agents that send the same packets and need different answers, so that only one gets its own."""
+"""Pairs of agents that send the same packets, though only one has a reply. Its trainer has to say so."""
 
 import pytest
 
@@ -10,6 +10,7 @@ ALIKE = pytest.mark.xfail(strict=True, reason="It sends what an agent that has t
 either_agent = pytest.mark.parametrize(
     "reads", [True, pytest.param(False, marks=ALIKE)], ids=["reads", "lacks"]
 )
+told_apart = pytest.mark.parametrize("reads", [True, False], ids=["reads", "lacks"])
 
 
 def sent(agent, reads, headers=None):
@@ -40,46 +41,46 @@ def test_a_client_that_resets_is_in_a_checkpoint_only_if_it_read_its_reply(scene
     assert (call in scene.checkpoint().take().kinds()) == reads
 
 
-@either_agent
+@told_apart
 def test_the_last_reply_of_a_rollout_that_is_finished_with_no_last_call(scene, reads):
     agent = scene.agent()
     agent.turn()
     call, _ = sent(agent, reads)
-    agent.tell("finish").ok()
+    agent.tell("finish", used=[call] * reads).ok()
     assert is_trained(agent, call) == reads
 
 
-@either_agent
+@told_apart
 def test_a_reply_after_which_the_agent_asks_something_else(scene, reads):
     agent = scene.agent()
     agent.turn()
     call, _ = sent(agent, reads)
     say(agent, "Go on. That took 0.43 s.")
-    agent.tell("finish", last_call=agent.turn()).ok()
+    agent.tell("finish", last_call=agent.turn(), used=[call] * reads).ok()
     assert is_trained(agent, call) == reads
 
 
-@either_agent
+@told_apart
 def test_a_reply_after_which_a_restored_agent_sends_a_summary(scene, reads):
     agent = scene.agent()
     agent.turn()
     call, _ = sent(agent, reads)
     scene.checkpoint().take().restore().ok()
     del agent.messages[1:]
-    agent.tell("finish", last_call=say(agent, "So far, the test still fails.")).ok()
+    agent.tell("finish", last_call=say(agent, "So far, the test still fails."), used=[call] * reads).ok()
     assert is_trained(agent, call) == reads
 
 
-@either_agent
+@told_apart
 def test_the_later_of_two_equal_replies_that_are_never_quoted(scene, reads):
     agent = scene.agent()
     sent(agent, not reads)
     call, _ = sent(agent, reads)
-    agent.tell("finish").ok()
+    agent.tell("finish", used=[call] * reads).ok()
     assert is_trained(agent, call) == reads
 
 
-@either_agent
+@told_apart
 def test_a_proven_reply_after_which_a_restored_agent_goes_back_a_turn(scene, reads):
     """One is searching a tree. The other's snapshot is from before that reply, and its tool ran again."""
     agent = scene.agent()
@@ -87,11 +88,11 @@ def test_a_proven_reply_after_which_a_restored_agent_goes_back_a_turn(scene, rea
     restored, call = agent.snapshot(), agent.turn()
     agent.turn()
     scene.checkpoint().take().restore().ok()
-    agent.tell("finish", last_call=say(restored, "Go on. That took 0.43 s.")).ok()
+    agent.tell("finish", last_call=say(restored, "Go on. That took 0.43 s."), one_agent=reads).ok()
     assert is_trained(agent, call) == reads
 
 
-@either_agent
+@told_apart
 def test_the_reply_to_a_last_retry_when_a_first_try_follows(scene, reads):
     """One gave up on its retry and began again. The other's first try is slow, and a second client left."""
     agent, first = scene.agent(), {"x-stainless-retry-count": "0"}
@@ -100,7 +101,7 @@ def test_the_reply_to_a_last_retry_when_a_first_try_follows(scene, reads):
     agent.let_generate()
     call, _ = sent(agent, reads, RETRY)
     sent(agent, not reads, first)
-    agent.tell("finish").ok()
+    agent.tell("finish", used=[call] * reads).ok()
     assert is_trained(agent, call) == reads
 
 
@@ -109,5 +110,5 @@ def test_an_agent_that_begins_again_after_tries_that_never_came_is_trained_on_wh
     sent(agent, False, RETRY)
     assert agent.ask({"x-stainless-retry-count": "0"}).error == (503, "overtaken")
     call = agent.delivered(RETRY).id
-    agent.tell("finish").ok()
+    agent.tell("finish", last_call=call).ok()
     assert list(samples(agent)[0]) == [call]

@@ -50,12 +50,12 @@ def run(tmp_path_factory):
         scene = Scene(cluster, upstream)
         agents = scene.agents(3)
         for agent in agents:
-            agent.turn(), agent.turn()
+            agent.turn()
+            agent.tell("ack", call=agent.turn()).ok()
         agents[0].tell("finish", metadata={"reward": 1}).ok()
         checkpoint = scene.checkpoint().take()
         agents[1].ask(stub={"status": 400})
-        agents[1].turn()
-        agents[1].tell("finish", metadata=["another", {"shape": "é"}]).ok()
+        agents[1].tell("finish", last_call=agents[1].turn(), metadata=["another", {"shape": "é"}]).ok()
         yield cluster.dir, checkpoint.name
 
 

@@ -8,6 +8,7 @@ from msgspec import msgpack, structs
 
 from rollbook.adapters.storage.index import Database
 from rollbook.core import facts
+from rollbook.core.asked import Asked
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import Place, SavedCall
@@ -60,6 +61,7 @@ CALL = Call(
     claim=Claim(attempt="t", holder=Incarnation("h1/w0", 8), stamp=Stamp(9), permitted=10, retry=11),
     retried=False, restored_leaf=True, loaded_from=("pack", 12), arrived_in=13,
     trail=(Sighting(event=TAKEN, cause="taken", worker="h2/w0", epoch=14, sending=Stamp(15)),),
+    troubled_in=14,
 )  # fmt: skip
 BRANCH = Branch(
     calls={"a": CALL}, other_attempts={"t": "a", "u": None}, ended=ENDED, place=1, deleted_in=6, begun_in=13
@@ -145,7 +147,10 @@ EVIDENCE_FACTS = [
     facts.Reburied(graves=[GRAVE], since=4),
 ]
 RECORD_2 = Rollout(
-    "r", 1, {2: Branch({"a": structs.replace(CALL, **EVIDENCE, inherited=True)}, begun_in=6)}, echoes=b"echo"
+    "r",
+    1,
+    {2: Branch({"a": structs.replace(CALL, **EVIDENCE, inherited=True, went_back=True)}, begun_in=6)},
+    echoes=b"echo",
 )
 
 
@@ -208,7 +213,7 @@ FACTS_4 = [
     ),
 ]
 CALLS_3 = {
-    "a": structs.replace(CALL, **KEPT, replayed_in=1, went_on=True),
+    "a": structs.replace(CALL, **KEPT, replayed_in=1, went_on=True, went_back=True),
     "b": structs.replace(CALL, id="b", diverged=True, went_on=True),
     "c": structs.replace(CALL, id="c", outdated=True),
 }
@@ -227,6 +232,24 @@ def test_late_tries():
     assert msgpack.decode(bytes.fromhex("9525a172a174c4017101"), type=facts.Fact) == fact
     branch = Branch({"a": structs.replace(CALL, unseen_tries=2)}, begun_in=6, turned_away=((b"q", 1),))
     assert from_record(bytes.fromhex(STORED["late_tries"])) == Rollout("r", 1, {2: branch})
+
+
+def test_a_requests_proofs_and_an_endings_life():
+    def decode(stored, kind=facts.Fact):
+        return msgpack.decode(msgpack.encode(stored), type=kind)
+
+    stored = [1, 2, 3, 4, True, "k", ["q"], ["m"], ["e"]]
+    asked = Asked(
+        epoch=1, tick=2, timeline=3, life=4, sole=True, key="k", quoted=("q",), marked=("m",), echoed=("e",)
+    )
+    arrived = [5, "r", "a", ["w", 1], 2, b"q", None, {"link": "root"}, None, b"", None, 0, None, [], False, 0]
+    assert decode([*arrived, False, None, stored]).asked == asked
+    assert decode([6, "r", "a", "t", ["w", 1], None, 0, stored]).asked == asked
+    assert decode(["r", None, [], 0, False, {}, 0, b"", [stored]], facts.SavedRollout).unkept == (asked,)
+    assert decode([57, "r", [], [], 1, [], {}, [["a", 2]]]).asked == [("a", 2)]
+    assert decode([39, "r"]) == facts.Rekeyed(rollout="r")
+    ended = structs.replace(ENDED, timeline=2, life=3, one_agent=True)
+    assert decode([12, "r", "finished", 5, b"{}", False, 2, 3, True]) == ended
 
 
 def test_an_index(tmp_path):
