@@ -27,6 +27,8 @@ def functions():
 
     return {
         "start_sandbox": start_sandbox,
+        "start_from_snapshot": start_sandbox,
+        "start_from_scratch": lambda rollout, *access: start_sandbox(rollout, None, *access),
         "snapshot_sandboxes": sandboxes.copy,
         "snapshot_sandbox": str.upper,
         "stop_sandboxes": lambda: sandboxes.clear() or [],

@@ -214,7 +214,9 @@ class Scene:
         if attempt := status["pause"] or status["roll"]:
             Checkpoint(self, attempt["name"]).abort()
         for rollout in self.rollouts:
-            self.cluster.post(f"/v1/rollouts/{rollout}/cancel")
+            if self.cluster.post(f"/v1/rollouts/{rollout}/cancel").status == 410:
+                life = self.cluster.get(f"/v1/rollouts/{rollout}/tree").json.get("life", 1)
+                self.cluster.post(f"/v1/rollouts/{rollout}/cancel", life=life)
         for stage in "queued", "generating", "held", "sending":
             self.cluster.wait_for_calls(stage, 0)
         self.cluster.wait_until_healthy()

@@ -23,6 +23,7 @@ from rollbook.cli import (
     matrix,
     node,
     recover,
+    rewind,
     rolling,
     rollout,
     scale,
@@ -97,6 +98,7 @@ checkpoint.app.command("open")(rolling.open_roll)
 checkpoint.app.command()(rolling.uncut)
 checkpoint.app.command()(rolling.hold)
 checkpoint.app.command()(rolling.release)
+checkpoint.app.command()(rewind.rewind)
 checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
 checkpoint.app.command()(archive.resume)

@@ -131,6 +131,7 @@ class Rollbook(ClientBase):
     abort = _blocking(AsyncRollbook.abort)
     restore = _blocking(AsyncRollbook.restore)
     resume = _blocking(AsyncRollbook.resume)
+    rewind = _blocking(AsyncRollbook.rewind)
     timeline = _blocking(AsyncRollbook.timeline)
     save = _blocking(AsyncRollbook.save)
     load = _blocking(AsyncRollbook.load)

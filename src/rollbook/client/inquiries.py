@@ -39,6 +39,7 @@ class Tree(Record):
     calls: list[TreeCall]
     """In order of arrival."""
     cuts: list[Cut]
+    life: int = 1
 
 
 class Sighting(Struct):

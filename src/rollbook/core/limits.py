@@ -16,7 +16,7 @@ URL_BYTES = 2**16
 DELETIONS = 1000
 """Of the rollouts or checkpoints that one request names."""
 HOLDS = 1000
-"""Of the rollouts that one hold or release names."""
+"""Of the rollouts that one hold, release or rewind names."""
 COMMAS = 2_000_000
 BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""

@@ -31,7 +31,7 @@ _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first
 def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answer:
     request, attempt, retry = command.request, command.attempt, command.request.retry or 0
     branch = entry.book.branch(request.rollout)
-    if attempt in branch.calls or attempt in branch.other_attempts:
+    if attempt in branch.calls or attempt in branch.other_attempts or branch.has_outlived(attempt):
         return next_step(entry, request.rollout, attempt)
     if branch.ended:
         return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
@@ -48,6 +48,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         equal = [call for call in equal if call.id not in certain]
     roll = entry.book.summary.roll
     arrived_in = rolling.epoch_of_arrival(entry.book, roll, request.rollout) if roll else command.epoch
+    arrived_in = max(arrived_in, branch.since)  # Its worker may be behind.
     epoch = max(arrived_in, entry.book.summary.open_epoch)
     if request.receipts:
         receipts.note(entry, request.rollout, request.receipts, epoch, entry.prove, parent.id)
@@ -94,7 +95,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     for call in equal:
         if call.state is UNCONFIRMED and not was_open and lacks(request, call):
             entry.give_up(call, ASKED_AGAIN, epoch)
-    if not _is_listed(entry, request.rollout, epoch):
+    if not entry.book.is_listed(request.rollout, epoch):
         entry.add(facts.Began(request.rollout, epoch))
     steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
     entry.add(
@@ -122,28 +123,23 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     return next_step(entry, request.rollout, attempt)
 
 
-def _is_listed(entry: Ruling, rollout: str, epoch: int) -> bool:
-    """Earlier releases noted that a rollout had begun, and listed it only once it had a row."""
-    known = entry.book.find(rollout)
-    begun = 0 < entry.book.branch(rollout).begun_in <= epoch
-    return begun and known is not None and known.number in entry.book.present.unended
-
-
 def unclaimed(entry: Ruling, rollout: str, attempt: str) -> Refused:
     """The answer to an attempt that has lost its claim."""
-    became = entry.book.branch(rollout).other_attempts.get(attempt)
+    if (branch := entry.book.branch(rollout)).has_outlived(attempt):
+        return commands.LIFE_ENDED
+    became = branch.other_attempts.get(attempt)
     return _OVERTAKEN if became == OVERTAKEN else commands.DISPLACED if became == DISPLACED else ABANDONED
 
 
 def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
-    call = entry.claimed(rollout, attempt)
-    if not call:
+    branch = entry.book.branch(rollout)
+    if not (call := branch.claimed_by(attempt)):
         return unclaimed(entry, rollout, attempt)
     if call.stored:
-        return commands.Replay(call.stored)
+        return commands.Replay(call.stored, life=branch.life)
     unresolved = call.parent if call.parent.link == "unresolved" else None
     adopts = adoption.source(entry.book, call) if call.adoption else None
-    return commands.Generate(basis(entry, call), unresolved, adopts)
+    return commands.Generate(basis(entry, call), unresolved, adopts, branch.life)
 
 
 def basis(entry: Ruling, call: Call) -> bytes | None:

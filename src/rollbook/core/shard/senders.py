@@ -25,6 +25,8 @@ _REPLACED = Refused(
 def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None:
     if not sender or _is_present(book, branch, sender):
         return None
+    if branch.rewound and branch.rewound.refuses_old_keys:
+        return _REPLACED
     # A key with no random part is the same in every life, so the new agent may have it too.
     return _REPLACED if branch.rekeyed and sender.name else None
 

@@ -54,6 +54,7 @@ _CAUSES = {
     "cancelled": "the trainer cancelled its rollout",
     "finished": "the trainer finished its rollout",
     "abandoned_by_trainer": "the trainer abandoned it",
+    "rewound": "the trainer rewound its rollout",
     "not_admitted": "it could not be admitted within 30 s",
     "worker_stopping": "its worker was stopping",
     "restored": "it was held in the restored checkpoint, and its rollout had ended",
@@ -67,6 +68,7 @@ _REQUESTS = {
     "acked": "Got the trainer's word that the client had the reply.",
     "cancelled": "Got the trainer's request to cancel the rollout.",
     "finished": "Got the trainer's request to finish the rollout.",
+    "rewound": "Got the trainer's request to rewind the rollout.",
     "abandoned_by_trainer": "Got the trainer's request to abandon the rollout's calls.",
 }
 
@@ -216,6 +218,8 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."
     if anywhere.arrived_in > epoch:
         return "after_close", words.after_close
+    if not call and life.number > 1:
+        return "discarded", f"that holds life {life.number} of its rollout, and a rewind had left it out."
     if not call:
         return "discarded", f"that belongs to timeline {checkpoint.timeline}, and a restore had left it out."
 

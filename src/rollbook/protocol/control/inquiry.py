@@ -8,7 +8,7 @@ from rollbook.core import commands
 from rollbook.core.call import DELIVERED
 from rollbook.core.cluster.placement import rollout_digest, shard_with
 from rollbook.core.cluster.run import Checkpoint, Run
-from rollbook.core.commands import Life, Seen
+from rollbook.core.commands import Seen
 from rollbook.core.errors import ApiError
 from rollbook.core.worker import explanation
 from rollbook.protocol.control.shards import Shards
@@ -25,19 +25,20 @@ class Inquiry:
 
     async def tree(self, rollout: str) -> dict[str, Any]:
         calls: list[Seen] = []
-        first = 0
+        first = life = 0
         while True:
-            query = commands.TraceRollout(rollout, first)
+            query = commands.TraceRollout(rollout, first, life)
             page = await self._shards.ask_about(rollout, query)
             assert isinstance(page, commands.RolloutTrace)
             calls += page.life.calls
             if page.next is None:
                 break
-            first = page.next
+            first, life = page.next, page.life.number
         return {
             "rollout": rollout,
             "state": page.life.ending or "live",
             "timeline": self._shards.timeline,
+            "life": page.life.number,
             "calls": [self._line(call) for call in calls],
             "cuts": self._cuts(calls),
         }
@@ -79,24 +80,27 @@ class Inquiry:
         shard = shard_with(digest, len(self._shards.numbers))
         trace = await self._shards.ask(shard, query, self._shards.timeline)
         assert isinstance(trace, commands.CallTrace)
-        timeline = max(timeline for timeline, life in trace.lives.items() if life.calls)
-        call = trace.lives[timeline].calls[0]
+        call = trace.call
         line, summary = self._line(call), explanation.summary(call)
-        if gone := _gone(trace.lives[self._shards.timeline], timeline):
+        if gone := _gone(trace, self._shards.timeline):
             line |= {"fate": gone[0], "first_checkpoint": None, "kind": None}
             summary = gone[1]
-        life = trace.lives[scope.timeline] if scope else None
         return line | {
             "rollout": trace.rollout,
             "summary": summary,
             "lineage": explanation.lineage(call.parent),
             "sightings": explanation.sightings(call),
-            "checkpoint": checkpoint and explanation.verdict(call, life, checkpoint),
+            "checkpoint": checkpoint and explanation.verdict(call, trace.scoped, checkpoint),
         }
 
     async def row(self, rollout: str, call: str) -> bytes | None:
         query = commands.ReadCalls(None, [(rollout, call)])
-        page = await self._shards.ask_about(rollout, query)
+        try:
+            page = await self._shards.ask_about(rollout, query)
+        except ApiError as error:
+            if error.code != commands.OUTLIVED_LISTING.code:
+                raise
+            return None
         assert isinstance(page, commands.CallPage)
         return page.items[0].data if page.items else None
 
@@ -108,15 +112,17 @@ def _digest_in(call: str) -> bytes:
     raise ApiError(404, "unknown_call", message)
 
 
-def _gone(present: Life, last_timeline: int) -> tuple[str, str] | None:
+def _gone(trace: commands.CallTrace, timeline: int) -> tuple[str, str] | None:
     """The fate and summary of a call that the present timeline lacks."""
-    if present.deleted_in:
+    if trace.present.deleted_in:
         return "deleted", "The trainer has deleted its rollout. Earlier checkpoints may still hold it."
-    if present.calls:
+    if trace.present.calls:
         return None
-    if last_timeline < 0:
+    if trace.timeline < 0:
         return "archived", "It is in a checkpoint that was loaded from an archive, and not in this timeline."
-    return "discarded", f"It was last in timeline {last_timeline}, and a restore has discarded it."
+    if trace.timeline == timeline:
+        return "discarded", f"It was last in life {trace.life} of its rollout, and a rewind has discarded it."
+    return "discarded", f"It was last in timeline {trace.timeline}, and a restore has discarded it."
 
 
 def _past(run: Run, checkpoints: list[Checkpoint]) -> list[Checkpoint]:

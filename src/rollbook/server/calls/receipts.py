@@ -8,7 +8,7 @@ from rollbook.core.request import Receipt
 HEADER = "rollbook-receipts"
 """A request that has it, if only to say `none`, gets a receipt with its reply."""
 MOST = 64
-_RECEIPT = re.compile(r"\s*([0-9]{1,18}):([\w-]{1,200})\s*", re.ASCII)
+_RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:([\w-]{1,200})\s*", re.ASCII)
 
 
 def parse(header: str | None) -> tuple[Receipt, ...]:
@@ -18,8 +18,8 @@ def parse(header: str | None) -> tuple[Receipt, ...]:
     if len(found) > MOST or not all(found):
         message = f"`Rollbook-Receipts` is `none`, or up to {MOST} receipts with commas between."
         raise ApiError(400, "invalid_request", message)
-    return tuple(Receipt(int(each[1]), each[2]) for each in found if each)
+    return tuple(Receipt(int(each[1]), each[3], int(each[2] or 1)) for each in found if each)
 
 
-def header_line(timeline: int, call: str) -> bytes:
-    return b"Rollbook-Receipt: %d:%b\r\n" % (timeline, call.encode())
+def header_line(timeline: int, life: int, call: str) -> bytes:
+    return b"Rollbook-Receipt: %d%b:%b\r\n" % (timeline, b".%d" % life if life > 1 else b"", call.encode())

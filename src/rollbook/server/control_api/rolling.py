@@ -39,7 +39,8 @@ async def release(request: Request) -> dict[str, Any]:
 
 
 def _answer(outcomes: list[HoldOutcome]) -> dict[str, Any]:
-    return {"rollouts": [{"rollout": e.rollout, "state": e.state, "token": e.token} for e in outcomes]}
+    shown = ("rollout", "state", "token", "life")
+    return {"rollouts": [{name: getattr(each, name) for name in shown} for each in outcomes]}
 
 
 async def uncut(request: Request) -> web.StreamResponse:

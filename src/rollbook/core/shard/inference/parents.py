@@ -100,19 +100,21 @@ def _was_given_again(branch: Branch, discarded: Call) -> bool:
 
 
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
-    """Whether the quote was ambiguous until a restore discarded the others. It still is.
+    """Whether the quote was ambiguous until a restore or a rewind discarded the others. It still is.
 
     A reply that has been sent since is another matter: the restored agent has that one.
     """
     known = book.find(call.rollout)
     if not known or not call.as_restored or call.sending or call.replayed_in:
         return False
-    sent_in = book.timeline_of(max(call.stamp.epoch, call.replayed_before))
+    sent_in = book.timeline_of(epoch := max(call.stamp.epoch, call.replayed_before))
     return any(
-        call.id in known.whole(timeline).calls
+        call.id in known.filled(life).calls
         for timeline, branch in known.branches.items()
         if not 0 < timeline < sent_in
-        if any((twin := branch.calls.get(id)) and twin.maybe_received for id in discarded)
+        for life, until in branch.lives()
+        if not until or epoch < until
+        if any((twin := life.calls.get(id)) and twin.maybe_received for id in discarded)
     )
 
 

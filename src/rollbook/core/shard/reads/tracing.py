@@ -4,9 +4,10 @@ from itertools import islice
 
 from rollbook.core import commands
 from rollbook.core.call import Call
-from rollbook.core.commands import Answer, Life, Refused, Seen
+from rollbook.core.commands import Answer, Life, Refused, Scope, Seen
 from rollbook.core.shard.reads.queries import PAGE_CALLS, missing_seal
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.rollout import Branch, Rollout
 
 
 def trace_call(book: Book, query: commands.TraceCall) -> Answer:
@@ -14,16 +15,24 @@ def trace_call(book: Book, query: commands.TraceCall) -> Answer:
         return refusal
     for id in [query.rollout] if query.rollout else book.starting_with(query.digest):
         rollout = book.find(id)
-        timelines = [t for t in rollout.branches if query.call in rollout.whole(t).calls] if rollout else []
-        if not timelines:
-            continue
-        lives = {}
-        for timeline in {*timelines, book.summary.timeline, *([query.scope.timeline] if query.scope else [])}:
-            call = book.branch(id, timeline).calls.get(query.call)
-            lives[timeline] = _life(book, id, timeline, [call] if call else [])
-        return commands.CallTrace(id, lives)
+        if rollout and any(query.call in life.calls for _, life in rollout.lives()):
+            return _trace(book, rollout, query)
     message = f"The ledger has no call {query.call}. If it had one, that was deleted or discarded."
     return Refused(404, "unknown_call", message)
+
+
+def _trace(book: Book, rollout: Rollout, query: commands.TraceCall) -> commands.CallTrace:
+    def life_in(scope: Scope | None) -> Life:
+        branch = book.branch_in(rollout.id, scope)
+        call, timeline = branch.calls.get(query.call), scope.timeline if scope else book.summary.timeline
+        return _life(book, rollout.id, timeline, branch, [call] if call else [])
+
+    present, scoped = life_in(None), life_in(query.scope) if query.scope else None
+    lives = ((timeline, rollout.filled(life)) for timeline, life in rollout.lives())
+    having = ((timeline, life) for timeline, life in lives if query.call in life.calls)
+    timeline, last = max(having, key=lambda each: (each[0], each[1].life))
+    (call,) = _life(book, rollout.id, timeline, last, [last.calls[query.call]]).calls
+    return commands.CallTrace(rollout.id, call, timeline, last.life, present, scoped)
 
 
 def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
@@ -32,18 +41,19 @@ def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} was deleted.")
     if not branch.live and not branch.ended:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} has no call in this timeline.")
+    if query.life not in (0, branch.life):
+        return commands.OUTLIVED_LISTING
     page = list(islice(branch.places_in(None, query.first), PAGE_CALLS + 1))
-    life = _life(book, query.rollout, book.summary.timeline, [call for _, call in page[:PAGE_CALLS]])
+    life = _life(book, query.rollout, book.summary.timeline, branch, [call for _, call in page[:PAGE_CALLS]])
     return commands.RolloutTrace(life, page[-1][0] if len(page) > PAGE_CALLS else None)
 
 
-def _life(book: Book, rollout: str, timeline: int, calls: list[Call]) -> Life:
-    branch, base = book.branch(rollout, timeline), book.summary.timelines[timeline].base
+def _life(book: Book, rollout: str, timeline: int, branch: Branch, calls: list[Call]) -> Life:
+    base = branch.rewound or book.summary.timelines[timeline].base
     ending = branch.ended.ending if branch.ended else None
     held = timeline == book.summary.timeline and book.is_held(rollout)
-    return Life(
-        [_seen(call, held) for call in calls], ending, branch.deleted_in, base.base_epoch if base else 0
-    )
+    seen = [_seen(call, held) for call in calls]
+    return Life(seen, ending, branch.deleted_in, base.base_epoch if base else 0, branch.life)
 
 
 def _seen(call: Call, rollout_is_held: bool) -> Seen:

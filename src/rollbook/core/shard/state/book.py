@@ -370,7 +370,7 @@ class Book(Lookup):
                 call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
                 call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
             case facts.Moved():
-                self._move(branch.calls[fact.call], fact)
+                self._move(branch, branch.calls[fact.call], fact)
                 if branch.index and fact.event.ends_claim:
                     branch.index.released(branch.calls[fact.call])
                 if fact.state is DELIVERED:
@@ -379,7 +379,7 @@ class Book(Lookup):
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
                 call.unseen_tries = max(call.unseen_tries, fact.retry)  # The reply may be another client's.
-                call.rekey(call.key if fact.key is None else fact.key or None, shard.open_epoch)
+                call.rekey(call.key if fact.key is None else fact.key or None, self.open_epoch_of(branch))
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.note_attempt(fact.attempt, call.id)
                 if fact.asked:
@@ -444,9 +444,21 @@ class Book(Lookup):
                 for call in branch.calls_in(fact.epoch):
                     self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
                 branch.deleted_in = fact.epoch
+            case facts.Rewound():
+                self._rewind(rollout, branch, fact)
         rollout.resting = branch.ended is not None
         if shard.roll:
             shard.roll.follow(fact, rollout.number)
+
+    def _rewind(self, rollout: Rollout, last: Branch, fact: facts.Rewound) -> None:
+        """Earlier facts have ended the last life's claims and doubts."""
+        new = self.derived(rollout, fact.base_timeline, fact.base_epoch).restored(fact.base_epoch)
+        gone, back = (Tally.of_all(life.calls_in(fact.epoch), held=False) for life in (last, new))
+        self.present.add(Stamp(fact.epoch), back + -gone)
+        unconfirmed = sum(call.unconfirmed_in(fact.epoch) for call in new.calls.values())
+        self.present.count_unconfirmed(rollout.number, (fact.epoch,), unconfirmed)
+        new.succeed(last, fact)
+        rollout.branches[self.summary.timeline] = new
 
     def _note_evidence(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
         match fact:
@@ -535,7 +547,7 @@ class Book(Lookup):
             hold.quoted.append(quoted.id)
         quoted.has_child, quoted.quoted_in = True, min(quoted.quoted_in or epoch, epoch)
 
-    def _move(self, call: Call, fact: facts.Moved) -> None:
+    def _move(self, branch: Branch, call: Call, fact: facts.Moved) -> None:
         if fact.event is not TAKEN:
             call.note(Sighting(fact.event, fact.cause, fact.by, self.summary.open_epoch, call.sending))
         elif call.trail and call.claim:
@@ -543,7 +555,8 @@ class Book(Lookup):
                 Sighting(TAKEN, fact.cause, call.claim.holder.worker, self.summary.open_epoch, call.sending)
             )
         if fact.state is DELIVERED and call.state is not DELIVERED:
-            ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
+            first = self.open_epoch_of(branch)
+            ensure(fact.stamp.epoch >= first, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")
             self.present.count(call, fact.stamp)
             if fact.event is PROVEN:  # What makes it a row of that checkpoint counts there.

@@ -2,7 +2,7 @@
 
 A rollout has one branch for each timeline that touched it. Only the present timeline's branch changes.
 It starts as a copy of what the restored checkpoint holds, made when the rollout is next needed, so that
-a restore costs the same at any size.
+a restore costs the same at any size. A rewind puts such a copy in the branch's place, as its next *life*.
 """
 
 import dataclasses
@@ -69,7 +69,48 @@ class Branch:
     rekeyed: bool = False
     life: int = 1
     """It starts at 1 in each timeline, and each rewind adds one."""
+    rewound: facts.Rewound | None = None
+    """What began this life."""
+    earlier: list["Branch"] = field(default_factory=list)
+    """The timeline's past lives, oldest first. They have no `earlier` of their own, and never change."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
+
+    @property
+    def since(self) -> int:
+        """The first epoch whose checkpoint can hold this life."""
+        return self.rewound.epoch if self.rewound else 0
+
+    def as_of(self, epoch: int | None) -> "Branch":
+        """The life that the timeline's checkpoint of this epoch holds, or with None the last."""
+        if epoch is None or self.since <= epoch:
+            return self
+        return next(life for life in reversed(self.earlier) if life.since <= epoch)
+
+    def lives(self) -> list[tuple["Branch", int | None]]:
+        """Each, oldest first, with the epoch at which the next one takes its place."""
+        lives = [*self.earlier, self]
+        return list(zip(lives, [*(life.since for life in lives[1:]), None], strict=True))
+
+    def has_outlived(self, attempt: str) -> bool:
+        """Whether the request belongs to a past life."""
+        lives = self.earlier
+        return bool(lives) and any(attempt in life.calls or attempt in life.other_attempts for life in lives)
+
+    def succeed(self, last: "Branch", fact: facts.Rewound) -> None:
+        """Become the life after `last`."""
+        self.life, self.rewound, self.begun_in = fact.life, fact, last.begun_in
+        self.earlier, last.earlier, last.index = [*last.earlier, last], [], None
+        if last.since == fact.epoch:  # No checkpoint can hold it, and the calls that it copied are elsewhere.
+            last.calls = last.with_twins({id for id, c in last.calls.items() if c.arrived_in >= last.since})
+
+    def with_twins(self, ids: set[str]) -> dict[str, Call]:
+        """Those calls, and any with an equal reply, which shows that a quote of it was ambiguous."""
+        chains = {chain for id in ids if (mark := self.calls[id].mark) for chain in mark.chains}
+        return {
+            id: call
+            for id, call in self.calls.items()
+            if id in ids or (call.mark and not chains.isdisjoint(call.mark.chains))
+        }
 
     def indexed(self) -> CallIndex | None:
         """The index, if there are enough calls to need one. The book keeps it up to date from then on."""
@@ -356,9 +397,16 @@ class Rollout:
         earlier = self.obeyed if timeline == self.obeyed_in else ()
         self.obeyed, self.obeyed_in = (*earlier, request_id)[-limits.REMEMBERED_REQUESTS :], timeline
 
-    def whole(self, timeline: int) -> Branch:
-        """That branch with all of its calls, or an empty one."""
-        branch = self.branches.get(timeline) or Branch()
+    def lives(self) -> Iterator[tuple[int, Branch]]:
+        """Those of every branch, each with its timeline. A past one may lack the calls that it copied."""
+        return ((at, life) for at, branch in self.branches.items() for life in (*branch.earlier, branch))
+
+    def whole(self, timeline: int, epoch: int | None = None) -> Branch:
+        """That branch as of `epoch`, with all of its calls, or an empty one."""
+        return self.filled((self.branches.get(timeline) or Branch()).as_of(epoch))
+
+    def filled(self, branch: Branch) -> Branch:
+        """With the calls that it has in the pool."""
         if not branch.layout:
             return branch
         own, shifts = iter(branch.calls.values()), _decode_layout(zlib.decompress(branch.layout))
@@ -367,7 +415,7 @@ class Rollout:
 
     def calls(self) -> Iterator[Call]:
         """Those of every branch."""
-        return chain(self.pool, *(branch.calls.values() for branch in self.branches.values()))
+        return chain(self.pool, *(branch.calls.values() for _, branch in self.lives()))
 
     def rows(self) -> list[Stored]:
         return sorted({call.stored for call in self.calls() if call.stored})
@@ -387,23 +435,7 @@ class Rollout:
         self.oldest = min((row.entry for row in self.rows()), default=None)
 
     def packed(self) -> "Packed":
-        branches = [
-            _PackedBranch(
-                t,
-                list(b.calls.values()),
-                b.other_attempts,
-                b.ended,
-                b.place,
-                b.deleted_in,
-                b.begun_in,
-                b.unanswered,
-                b.turned_away,
-                b.layout,
-                b.unkept,
-                b.rekeyed,
-            )
-            for t, b in self.branches.items()
-        ]
+        branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         return Packed(5, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
 
@@ -421,6 +453,29 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     layout: bytes = b""
     unkept: tuple[Asked, ...] = ()
     rekeyed: bool = False
+    life: int = 1
+    rewound: facts.Rewound | None = None
+    earlier: list["_PackedBranch"] = []
+
+    @staticmethod
+    def of(timeline: int, branch: Branch) -> "_PackedBranch":
+        return _PackedBranch(
+            timeline,
+            list(branch.calls.values()),
+            branch.other_attempts,
+            branch.ended,
+            branch.place,
+            branch.deleted_in,
+            branch.begun_in,
+            branch.unanswered,
+            branch.turned_away,
+            branch.layout,
+            branch.unkept,
+            branch.rekeyed,
+            branch.life,
+            branch.rewound,
+            [_PackedBranch.of(timeline, life) for life in branch.earlier],
+        )
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
@@ -429,7 +484,10 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
         )
         rest = self.deleted_in, begun_in, self.unanswered, self.turned_away, self.layout
-        return Branch(calls, self.other_attempts, self.ended, self.place, *rest, self.unkept, self.rekeyed)
+        lives = self.life, self.rewound, [life.unpacked() for life in self.earlier]
+        return Branch(
+            calls, self.other_attempts, self.ended, self.place, *rest, self.unkept, self.rekeyed, *lives
+        )
 
 
 class Packed(Struct, array_like=True, gc=False):

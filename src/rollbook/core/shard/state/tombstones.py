@@ -55,12 +55,14 @@ def packed(echoes: set[bytes]) -> bytes:
 
 def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
     """Nobody has had a reply from the `dormant` timelines."""
-    deletions, echoes = [], echoes_in(rollout.echoes)
-    for timeline, branch in rollout.branches.items():
+    deletions, lives, echoes = [], [], echoes_in(rollout.echoes)
+    for timeline, branch in rollout.lives():
         if branch.ended and branch.deleted_in:
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
+            if branch.life > 1:
+                lives.append((timeline, branch.life))
         echoes |= echoes_of(() if timeline in dormant else branch.calls.values())
-    return Grave(rollout.id, tuple(deletions), packed(echoes))
+    return Grave(rollout.id, tuple(deletions), packed(echoes), tuple(lives))
 
 
 def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:
@@ -76,6 +78,8 @@ def exhumed(grave: Grave, number: int = UNNUMBERED) -> Rollout:
         timeline: Branch(ended=facts.Ended(grave.rollout, ending, epoch, b""), deleted_in=deleted_in)
         for timeline, ending, epoch, deleted_in in grave.deletions
     }
+    for timeline, life in grave.lives:
+        branches[timeline].life = life
     return Rollout(grave.rollout, number, branches, echoes=grave.echoes)
 
 

@@ -1,6 +1,6 @@
-"""Keeping a long rollout from growing with each restore that it lives through.
+"""Keeping a long rollout from growing with each restore or rewind that it lives through.
 
-Each timeline that touches it copies its calls. Once a timeline has ended, its branch mostly serves to
+Each timeline and each life copies its calls. Once one has ended, its branch mostly serves to
 recognise the replies that it sent, and for a copied call the earlier branch does that too. So it loses its
 copies. If a checkpoint or a restore needs them, they go to the rollout's pool, which has equal ones once.
 """
@@ -18,23 +18,32 @@ HEAVY_CALLS = 50_000
 """With so many copies to lose, a rollout is shelved at once, since each snapshot would have them all."""
 
 
-def _needed(book: Lookup, rollout: Rollout) -> set[int]:
-    """The timelines of the branches that a checkpoint or a restore can need."""
-    shard, needed = book.summary, set[int]()
+Lives = set[tuple[int, int]]
+"""Each is a timeline and a life in it."""
+
+
+def _needed(book: Lookup, rollout: Rollout) -> Lives:
+    """Those that a checkpoint or a restore can need."""
+    shard, needed = book.summary, Lives()
     for number, timeline in shard.timelines.items():
-        if number == shard.timeline or timeline.seals or timeline.loading:
-            while number not in rollout.branches and (base := shard.timelines[number].base):
-                number = base.base_timeline
-            needed.add(number)
+        present = number == shard.timeline
+        if not (epochs := [*timeline.seals, *[shard.open_epoch] * present, *[0] * timeline.loading]):
+            continue
+        if present and (branch := rollout.branches.get(number)):
+            epochs += [life.since for life, _ in branch.lives() if life.since > shard.open_epoch]
+        while number not in rollout.branches and (base := shard.timelines[number].base):
+            number, epochs = base.base_timeline, [base.base_epoch]
+        if branch := rollout.branches.get(number):
+            needed |= {(number, branch.as_of(epoch).life) for epoch in epochs}
     return needed
 
 
-def _long(book: Lookup, rollout: Rollout, needed: set[int]) -> Iterator[tuple[int, Branch, list[Branch]]]:
+def _long(book: Lookup, rollout: Rollout, needed: Lives) -> Iterator[tuple[int, Branch, list[Branch]]]:
     """Each long past branch that may still have copies, with those before it that were served."""
     shard, earlier = book.summary, list[Branch]()
-    for number, branch in rollout.branches.items():
-        if number != shard.timeline and not shard.timelines[number].dormant:
-            loaded = number < 0 and number in needed  # More of it may be on its way.
+    for number, branch in rollout.lives():
+        if branch is not rollout.branches.get(shard.timeline) and not shard.timelines[number].dormant:
+            loaded = number < 0 and (number, branch.life) in needed  # More of it may be on its way.
             if earlier and len(branch.calls) >= LONG_CALLS and not (branch.layout or loaded):
                 yield number, branch, list(earlier)
             earlier.append(branch)
@@ -45,7 +54,8 @@ def _is_copy(call: Call, earlier: list[Branch]) -> bool:
 
 
 def is_heavy(book: Lookup, rollout: Rollout) -> bool:
-    if len(rollout.branches) < 3 or sum(len(each.calls) for each in rollout.branches.values()) < HEAVY_CALLS:
+    sizes = [len(life.calls) for _, life in rollout.lives()]
+    if len(sizes) < 3 or sum(sizes) < HEAVY_CALLS:
         return False
     long = _long(book, rollout, _needed(book, rollout))
     return sum(len(branch.calls) for _, branch, _ in long) >= HEAVY_CALLS
@@ -53,9 +63,9 @@ def is_heavy(book: Lookup, rollout: Rollout) -> bool:
 
 def thin(book: Lookup, rollout: Rollout) -> None:
     needed = _needed(book, rollout)
-    for number, branch in rollout.branches.items():
-        branch.layout = branch.layout if number in needed else b""
-    if not any(branch.layout for branch in rollout.branches.values()):
+    for number, branch in rollout.lives():
+        branch.layout = branch.layout if (number, branch.life) in needed else b""
+    if not any(branch.layout for _, branch in rollout.lives()):
         rollout.pool = []
     places = defaultdict[str, list[int]](list)
     for at, call in enumerate(rollout.pool):
@@ -69,14 +79,7 @@ def thin(book: Lookup, rollout: Rollout) -> None:
         return at
 
     for number, branch, earlier in _long(book, rollout, needed):
-        own = {id for id, call in branch.calls.items() if not _is_copy(call, earlier)}
-        # Two equal replies in one branch show that a quote of them was ambiguous.
-        chains = {chain for id in own if (mark := branch.calls[id].mark) for chain in mark.chains}
-        kept = {
-            id: call
-            for id, call in branch.calls.items()
-            if id in own or (call.mark and not chains.isdisjoint(call.mark.chains))
-        }
-        if number in needed:
+        kept = branch.with_twins({id for id, call in branch.calls.items() if not _is_copy(call, earlier)})
+        if (number, branch.life) in needed:
             branch.layout = layout_of([None if id in kept else pooled(c) for id, c in branch.calls.items()])
         branch.calls, branch.index = kept, None

@@ -60,15 +60,16 @@ class Recount:
         """Returns how many calls it looked at."""
         looked = 0
         for number, timeline in self._timelines.items():
-            branch, total = self._book.derived(rollout, number), Tally()
-            looked += len(branch.calls)
-            for call in branch.calls.values():
-                if call.in_checkpoint(call.stamp.epoch) and not branch.deleted_by(call.stamp.epoch):
-                    tally = Tally.of(call.id, call.parent, held=call.stamp.held)
-                    timeline.add(call.stamp, tally)
-                    total += Tally(1, 0, tally.digest)
-            if branch.deleted_in:
-                timeline.add(Stamp(branch.deleted_in), -total)
+            for life, until in self._book.lives_in(rollout, number):
+                looked, total, since = looked + len(life.calls), Tally(), life.since
+                for call in life.calls.values():
+                    if call.in_checkpoint(call.stamp.epoch) and not life.deleted_by(call.stamp.epoch):
+                        stamp = call.stamp if call.stamp.epoch >= since else Stamp(since)
+                        tally = Tally.of(call.id, call.parent, held=stamp.held)
+                        timeline.add(stamp, tally)
+                        total += Tally(1, 0, tally.digest)
+                if end := until or life.deleted_in:
+                    timeline.add(Stamp(end), -total)
         return looked
 
     def matches(self, checkpoint: Sealed) -> bool:
@@ -84,7 +85,9 @@ class Recount:
         branches = {number: self._book.derived(rollout, number) for number in self._timelines}
         for each in self._checkpoints:
             branch, epoch = branches.get(each.scope.timeline), each.scope.epoch
-            if branch and any(call.id in calls for call in branch.calls_in(epoch)):
+            if branch and any(
+                call.id in calls for call in rollout.filled(branch.as_of(epoch)).calls_in(epoch)
+            ):
                 yield each.name
 
 

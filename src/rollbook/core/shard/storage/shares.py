@@ -23,17 +23,23 @@ def pasts_of(book: Book, rollout: Rollout) -> tuple[Past, ...]:
             number, epochs = base.base_timeline, [base.base_epoch]
         if epochs and number in rollout.branches:
             firsts[number] = min([*epochs, firsts.get(number, epochs[0])])
-    return tuple(_past(rollout, number, first) for number, first in firsts.items())
+    return tuple(_past(book, rollout, number, first) for number, first in firsts.items())
 
 
-def _past(rollout: Rollout, timeline: int, first: int) -> Past:
-    branch, kept = rollout.whole(timeline), defaultdict[int, list[Call]](list)
-    for call in branch.calls.values():
-        if call.state is DELIVERED:
-            kept[max(first, call.stamp.epoch + call.stamp.held)].append(call)
-    tallies = tuple((epoch, Tally.of_all(calls, held=False)) for epoch, calls in kept.items())
+def _past(book: Book, rollout: Rollout, timeline: int, first: int) -> Past:
+    branch, tallies = rollout.branches[timeline], defaultdict[int, Tally](Tally)
+    for life, until in book.lives_in(rollout, timeline):
+        kept, since, total = defaultdict[int, list[Call]](list), max(first, life.since), Tally()
+        for call in life.calls.values():
+            if call.state is DELIVERED:
+                kept[max(since, call.stamp.epoch + call.stamp.held)].append(call)
+        for epoch, calls in kept.items():
+            tallies[epoch] += (tally := Tally.of_all(calls, held=False))
+            total += tally
+        if until:
+            tallies[max(first, until)] += -total
     ended = (branch.ended.epoch, branch.ended.ending) if branch.ended else None
-    return Past(timeline, first, tallies, ended, branch.deleted_in)
+    return Past(timeline, first, tuple(tallies.items()), ended, branch.deleted_in)
 
 
 def share_of(book: Book, card: Card) -> Share | None:

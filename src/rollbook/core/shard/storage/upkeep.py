@@ -61,12 +61,12 @@ def discarded_whole(book: Book, rollout: Rollout) -> bool:
     timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
     while timeline not in rollout.branches and (base := timelines[timeline].base):
         timeline, epoch = base.base_timeline, base.base_epoch
-    branch = rollout.whole(timeline)
+    branch = rollout.whole(timeline, epoch)
     return not (branch.calls if epoch is None else branch.kept_in(epoch)) and _has_run(book, rollout)
 
 
 def _has_run(book: Book, rollout: Rollout) -> bool:
-    return any(b.calls and not book.summary.timelines[t].dormant for t, b in rollout.branches.items())
+    return any(life.calls for life in book.served(rollout))
 
 
 def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
@@ -221,7 +221,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
         size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id) + 2 * len(msgpack.encode(pasts)),
-        calls=len(rollout.pool) + sum(len(branch.calls) for branch in rollout.branches.values()),
+        calls=len(rollout.pool) + sum(len(life.calls) for _, life in rollout.lives()),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
@@ -253,7 +253,7 @@ def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:
 
 
 def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
-    """The epochs of this timeline whose checkpoints hold any of the rollout."""
+    """The epochs of this timeline whose checkpoints hold any of the rollout. Its lives share `begun_in`."""
     branch, never = book.derived(rollout, timeline), float("inf")
     epochs = [call.stamp.epoch for call in branch.calls.values() if call.state is DELIVERED]
     epochs += [call.unconfirmed[0] for call in branch.calls.values() if call.unconfirmed]

@@ -1,0 +1,29 @@
+# Rewinding one rollout
+
+**The problem.** Sandboxes die a node at a time, and a restore took the whole run back. A trainer that resumed one sandbox from its snapshot left
+the lost turns in the ledger, and they were trained on with the final reward. Proof alone masks them, but keeps them as rows, does not owe the
+held reply, and lets the dead node's harness finish the rollout.
+
+**The design.** A rewind is a deletion and a restore of one rollout, dated at one epoch, in one entry of its shard's log. Checkpoints before that epoch
+hold the old life, and the others the new. Digests stay cumulative: at that epoch the old life's calls are subtracted and the new one's added.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where is it recorded? | In the shard's log alone, so a repeat on any worker finishes a request that half failed | The control store, which would make batches atomic, but puts rollouts' ids in etcd and races with endings |
+| Where do past lives go? | In a list on the timeline's branch. Only reads of a checkpoint ask which one | A timeline for each rewind, which fences everyone. Branches keyed by life, which changes every lookup and stored card |
+| What stops a late copy? | Compare-and-set on the life. A refusal that time could undo, for a future life or epoch, is logged | The request's id alone. Two controllers that see one death would both rewind |
+| What is `life` in a `finish` that names none? | 1 | The present one, or one that the client remembers. Either takes the dead agent's reward |
+| The key's random part | A digest of the request's id, so a repeat gets the same key | A stored key, or a fresh one, which makes one agent look like two |
+| A send under way | It is waited for | Giving it up. A lost send delays every hold on the shard |
+| In a pause | 503 | Acting in the next epoch. The pause's held reply would belong to a life that has ended |
+| Receipts | They name the life | The timeline alone. The old agent's receipt would settle a reply that the new one is owed |
+
+No rejected option was built.
+
+## Traps
+
+- **Nothing in a life may be dated before it.** A rollout that is cut in a roll and then rewound begins its life in the next epoch. An ack dated at the shard's open
+  epoch would change the roll's digest, and so would a stamp from a worker that is behind. Both are raised to the life's first epoch.
+- **A sandbox that keeps dying copies its calls each time.** A life that no checkpoint can hold drops its copies at once, and the others share the pool that restores use.
+  Twenty rewinds of 50 calls, ten with a checkpoint between, leave under 200 stored calls where copies would make 1,070.
+- **Everything that recomputes a digest must follow the lives:** the recount after lost bytes, and a shelved rollout's card. `tests/core/test_rewind.py` checks both in random stories.

@@ -1,0 +1,75 @@
+"""A rewind, run by whichever worker got the trainer's request.
+
+It writes nothing to the control store. Each rollout changes in one entry of its shard's log, so the request
+may be repeated on any worker, and a repeat finishes what an earlier try left undone.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+from rollbook.core import commands
+from rollbook.core.cluster.run import Checkpoint, Run, latest_attempt
+from rollbook.core.commands import RewindOutcome, Scope
+from rollbook.core.errors import ApiError
+from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
+from rollbook.protocol import timing
+from rollbook.protocol.control.announcements import some_of
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.waiting import every, now
+
+
+async def rewind(
+    shards: Shards,
+    name: str,
+    epoch: int,
+    request_id: str,
+    lives: Mapping[str, int],
+    refuse_old_keys: bool = True,
+) -> list[RewindOutcome]:
+    """`lives` has the life that each rollout is to leave. The outcomes are in its order."""
+    reading = await shards.session.view.read(name, timeline=shards.timeline)
+    if (run := reading.run).pause:
+        raise commands.IN_PAUSE.error()
+    latest = latest_attempt(run, reading.stored, name)
+    attempt = latest if latest and latest.epoch == epoch else None
+    base, premature = _base(run, attempt) if attempt else None, not attempt and epoch >= run.epoch
+    found: dict[str, RewindOutcome] = {}
+
+    async def ask(shard: int, left: list[str]) -> None:
+        """A shard takes only as many at once as its calls will not notice."""
+        while left:
+            batch = {id: lives[id] for id in left[:PAGE_ROLLOUTS]}
+            command = commands.Rewind(base, request_id, batch, refuse_old_keys, premature)
+            answer = await shards.ask(shard, command, shards.timeline)
+            assert isinstance(answer, commands.Rewinds)
+            found.update((each.rollout, each) for each in answer.outcomes)
+            left = left[len(answer.outcomes) :]
+
+    async def settle(shard: int, left: list[str]) -> ApiError | None:
+        """Its failure does not stop the other shards."""
+        deadline, backoff = now() + timing.REWIND_SENDS, 0.002
+        while True:
+            try:
+                await ask(shard, left)
+            except ApiError as error:
+                return error
+            if not (left := [id for id in left if found[id].state == "sending"]):
+                return None
+            if now() >= deadline:
+                return ApiError(503, "sending", f"A reply is being sent to {some_of(left)}. Ask again.")
+            await asyncio.sleep(backoff)
+            backoff = min(2 * backoff, timing.HEARTBEAT)
+
+    for error in await every(settle(*each) for each in shards.session.ledger.by_shard(lives).items()):
+        if error:
+            raise error
+    if attempt and attempt.is_open and any(each.state == "no_checkpoint" for each in found.values()):
+        raise ApiError(503, "checkpoint_open", f"Checkpoint {name} has yet to be committed. Ask again.")
+    return [found[id] for id in lives]
+
+
+def _base(run: Run, checkpoint: Checkpoint) -> Scope | None:
+    """None unless it is this timeline's own, or the one that this timeline was restored from."""
+    scope = checkpoint.scope
+    ours = scope.timeline == run.timeline or any(origin.base == scope for origin in run.origins[-1:])
+    return scope if ours and checkpoint.state == "committed" else None
