@@ -125,7 +125,8 @@ if __name__ == "__main__":
         with up(root / "run") as book:
             play(book)
             book.save("three", str(root / "archive"))
-        for pattern in "run/control.db", "run/h0/ledger/*.log", "archive":
+        (root / "settings").write_text((root / "run/rollbook.toml").read_text().replace(folder, "$folder"))
+        for pattern in "settings", "run/control.db", "run/h0/ledger/*.log", "archive":
             for path in root.glob(pattern):
                 tar.add(path, path.relative_to(root))
         (root / "samples.json").write_text(json.dumps(views(root)))

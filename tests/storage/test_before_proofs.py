@@ -12,6 +12,8 @@ from tests.storage.before_proofs import STORED, up, view, views
 def root(tmp_path):
     with tarfile.open(STORED) as tar:
         tar.extractall(tmp_path, filter="data")
+    settings = (tmp_path / "settings").read_text().replace("$folder", str(tmp_path))
+    (tmp_path / "run/rollbook.toml").write_text(settings)
     return tmp_path
 
 
