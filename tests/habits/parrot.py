@@ -31,7 +31,7 @@ def call(agent, path, **body):
 def _written(message):
     content = message.get("content") or ""
     text = content if isinstance(content, str) else "".join(part.get("text", "\ufffc") for part in content)
-    calls = [json.dumps(each["function"]) for each in message.get("tool_calls", ())]
+    calls = [json.dumps(each["function"]) for each in message.get("tool_calls") or ()]
     return "".join([message.get("reasoning_content", ""), text, *calls])
 
 

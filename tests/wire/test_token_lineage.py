@@ -28,14 +28,14 @@ def fingerprint(ids, rollout):
     prompt, known = rows.ids_text(ids), replies.sent(book, ListReplies("r"))
     if known.sizes is not None:
         known = replies.sent(book, ListReplies("r", token_lineage.digests_at(prompt, known.sizes)))
-    return token_lineage.fingerprint(b"", prompt, known)
+    return token_lineage.read(b"", prompt, known)[0]
 
 
 def test_a_discarded_reply_is_found_by_its_echo():
     known = Replies([], graves.grave_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
-    quote = token_lineage.fingerprint(b"", b"1,2,30,4,5,", known).quote
+    quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
     assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
-    assert not token_lineage.fingerprint(b"", b"1,2,31,4,5,", known).quote
+    assert not token_lineage.read(b"", b"1,2,31,4,5,", known)[0].quote
 
 
 def test_so_is_a_discarded_chat_reply():
@@ -43,7 +43,7 @@ def test_so_is_a_discarded_chat_reply():
     [call] = rollout.calls()
     call.mark = token_lineage.with_tokens(Mark(b"of messages", b"", b""), made, call.basis)
     known = Replies([], graves.grave_of(rollout, set()).echoes)
-    quote = token_lineage.fingerprint(b"", b"1,2,30,4,5,", known).quote
+    quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
     assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
 
 

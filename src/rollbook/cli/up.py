@@ -103,6 +103,9 @@ def up(
             show_default="300",
         ),
     ] = None,
+    marks: Annotated[
+        bool | None, typer.Option(help="Mark each tool call's id, to prove its reply.", show_default="yes")
+    ] = None,
     as_json: Annotated[
         bool,
         typer.Option("--json", help="Print events as JSON. `ready` names cluster.json."),
@@ -152,6 +155,7 @@ def up(
         move_mib_s=move_mib_s,
         quota_mib=disk_quota,
         keepers=keepers,
+        marks=marks,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

@@ -68,8 +68,6 @@ PROOFS_FOLLOWED = 32
 """How many calls are followed back from a proof, to find the marks and echoes that need not be stored."""
 TOKEN_PARENTS = 4096
 """The most calls that a rollout may have for a worker to be sent them all, for a prompt of token ids."""
-THREAD_CALLS = 4096
-"""A prompt of token ids that forks from a call with this many under it may go on from any of them."""
 LATE_TRY_SAMPLES = 8
 """After a try that never came, this many equal calls can cost more than one retry each."""
 REMEMBERED_REQUESTS = 2 * ROLLOUT_OPEN_CALLS

@@ -50,6 +50,7 @@ class Wishes:
     """0 takes a stored one away."""
     move_mib_s: float | None = None
     keepers: int | None = None
+    marks: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -119,6 +120,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             "rebuild_after_s": (stored or config).rebuild_after_s,
             "moves_at_once": (stored or config).moves_at_once,
             "move_mib_s": wishes.move_mib_s or (stored or config).move_mib_s,
+            "marks": (stored or config).marks if wishes.marks is None else wishes.marks,
         }
         changes["archive"] = (stored or config).archive if wishes.archive is None else wishes.archive or None
         if wishes.rebuild_after_s is not None:

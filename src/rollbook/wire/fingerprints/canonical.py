@@ -5,17 +5,15 @@ field is tagged and length-prefixed, so no two different histories feed SHA-256 
 are stored in the ledger: any change to what is fed needs a new `_VERSION`.
 """
 
-import re
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 from typing import Any
 
-from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.core import limits
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Gist, Mark, Quote, Results, step
+from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.text import utf8
 from rollbook.wire.fingerprints.claude_code_edits import tidied
 from rollbook.wire.parsing.bounds import too_complex
@@ -24,9 +22,7 @@ from rollbook.wire.parsing.jsontext import Text, dumps, loads, respell
 _VERSION = b"rollbook canonical form 1"
 _TIE_BREAK_BYTES = 16
 _EMPTY_BYTES, _ENTRY_BYTES = 2000, 160
-_ASKED_BYTES = 128
-_OPENING_BYTES, _ESCAPED = 32, re.compile(rb'[\n"\\]')
-_HEARD_TEXTS, _HEARD_BYTES = 16, 512
+ECHO_BYTES, _ECHOED_TURNS = 16, 8
 
 
 class Attachment(Struct, frozen=True, gc=False):
@@ -91,10 +87,6 @@ def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
         return _field(b"X", utf8(text))  # Models do write arguments that are not JSON.
 
 
-def _short(data: bytes) -> bytes:
-    return sha256(data).digest()[: Gist.BYTES]
-
-
 def _bytes(text: str | Text) -> bytes:
     return utf8(text) if isinstance(text, str) else text.utf8
 
@@ -119,26 +111,6 @@ def _content(parts: Sequence[Part]) -> tuple[bytes, bytes]:
     return b"".join(fields), b"".join(text)
 
 
-def _opening(text: bytes) -> bytes:
-    """It stops where a harness that wraps a report as JSON would write something else."""
-    return _ESCAPED.split(text.lstrip()[:_OPENING_BYTES], 1)[0].rstrip()
-
-
-def heard_in(turns: Sequence[Turn]) -> tuple[bytes, ...]:
-    texts = [part for turn in turns for part in turn.parts if not isinstance(part, Attachment)]
-    return tuple(_bytes(text)[:_HEARD_BYTES] for text in texts[-_HEARD_TEXTS:])
-
-
-def results_in(turns: Sequence[Turn]) -> Results | None:
-    """Of the turns since the last reply."""
-    if not (results := [turn for turn in turns if turn.role == "tool"]):
-        return None
-    running = blake3()
-    for fields, text in (_content(turn.parts) for turn in results):
-        running.update(b"%bT%d:" % (fields, len(text))).update(text)
-    return Results(running.digest()[: Gist.BYTES], len(turns) - len(results))
-
-
 class History:
     """The running hashes of a request. It keeps no text but that of an assistant turn that may go on.
 
@@ -160,10 +132,8 @@ class History:
         self._open: list[Turn] = []
         self._quoted: tuple[bytes, bytes] | None = None
         """The chain's value after the last assistant turn, and the digest of its reasoning."""
-        self._gist = b""
-        self._opening = b""
-        self._asked = b""
-        """The ends of the last turn that is not an assistant's."""
+        self.echoes: tuple[bytes, ...] = ()
+        """A digest of each of the last few assistant turns alone, without its reasoning and its ids."""
         self._grown = 0
         """How much longer than they were written the tool arguments are in their one spelling."""
         self.quoted_bytes = 0
@@ -190,8 +160,7 @@ class History:
             settings += _field(b"F", utf8(follows))
         if marked:
             settings += _field(b"M", marked.encode())
-        request, before = sha256(digests + settings).digest(), Quote(gist=self._gist) if self._open else None
-        return Fingerprint(request, end._quote(), bytes(end._steps), follows, goes_on_from=before)
+        return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
 
     def mark(self, reply: Turn, stop: str = "", *, may_tidy: bool = True) -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`.
@@ -206,10 +175,10 @@ class History:
                 return mark
             edited = self._ending_with(replace(reply, calls=calls))._quote()
             assert edited is not None
-            return replace(mark, tidied=edited.chain, gist=mark.gist + edited.gist[Gist.REPLY])
+            return replace(mark, tidied=edited.chain, whole=_either(mark, edited))
         whole = self._ending_with(replace(reply, parts=(*reply.parts, stop)))._quote()
         assert whole is not None
-        return replace(mark, with_stop=whole.chain, gist=mark.gist + whole.gist[Gist.REPLY])
+        return replace(mark, with_stop=whole.chain, whole=_either(mark, whole))
 
     def before_last_turn(self) -> Mark | None:
         """If that is an assistant's, what the history before it quotes."""
@@ -218,9 +187,8 @@ class History:
     def copy(self) -> "History":
         copy = History.__new__(History)
         copy._defaults, copy._quoted, copy.size = self._defaults, self._quoted, self.size
-        copy._call_count, copy._turn_count, copy._gist = self._call_count, self._turn_count, self._gist
+        copy._call_count, copy._turn_count, copy.echoes = self._call_count, self._turn_count, self.echoes
         copy._called, copy._grown, copy.quoted_bytes = self._called, self._grown, self.quoted_bytes
-        copy._asked, copy._opening = self._asked, self._opening
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
         copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
         return copy
@@ -247,7 +215,7 @@ class History:
         if not self._quoted:
             return None
         (chain, reasoning), ids = self._quoted, self._ids.digest()[:_TIE_BREAK_BYTES]
-        return Mark(chain, ids, reasoning, gist=self._gist, opening=self._opening)
+        return Mark(chain, ids, reasoning, whole=self.echoes[-1:])
 
     def _feed(self, turn: Turn) -> bytes:
         """Returns the chain's value after it."""
@@ -280,10 +248,8 @@ class History:
         if turn.role == "assistant":
             self.quoted_bytes, numbered = len(text), enumerate(turn.calls, self._turn_count + 1)
             self._called = {key: call.name for number, call in numbered for key in (number, call.id) if key}
-            self._opening = b"" if calls else _opening(text)
-            self._note_reply(b"".join((fields, _field(b"T", text.strip()), *calls)), b"".join(ids))
-        else:
-            self._asked = b"%d:%b%b" % (len(text), text[:_ASKED_BYTES], text[-_ASKED_BYTES:])
+            alone = sha256(b"".join((fields, _field(b"T", text.strip()), *calls))).digest()[:ECHO_BYTES]
+            self.echoes = *self.echoes[1 - _ECHOED_TURNS :], alone
         digest = chain.digest()
         self._steps += step(turn.role, digest)
         self.size += STEP_BYTES
@@ -296,11 +262,9 @@ class History:
         if any(asides):
             self._thoughts.update(b"%d/%b" % (self._turn_count, _field(b"A", spelling(asides))))
 
-    def _note_reply(self, content: bytes, ids: bytes) -> None:
-        reply, previous = _short(content), self._gist[Gist.REPLY]
-        recent = self._gist[Gist.RECENT] + previous if reply == previous else previous
-        earlier = self._gist[Gist.EARLIER] + previous
-        self._gist = _short(earlier) + _short(ids or self._asked) + reply + _short(recent)
+
+def _either(one: Mark, other: Mark) -> tuple[bytes, ...]:
+    return tuple(dict.fromkeys(one.whole + other.whole))
 
 
 def _joined(pieces: list[Turn]) -> Turn:

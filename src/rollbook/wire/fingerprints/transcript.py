@@ -16,7 +16,7 @@ from cachetools import TTLCache
 from rollbook.core import limits
 from rollbook.core.request import ToolMark
 from rollbook.wire import marks
-from rollbook.wire.fingerprints.canonical import History, Tools, Turn
+from rollbook.wire.fingerprints.canonical import History, Tools
 from rollbook.wire.fingerprints.chat_turns import PROSE, turn_of, without_billing_line
 from rollbook.wire.parsing.bounds import check_shape, check_text
 from rollbook.wire.parsing.fields import Json, Malformed, invalid, read_body
@@ -155,8 +155,6 @@ class Transcript(NamedTuple):
     """The messages after the last assistant turn, if there is one."""
     has_first: bool
     """The first message was more than a billing line."""
-    since_reply: list[Turn]
-    """The turns between the last reply and the end, or a prefill."""
     after_turn: int | None = None
     """With a prefill, either of the last two assistant turns may be the parent's reply. `unquoted` then
     starts after the earlier one, and this is its number."""
@@ -204,7 +202,7 @@ def _read(
     if first + len(new) > limits.TURNS:
         raise invalid(f"The history is over the limit of {limits.TURNS} messages.", "too_many_turns")
     history = known.history.copy() if known else History(tools)
-    quoted, since = 0, list[Turn]()
+    quoted = 0
     for index, message in enumerate(new):
         try:
             turn = turn_of(message)
@@ -213,10 +211,6 @@ def _read(
         history.add(turn)
         if turn.role == "assistant":
             quoted = index + 1
-        elif quoted == index:
-            since = [turn]
-        else:
-            since.append(turn)
 
     text, size = memoryview(body)[start:end], end - start - 1
     if place and quoted < len(new):
@@ -228,16 +222,8 @@ def _read(
         text = memoryview(b"".join([*map(text.__getitem__, between), text[_after(between) :]]))
     if prefilled and history.before_last_turn():
         *before, _ = turn_ends(new)
-        return Transcript(history, taken, text, text, new[before[-1] :], True, since, len(before) - 1)
-    return Transcript(
-        history,
-        taken,
-        text,
-        text,
-        new[quoted:] if quoted else None,
-        True,
-        since if 0 < quoted < len(new) else [],
-    )
+        return Transcript(history, taken, text, text, new[before[-1] :], True, len(before) - 1)
+    return Transcript(history, taken, text, text, new[quoted:] if quoted else None, True)
 
 
 def turn_ends(messages: list[Any]) -> list[int]:

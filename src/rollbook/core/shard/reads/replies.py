@@ -4,7 +4,7 @@ A long rollout has too many to send. The worker is then told at which places to 
 asks again with those. It gets the calls that they show to bear on the link, and the latest few.
 """
 
-from collections.abc import Iterable, Iterator, Reversible
+from collections.abc import Iterable, Reversible
 from itertools import islice
 
 from rollbook.core import limits
@@ -29,17 +29,16 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
             calls = (
                 call for call in (branch.calls | discarded).values() if call.mark and call.maybe_received
             )
-            return Replies([_reply(call, call.id in discarded, call.sources) for call in calls], echoes)
+            return Replies([_reply(call, call.id in discarded) for call in calls], echoes)
     search = _Search(branch, book.served_before(query.rollout))
     if query.digests is None or not search.complete:
         return Replies([], too_many=True, sizes=search.sizes() if search.complete else None)
-    return Replies(search.bearing_on(query.digests), echoes, some=True)
+    return Replies(search.bearing_on(query.digests), echoes)
 
 
-def _reply(call: Call, discarded: bool, after: tuple[str, ...]) -> SentReply:
+def _reply(call: Call, discarded: bool) -> SentReply:
     assert call.mark
-    root, first = call.parent.link == "root", call.quoted_history == "root"
-    return SentReply(call.id, call.mark, call.basis, root, discarded, after, call.inherited, first)
+    return SentReply(call.id, call.mark, call.basis, call.parent.link == "root", discarded, call.sources)
 
 
 class _Search:
@@ -69,35 +68,18 @@ class _Search:
             if whole and not longest:
                 prompts = (decode_basis(call.basis[1:]).prefixes[-2] for call in whole)
                 longest, start = whole, min(prompts, key=lambda prompt: prompt.size).digest
-        roots = tuple(call.id for call in longest)
-        thread = self._latest(self._threads(roots), limits.THREAD_CALLS)
+        for call in longest:
+            chosen += self._latest([self._indexes[0].following.get(call.id)])
         latest = self._latest(branch.calls.values() for branch in self._branches)
-        calls, ends = {call.id: call for call in (*chosen, *thread, *latest)}, {call.id for call in thread}
+        calls = {call.id: call for call in (*chosen, *latest)}
+        return [_reply(call, self._is_discarded(call)) for call in sorted(calls.values(), key=self._place)]
 
-        def after(call: Call) -> tuple[str, ...]:
-            """Of a thread, the calls in between are missing."""
-            cut = call.id in ends and not any(id in calls for id in call.sources)
-            return roots if cut else call.sources
-
-        return [_reply(c, self._is_discarded(c), after(c)) for c in sorted(calls.values(), key=self._place)]
-
-    def _threads(self, roots: tuple[str, ...]) -> Iterator[list[Call]]:
-        """In each branch, the calls that descend from these."""
-        for index in self._indexes:
-            found, waiting = dict[str, Call](), list(roots)
-            while waiting:
-                for call in index.following.get(waiting.pop(), ()):
-                    if call.id not in found:
-                        found[call.id] = call
-                        waiting.append(call.id)
-            yield sorted(found.values(), key=lambda call: index.places[call.id])
-
-    def _latest(self, lists: Iterable[Reversible[Call] | None], most: int = _FEW) -> list[Call]:
+    def _latest(self, lists: Iterable[Reversible[Call] | None]) -> list[Call]:
         """Of each branch's list, the last few that a client may have. A past one gives only its own."""
         found = list[Call]()
         for branch, calls in zip(self._branches, lists, strict=True):
             had = (call for call in reversed(calls or ()) if call.basis and call.maybe_received)
-            found += islice(had if branch is self._present else filter(self._is_discarded, had), most)
+            found += islice(had if branch is self._present else filter(self._is_discarded, had), _FEW)
         return found
 
     def _is_discarded(self, call: Call) -> bool:
