@@ -1,6 +1,7 @@
 """An agent's process is stopped for a snapshot while its reply is held."""
 
 import asyncio
+import json
 import os
 import signal
 import subprocess
@@ -15,15 +16,14 @@ from rollbook.agent import AsyncHttpClient
 from tests.support.waiting import PATIENCE_S, until
 
 AGENT = """
-import sys
+import json, sys
 from openai import OpenAI
 from rollbook.agent import HttpClient, route
 
 route.PROBE_EVERY_S = 0.02
-url, key, rollout = sys.argv[1:]
+url, key, request = sys.argv[1:]
 client = OpenAI(base_url=url, api_key=key, http_client=HttpClient(), max_retries=0)
-messages = [{"role": "user", "content": "Hi"}]
-print(client.chat.completions.create(model="m", messages=messages, user=rollout).id)
+print(client.chat.completions.create(**json.loads(request)).id)
 """
 
 
@@ -37,7 +37,7 @@ def generating(scene, book):
         AGENT,
         book.base_url(agent.rollout),
         book.key(agent.rollout),
-        agent.rollout,
+        json.dumps({"messages": agent.messages, **agent.fields}),
     ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         try:
@@ -54,8 +54,9 @@ def reply_of(process):
     return said.strip()
 
 
-def proofs(samples, agent):
-    return [span.proof for sample in samples if sample.rollout == agent.rollout for span in sample.spans]
+def has_receipt(agent, call):
+    """Or a retry with no key would get that reply again."""
+    return agent.delivered({"x-stainless-retry-count": "9"}).id != call
 
 
 @pytest.mark.parametrize("restored", [False, True])
@@ -71,8 +72,7 @@ def test_its_receipt_comes_as_it_exits_and_counts_only_in_its_own_timeline(scene
     call = reply_of(process)
     assert checkpoint.kinds() == {call: "held"} and agent.generated == 1
     assert agent.fates() == {call: "owed" if restored else "delivered"}
-    assert proofs(book.all_samples(), agent) == ([] if restored else ["acked"])
-    assert proofs(book.all_samples(checkpoint=checkpoint.name), agent) == ["socket"]
+    assert has_receipt(agent, call) != restored
 
 
 def test_so_it_does_after_a_rolling_hold(scene, book, generating):
@@ -89,8 +89,7 @@ def test_so_it_does_after_a_rolling_hold(scene, book, generating):
     assert [(row.id, row.kind) for row in book.checkpoint_calls(name) if row.rollout == agent.rollout] == [
         (call, "held")
     ]
-    assert proofs(book.all_samples(), agent) == ["acked"]
-    assert proofs(book.all_samples(checkpoint=name), agent) == ["socket"]
+    assert has_receipt(agent, call)
 
 
 async def test_a_memory_image_whose_connection_is_gone_gets_the_reply_that_it_is_owed(scene, book):
@@ -132,4 +131,4 @@ async def test_a_memory_image_whose_connection_is_gone_gets_the_reply_that_it_is
             restored.set()
             call = (await reply).id
     assert checkpoint.kinds() == {call: "held"} and agent.generated == 1
-    assert proofs(book.all_samples(), agent) == ["acked"]
+    assert has_receipt(agent, call)

@@ -67,5 +67,5 @@ async def _deliver(route: Route, receipts: list[str]) -> None:
     finally:
         if not answer or answer.status != 204:
             logger.warning(
-                "No worker took the receipts of %s, so its latest replies are unproven.", route.base
+                "No worker took the receipts of %s, so its latest calls may stay in doubt.", route.base
             )
