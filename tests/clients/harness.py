@@ -1,7 +1,6 @@
 """Runs a real client as a process of its own, against a real cluster whose stub follows a script."""
 
 import asyncio
-import hmac
 import os
 import re
 import shutil
@@ -16,8 +15,10 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from rollbook import Rollbook
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.script import Script
+from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import PATIENCE_S, until
 
 HERE = Path(__file__).parent
@@ -66,8 +67,11 @@ class Sandbox:
         self.ledger = scene.agent()
         self.root, self._log = directory / "sandbox", directory / "client.log"
         self.work = self.root / "work"
-        for name in "home", "tmp", "work":
+        for name in "bin", "home", "tmp", "work":
             (self.root / name).mkdir(parents=True)
+        (self.root / "bin/rollbook").symlink_to(ROLLBOOK)
+        self.book = Rollbook.from_dir(self.cluster.dir)
+        self._key, self._life = self.book.key(self.ledger.rollout), 1
 
     @contextmanager
     def running(self, command, task):
@@ -75,12 +79,12 @@ class Sandbox:
         rollout = self.ledger.rollout
         programs = [AGENTS, VENV, *([Path(NODE).parent] if NODE else []), "/usr/bin", "/bin"]
         environment = {
-            "PATH": os.pathsep.join(map(str, programs)),
+            "PATH": os.pathsep.join(map(str, [self.root / "bin", *programs])),
             "HOME": str(self.root / "home"),
             "TMPDIR": str(self.root / "tmp"),
             "LANG": "C.UTF-8",
             "ROLLOUT_URL": f"{self.cluster.next_worker()}/r/{rollout}",
-            "ROLLOUT_KEY": hmac.new(self.cluster.token.encode(), rollout.encode(), "sha256").hexdigest(),
+            "ROLLOUT_KEY": self._key,
             "TASK": task,
         }
         with open(self._log, "ab") as log:
@@ -112,6 +116,42 @@ class Sandbox:
             assert checkpoint.commit().ok()["state"] == "committed"
         assert checkpoint.kinds()[self.call_that_said(held_text)] == "held"
 
+    def checkpoint(self):
+        """With a snapshot of the disk. Returns its name."""
+        name = self.scene.checkpoint().take().name
+        shutil.copytree(self.root, self.root.with_name(name), symlinks=True)
+        return name
+
+    def restore(self, name):
+        self.book.restore(name)
+        self._go_back(name, self.book.key(self.ledger.rollout), 1)
+
+    def go_back_as_a_memory_image(self):
+        """A restore and a rewind. An agent that waits in a tool is its own image, and keeps its key."""
+        name = self.scene.checkpoint().take().name
+        self.book.restore(name)
+        [answer] = self.book.rewind({self.ledger.rollout: 1}, to=name, old_keys="serve")
+        assert answer.state == "rewound"
+        self._life = answer.life
+
+    def rewind(self, name):
+        [answer] = self.book.rewind({self.ledger.rollout: self._life}, to=name)
+        assert answer.state == "rewound"
+        self._go_back(name, answer.key, answer.life)
+
+    def _go_back(self, name, key, life):
+        shutil.rmtree(self.root)
+        self.root.with_name(name).rename(self.root)
+        self._key, self._life = key, life
+
+    def finish(self, status=0):
+        """By the manual's recipe. Returns the calls that are trained on."""
+        rollout, [recipe] = self.ledger.rollout, recipes("Ending an agent's rollout")
+        given = {"ROLLOUT": rollout, "TIMELINE": self.book.timeline(), "LIFE": self._life, "STATUS": status}
+        given |= {"REWARD": 1, "ROLLBOOK_DIR": self.cluster.dir, "PATH": f"{self.root}/bin:/usr/bin:/bin"}
+        subprocess.run(["bash", "-ec", recipe], env={name: str(given[name]) for name in given}, check=True)
+        return {span.call for sample in self.book.samples(rollout) for span in sample.spans if span.trained}
+
     def rows(self):
         self.cluster.wait_for_calls("sending", 0)
         return self.ledger.rows("?include=reply,tokens")
@@ -129,6 +169,10 @@ class Sandbox:
             line.insert(0, rows[line[0]["parent"]["id"]])
         assert {row["fate"] for row in line} == {"delivered"}
         return line
+
+
+def ids(rows):
+    return {row["id"] for row in rows}
 
 
 def check_line(line, replies):

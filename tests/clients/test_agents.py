@@ -1,17 +1,18 @@
 """Real coding agents, started by the manual's own recipes. `scripts/test-agents` installs them."""
 
 import os
-import shutil
 
 import pytest
 
-from tests.clients.harness import AGENTS, VENV, check_line, recipes, token_breaks
+from tests.clients.harness import AGENTS, VENV, check_line, ids, recipes, token_breaks
+from tests.support.waiting import until
 
 pytestmark = pytest.mark.skipif("ROLLBOOK_TEST_AGENTS" not in os.environ, reason="Run scripts/test-agents.")
 
 TASK, FOLLOW_UP = "Write a greeting to greeting.txt, and count its bytes.", "Now copy the greeting."
 GREETING = "héllo 🌍\n"
 HELD, DONE, COPIED = "Now the size.", "The greeting is written.", "It is copied."
+LAST_TASK, MOVED = "Now move the copy.", "It is moved."
 ERRAND, FOUND = "List the files for me.", "There are three."
 
 SHELLS = {
@@ -76,15 +77,18 @@ def test_mini_swe_agent(sandbox):
     check_work(sandbox)
     check_line(line := sandbox.line_to(DONE), replies)
     assert token_breaks(line) == []
+    assert sandbox.finish() == ids(line)
 
 
 @pytest.mark.parametrize("agent", ["Claude Code", "Codex CLI", "OpenCode"])
-def test_a_session_through_a_checkpoint_and_a_restore(sandbox, tmp_path, agent):
+def test_a_session_loses_no_reply_through_a_checkpoint_a_restore_and_a_rewind(sandbox, agent):
     shell = SHELLS[agent]
     first = [*opening(shell), *own_tools(agent, str(sandbox.work / "notes.txt")), {"text": DONE}]
     second = [{"calls": [shell("cp greeting.txt copy.txt")]}, {"text": COPIED}]
+    third = [{"calls": [shell("mv copy.txt moved.txt")]}, {"text": MOVED}]
+    replies = first + second + third
     helper = [{"calls": [shell("ls")]}, {"text": FOUND}]
-    sandbox.model.follow([{"when": ERRAND, "replies": helper}, {"when": TASK, "replies": first + second}])
+    sandbox.model.follow([{"when": ERRAND, "replies": helper}, {"when": TASK, "replies": replies}])
     settings, start, resume = recipes(agent)
 
     sandbox.run_through_checkpoint(["bash", "-ec", settings + start], TASK, HELD)
@@ -94,22 +98,45 @@ def test_a_session_through_a_checkpoint_and_a_restore(sandbox, tmp_path, agent):
         assert (sandbox.work / "notes.txt").read_text() == "final\n"
         check_line(sandbox.line_to(FOUND), helper)
 
-    checkpoint = sandbox.scene.checkpoint().take()
-    snapshot = shutil.copytree(sandbox.root, tmp_path / "snapshot", symlinks=True)
-    sandbox.run(["bash", "-ec", settings + resume], FOLLOW_UP)
-    lost = sandbox.line_to(COPIED)
-    check_line(lost, first + second)
+    for go_back, task, last in (sandbox.restore, FOLLOW_UP, COPIED), (sandbox.rewind, LAST_TASK, MOVED):
+        name = sandbox.checkpoint()
+        sandbox.run(["bash", "-ec", settings + resume], task)
+        lost = sandbox.line_to(last)
+        go_back(name)
+        sandbox.run(["bash", "-ec", settings + resume], task)
+        line = sandbox.line_to(last)
+        check_line(lost, replies[: len(line)])
+        assert line[:-2] == lost[:-2] and not ids(lost[-2:]) & sandbox.rows().keys()
 
-    checkpoint.restore().ok()
-    shutil.rmtree(sandbox.root)
-    snapshot.rename(sandbox.root)
-    sandbox.run(["bash", "-ec", settings + resume], FOLLOW_UP)
-    assert (sandbox.work / "copy.txt").read_text() == GREETING
-    check_line(line := sandbox.line_to(COPIED), first + second)
-    assert line[: len(first)] == lost[: len(first)]
-    assert not {row["id"] for row in lost[len(first) :]} & sandbox.rows().keys()
+    assert (sandbox.work / "moved.txt").read_text() == GREETING
+    check_line(line, replies)
+    errand = [] if agent == "Codex CLI" else sandbox.line_to(FOUND)[:-1]
+    assert sandbox.finish() == ids(line + errand)
     # Claude Code leaves out the blank text, and fills in a default of its Edit tool.
     assert token_breaks(line) == ([3, 7] if agent == "Claude Code" else [])
+
+
+@pytest.mark.parametrize("agent", SHELLS)
+def test_a_memory_image_loses_no_reply_through_a_restore_and_a_rewind(sandbox, agent):
+    shell, gate = SHELLS[agent], sandbox.work / "gate"
+    submit = [shell("echo COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT")] if agent == "mini-swe-agent" else []
+    replies = [
+        {"calls": [shell("ls")]},
+        *own_tools(agent, "")[-1:],
+        {"calls": [shell("touch waiting; cat gate")]},
+        {"calls": [shell("pwd")]},
+        {"text": DONE, "calls": submit},
+    ]
+    helper = [{"calls": [shell("ls")]}, {"text": FOUND}]
+    sandbox.model.follow([{"when": ERRAND, "replies": helper}, {"when": TASK, "replies": replies}])
+    os.mkfifo(gate)
+    with sandbox.running(["bash", "-ec", "".join(recipes(agent)[:2])], TASK):
+        until((sandbox.work / "waiting").exists, "the agent to be in its tool")
+        sandbox.go_back_as_a_memory_image()
+        gate.write_text("Go on.")
+    check_line(line := sandbox.line_to(DONE), replies)
+    errand = sandbox.line_to(FOUND)[:-1] if own_tools(agent, "") else []
+    assert sandbox.finish() == ids(line + errand)
 
 
 @pytest.mark.parametrize(

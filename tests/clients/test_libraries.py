@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.clients.harness import HERE, NODE, VENV, check_line, recipes, token_breaks
+from tests.clients.harness import HERE, NODE, VENV, check_line, ids, recipes, token_breaks
 from tests.support.tools import missing
 
 TASK, HELD, LAST = "Which city has the best weather?", "One more.", "No."
@@ -63,13 +63,20 @@ def program_for(client):
 @pytest.mark.parametrize(
     "case", [f"{client} {style}" for client in STYLES for style in STYLES[client].split()]
 )
-def test_every_continuation_is_verified(sandbox, case):
+def test_every_continuation_is_verified_and_every_reply_trained_on(sandbox, case):
     client, *arguments = case.split()
     sandbox.model.follow([{"replies": REPLIES}])
     sandbox.run_through_checkpoint([*program_for(client), *arguments], TASK, HELD)
     check_line(line := sandbox.line_to(LAST), REPLIES)
     assert len(sandbox.rows()) == len(REPLIES)
     assert token_breaks(line) == next((at for start, at in RESPELLED.items() if case.startswith(start)), [])
+    assert sandbox.finish() == ids(line)
+
+
+def test_the_last_reply_of_an_agent_that_did_not_exit_cleanly_is_not_trained_on(sandbox):
+    sandbox.model.follow([{"replies": REPLIES}])
+    sandbox.run([*program_for("python"), "chat", "plain"], TASK)
+    assert sandbox.finish(status=137) == ids(sandbox.line_to(LAST)[:-1])
 
 
 @pytest.mark.parametrize(
