@@ -193,8 +193,9 @@ class Trainer:
             await asyncio.sleep(0.05)
         if sandbox.process.returncode:
             raise RuntimeError(f"The agent of {rollout} exited with {sandbox.process.returncode}.")
-        last_call = json.loads((sandbox.directory / "state.json").read_text())["calls"][-1]
-        await self.book.finish(rollout, last_call=last_call, metadata={"files": str(sandbox.directory)})
+        calls = json.loads((sandbox.directory / "state.json").read_text())["calls"]
+        metadata = {"files": str(sandbox.directory)}
+        await self.book.finish(rollout, last_call=calls[-1], used=calls, one_agent=True, metadata=metadata)
 
 
 def compare(samples, files: Path):

@@ -133,7 +133,7 @@ class Trainer:
 
     async def turns_taken(self, fraction):
         def enough():
-            return sum(TURNS - agent["turn"] for agent in self.agents.values()) <= left
+            return sum(TURNS - len(agent["calls"]) for agent in self.agents.values()) <= left
 
         left = (1 - fraction) * GROUPS * GROUP_SIZE * TURNS
         async with self.progress:
@@ -149,7 +149,7 @@ class Trainer:
         # The timeline stops an agent that outlives a restore. Omit it for a memory image, whose URL stays.
         base_url = self.book.base_url(rollout, timeline=self.timeline)
         async with AsyncOpenAI(base_url=base_url, api_key=self.book.key(rollout)) as model:
-            while agent["turn"] < TURNS:
+            while len(agent["calls"]) < TURNS:
                 reply = await model.chat.completions.create(
                     model="stub", messages=agent["messages"], seed=task["seed"]
                 )
@@ -159,11 +159,12 @@ class Trainer:
                     {"role": "assistant", "content": text},
                     {"role": "user", "content": result},
                 ]
-                agent.update(turn=agent["turn"] + 1, last_call=reply.id, reward=text.count("a") / len(text))
+                agent["calls"].append(reply.id)
+                agent["reward"] = text.count("a") / len(text)
                 async with self.progress:
                     self.progress.notify_all()
-        metadata = {"group": task["group"], "reward": agent["reward"]}
-        await self.book.finish(rollout, last_call=agent["last_call"], metadata=metadata)
+        calls, metadata = agent["calls"], {"group": task["group"], "reward": agent["reward"]}
+        await self.book.finish(rollout, last_call=calls[-1], used=calls, one_agent=True, metadata=metadata)
 
     async def collect(self):
         ended = []
@@ -181,7 +182,7 @@ class Trainer:
 
 
 def new_agent(task):
-    return {"turn": 0, "messages": [{"role": "user", "content": task["prompt"]}]}
+    return {"calls": [], "messages": [{"role": "user", "content": task["prompt"]}]}
 
 
 def new_tasks(state):

@@ -9,7 +9,7 @@ TURNS = 3
 
 async def agent(episode: Episode) -> Outcome:
     prompt = episode.task.get("raw_prompt") or episode.task["prompt"]  # verl's name, and TRL's.
-    state = episode.restored or {"messages": prompt, "lengths": [], "last_call": None}
+    state = episode.restored or {"messages": prompt, "lengths": [], "calls": []}
 
     async def snapshot(checkpoint: str):
         return state  # An agent in a sandbox would return the id of a snapshot of it.
@@ -27,5 +27,5 @@ async def agent(episode: Episode) -> Outcome:
                 {"role": "user", "content": "Say it in fewer words."},
             ]
             state["lengths"].append(len(text))
-            state["last_call"] = reply.id
-    return Outcome(reward=-sum(state["lengths"]) / 100, last_call=state["last_call"])
+            state["calls"].append(reply.id)
+    return Outcome(reward=-sum(state["lengths"]) / 100, last_call=state["calls"][-1], used=state["calls"])

@@ -14,6 +14,8 @@ from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
 TURNS = 4
+SUMMARY = 1
+"""After the reply with this index, an agent that compacts begins a new thread."""
 
 
 def replace(path, text):
@@ -44,6 +46,8 @@ def main(path, allowed):
         messages = [*state["messages"], {"role": "user", "content": f"3 tests pass{took}."}]
         reply = ask(state, messages)
         state["messages"] = [*messages, reply["choices"][0]["message"]]
+        if "compacts" in state["task"] and len(state["read"]) == SUMMARY:
+            state["messages"] = [{"role": "system", "content": "Half of the work is done."}]
         state["read"].append(reply["id"])
         replace(path, json.dumps(state))
 

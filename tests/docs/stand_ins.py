@@ -43,8 +43,8 @@ def run_under_way(book, directory):
     """What a page that starts no cluster may take for granted. Returns the Python names among that."""
     replies = {rollout: ask(book.base_url(rollout), book.key(rollout)) for rollout in ("task-16", "task-17")}
     book.finish("task-16", last_call=replies["task-16"].id, metadata={"reward": 0.0})
-    with book.checkpoint("step-120"):
-        pass
+    with book.checkpoint("step-120") as attempt:
+        attempt.metadata = {"trainer": None, "cursor": None, "running": {}, "snapshots": {}}
     return {
         "token": tomllib.loads((directory / "rollbook.toml").read_text())["token"],
         "reply": replies["task-17"],

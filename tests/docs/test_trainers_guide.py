@@ -18,7 +18,7 @@ import pytest
 from rollbook import Rollbook, TimelineEnded
 from tests.docs import sandboxed_agent
 from tests.docs.pages import blocks
-from tests.docs.sandboxed_agent import TURNS, replace
+from tests.docs.sandboxed_agent import SUMMARY, TURNS, replace
 from tests.support.cluster import running_cluster
 from tests.support.upstream import running_upstream
 from tests.support.waiting import until
@@ -168,8 +168,10 @@ class Lab(ExitStack):
         self.allow(TURNS, *tasks)
         for sandbox in [self.sandboxes.pop(task) for task in tasks]:
             assert (sandbox.process.wait(), sandbox.process.stderr.read()) == (0, ""), sandbox.task
-            self.read[sandbox.rollout] = sandbox.read
-            trainer("end", sandbox.rollout, sandbox.read[-1], 1.0)
+            self.read[sandbox.rollout] = read = sandbox.read
+            if "compacts" in sandbox.task:
+                del read[SUMMARY]  # It is never sent back.
+            trainer("end", sandbox.rollout, "latest" if "no-ids" in sandbox.task else read[-1], 1.0)
 
     def run_to_the_end(self, trainer, cursor):
         self.upstream.stalled.clear()
@@ -295,3 +297,42 @@ def test_an_old_trainer_and_an_agent_that_keeps_its_url_are_stopped(lab):
     lab.run_to_the_end(new, cursor)
     lab.check(*tasks)
     assert dict(lab.trained)[restored.rollout][:2] == restored.read
+
+
+def test_sandboxes_that_die_are_rewound_while_another_goes_on(lab):
+    trainer, tasks = Trainer(lab), ["dies", "compacts", "goes-on", "unsnapped"]
+    lab.start(trainer, *tasks)
+    lab.play(2, *tasks)
+    lab.unreachable = {"unsnapped"}
+    trainer("checkpoint", "step-1", None)
+    lab.unreachable = set()
+    lab.start(trainer, "late")
+    rollouts = {task: sandbox.rollout for task, sandbox in lab.sandboxes.items()}
+    for task in "dies", "dies", "compacts", "late", "unsnapped":
+        lab.play(3, task)
+        lab.sandboxes.pop(task).kill()
+        trainer("rewind", rollouts[task], "step-1")
+    lab.run_to_the_end(trainer, None)
+    lab.check(*rollouts)
+    assert [task for task in rollouts if rollouts[task] not in dict(lab.trained)] == ["unsnapped"]
+
+
+def test_an_agent_that_gives_no_ids_keeps_its_earlier_thread_through_a_rewind_and_a_restore(lab):
+    trainer, task = Trainer(lab), "compacts-and-gives-no-ids"
+    lab.start(trainer, task)
+    lab.play(3, task)
+    trainer("checkpoint", "step-1", None)
+    (dead := lab.sandboxes.pop(task)).kill()
+    trainer("rewind", dead.rollout, "step-1")
+    lab.run_to_the_end(trainer, trainer("restore", "step-1"))
+    lab.check(task)
+
+
+def test_an_agent_that_exits_with_a_call_under_way_is_finished_all_the_same(lab):
+    lab.start(trainer := Trainer(lab), "task")
+    lab.play(2, "task")
+    lab.stall("task")
+    (gone := lab.sandboxes.pop("task")).kill()
+    trainer("end", gone.rollout, "latest", 1.0)
+    trainer("learn", None)
+    assert lab.trained == [[gone.rollout, gone.read]]

@@ -26,9 +26,9 @@ async def agent(episode):
         await asyncio.Event().wait()
     messages = [{"role": "user", "content": episode.task["prompt"]}]
     _, reply = await ask(episode, messages)
-    await ask(episode, [{"role": "user", "content": "A side call."}])
+    aside, _ = await ask(episode, [{"role": "user", "content": "A side call."}])
     call, _ = await ask(episode, [*messages, reply, {"role": "user", "content": "Go on."}])
-    return Outcome(episode.task["label"] and float(episode.task["label"]), call)
+    return Outcome(episode.task["label"] and float(episode.task["label"]), call, [aside])
 
 
 @pytest.fixture

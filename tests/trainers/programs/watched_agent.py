@@ -71,4 +71,4 @@ async def agent(episode):
     text = state["messages"][-2]["content"]
     reward = None if "TRAINER_REWARDS" in os.environ else compute_score(text)
     note("agents", rollout=episode.rollout, number=number, calls=state["calls"], reward=reward, text=text)
-    return Outcome(reward, state["calls"][-1])
+    return Outcome(reward, state["calls"][-1], state["calls"])
