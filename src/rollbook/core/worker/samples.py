@@ -74,7 +74,7 @@ class Delta(NamedTuple):
 class LeftOut(Struct, frozen=True, omit_defaults=True):
     call: str
     reason: str
-    """`superseded`, `unproven`, `left_behind`, or the call's fate if that is not `delivered`."""
+    """`superseded`, `unproven`, an earlier release's `left_behind`, or a fate other than `delivered`."""
     detail: str | None = None
     """The call that superseded it, or why it is abandoned or in doubt."""
 

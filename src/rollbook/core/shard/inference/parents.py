@@ -8,7 +8,16 @@ the call that the history before it quotes.
 from rollbook.core import limits
 from rollbook.core.call import Call
 from rollbook.core.commands import DISCARDED_HISTORY, NOT_YET_REPLAYED, Refused
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Link, answers_same_turns, best_matches
+from rollbook.core.lineage import (
+    ROLES,
+    STEP_BYTES,
+    Fingerprint,
+    Link,
+    Mark,
+    answers_same_turns,
+    assistant_turns,
+    best_matches,
+)
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.inference.divergence import explain
 from rollbook.core.shard.reads import queries
@@ -17,6 +26,11 @@ from rollbook.core.shard.state.rollout import Branch
 
 
 def find(book: Book, request: CallRequest) -> Link | Refused:
+    fingerprint, branch = request.fingerprint, book.branch(request.rollout)
+    # A prompt of token ids has no steps, and `follows` is then its worker's match and not its client's word.
+    matched = fingerprint.quote if fingerprint.follows and not fingerprint.steps else None
+    if matched and fingerprint.follows not in branch.calls and _was_given_again(branch, fingerprint, matched):
+        return Link("unresolved", reason="no_match")
     link = _link(book, request)
     if isinstance(link, Link) and (id := link.id or request.fingerprint.follows):
         quoted = queries.named(book, request.rollout, id)
@@ -63,13 +77,15 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint) -> Link 
     if not matches:
         buried = not any(call.mark and call.mark.ends_in(chain) for call in candidates)
         return DISCARDED_HISTORY if buried and book.echoes(rollout, chain) else explain(fingerprint, branch)
-    if not (picked or fingerprint.follows) and _is_anothers_reply(request, pointed, matches):
+    if not (picked or fingerprint.follows) and _is_anothers_reply(branch, request, pointed, matches):
         return explain(fingerprint, branch)
     present = [call.id for call in matches if calls.get(call.id) is call]
     if len(present) > 1:
         return Link("unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :]))
     if not present:
-        return explain(fingerprint, branch) if _was_given_again(branch, matches[0]) else DISCARDED_HISTORY
+        assert matches[0].mark
+        again = _was_given_again(branch, fingerprint, matches[0].mark)
+        return explain(fingerprint, branch) if again else DISCARDED_HISTORY
     discarded = [*fingerprint.discarded, *(call.id for call in matches if call.id != present[0])]
     if discarded and _had_a_twin(book, calls[present[0]], discarded):
         return Link("unresolved", reason="ambiguous", candidates=(present[0],))
@@ -84,19 +100,50 @@ def _pointed_at(branch: Branch, request: CallRequest) -> list[Call]:
     return [call for call in found if call.maybe_received]
 
 
-def _is_anothers_reply(request: CallRequest, pointed: list[Call], matches: list[Call]) -> bool:
-    """The client points at another call that gave this reply, so its history only came to equal these."""
-    replies = {reply for call in matches if call.mark for reply in call.mark.whole} if pointed else set()
-    if not any(call.mark and not replies.isdisjoint(call.mark.whole) for call in pointed):
+def _is_anothers_reply(
+    branch: Branch, request: CallRequest, pointed: list[Call], matches: list[Call]
+) -> bool:
+    """The client points at another call as this reply's, so its history only came to equal these."""
+    if not pointed or {mark.name for mark in request.marks} & {mark_name(call.id) for call in matches}:
         return False
-    return {mark.name for mark in request.marks}.isdisjoint(mark_name(call.id) for call in matches)
+    replies = {reply for call in matches if call.mark for reply in call.mark.whole}
+    if any(call.mark and not replies.isdisjoint(call.mark.whole) for call in pointed):
+        return True
+    # A reply whose tool call is answered has the last mark, unless it got none and its request had that one.
+    since = request.fingerprint.steps[request.fingerprint.quoted_size :]
+    if not (request.marks and request.marks[-1].last and ROLES.get(since[:1]) == "tool"):
+        return False
+    marked = branch.marked(request.marks[-1].name)
+    return len(marked) == 1 and not _leads_to(branch, matches, marked[0])
 
 
-def _was_given_again(branch: Branch, discarded: Call) -> bool:
-    """A call of this life gave its reply too, so the history may be that one's with its start dropped."""
-    assert discarded.mark
-    givers = (call for reply in discarded.mark.whole for call in branch.replying(reply))
-    return any(call.maybe_received and not (call.has_child or call.went_back) for call in givers)
+def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
+    reached, seen = list(calls), set[str]()
+    for call in reached:
+        if call is earlier:
+            return True
+        shown = {call.parent.id or "", *(id for asked in call.asked for id in asked.certain)} - seen
+        reached += (branch.calls[id] for id in shown if id in branch.calls)
+        seen |= shown
+    return False
+
+
+def _was_given_again(branch: Branch, fingerprint: Fingerprint, discarded: Mark) -> bool:
+    """A longer history of this life ends in the same reply, so this may be that one with its start dropped.
+
+    Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
+    """
+
+    def is_longer(call: Call) -> bool:
+        if not fingerprint.steps and call.mark:
+            return call.mark.size > discarded.size or call.parent.link == "unresolved"
+        left = assistant_turns(fingerprint.steps)
+        while (left := left - 1 - assistant_turns(call.steps)) >= 0 and call.parent.id:
+            call = branch.calls[call.parent.id]
+        return left < 0 or call.parent.link == "unresolved"
+
+    givers = (call for reply in discarded.whole for call in branch.replying(reply))
+    return any(c.maybe_received and not (c.has_child or c.went_back) and is_longer(c) for c in givers)
 
 
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:

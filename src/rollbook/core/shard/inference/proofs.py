@@ -52,8 +52,9 @@ def shown(book: Book, request: CallRequest, link: Link) -> Shown | Refused:
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:
     calls, found = book.branch(request.rollout).calls, list[str | None]()
-    if link.reason == "no_match":
-        found.append(request.fingerprint.follows)
+    followed = calls.get(request.fingerprint.follows or "")
+    if followed and followed.maybe_received and not link.candidates:
+        found.append(followed.id)
     if link.candidates:
         found.append(_shared_parent(book.branch(request.rollout), link.candidates))
     if named := request.parent:

@@ -69,7 +69,7 @@ class _Search:
                 prompts = (decode_basis(call.basis[1:]).prefixes[-2] for call in whole)
                 longest, start = whole, min(prompts, key=lambda prompt: prompt.size).digest
         for call in longest:
-            chosen += self._latest([self._indexes[0].following.get(call.id)])
+            chosen += self._latest(index.following.get(call.id) for index in self._indexes)
         latest = self._latest(branch.calls.values() for branch in self._branches)
         calls = {call.id: call for call in (*chosen, *latest)}
         return [_reply(call, self._is_discarded(call)) for call in sorted(calls.values(), key=self._place)]
