@@ -15,7 +15,7 @@ from rollbook.core.call import TAKEN, UNSENT, Stamp
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.rules import Decision
-from tests.core.test_races import A, Shard, mark
+from tests.core.shard import A, Shard, mark
 
 SAMPLES, RETRIES, MEAN_S = 40_000, 2, 5.0
 FAULTS = ("lost", "late", "fails", "closes", "hides", "unread", "begins again", "cancelled")

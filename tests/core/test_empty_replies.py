@@ -7,10 +7,7 @@ from rollbook.core.call import TAKEN, UNKNOWN, Stamp
 from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.state import tombstones as graves
-from tests.core.test_evidence import run
-from tests.core.test_races import mark
-
-__all__ = ["run"]
+from tests.core.shard import mark
 
 
 def ask(run, id, settings="", *, then=b""):

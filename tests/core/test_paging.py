@@ -8,7 +8,7 @@ from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.shard.reads import queries, tracing
 from rollbook.protocol.control import records
-from tests.core.test_evidence import Run
+from tests.core.shard import Run
 
 
 class Pages:

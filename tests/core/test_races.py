@@ -1,79 +1,14 @@
 """The hard races, as transcripts of what reaches one shard."""
 
-from itertools import accumulate
-from zlib import crc32
-
 import pytest
-from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Incarnation, Stamp, Stored
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, Done
-from rollbook.core.lineage import Fingerprint, Mark
-from rollbook.core.request import CallRequest
-from rollbook.core.shard.rules import Decision
-from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.storage import frames
+from tests.core.shard import A, B, Shard
 
-A, B = Incarnation("h0/w0", 2), Incarnation("h1/w0", 3)
 HELD = Stamp(1, held=True)
-
-
-def mark(text):
-    return Mark(text.encode(), b"", b"")
-
-
-class Shard:
-    """A leader's book, and a follower's that sees only the log."""
-
-    def __init__(self):
-        self.book, self.follower = Book(), Book()
-        self.records = {}
-        self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
-
-    def ask(self, command, sender=A):
-        self.book.lend(self.records)
-        decision = Decision(self.book, 0)
-        decision.align(self.run)
-        answer = decision.answer(command, sender)
-        for row, at in zip(decision.rows, accumulate(map(len, decision.rows), initial=0), strict=False):
-            self.records[Stored(at, len(row), crc32(row))] = row
-        self.follower.lend(self.records)
-        for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
-            self.follower.apply(fact, 0)
-        assert self.follower.branch("r") == self.book.branch("r")
-        return answer
-
-    def change(self, change):
-        self.run = replace(change.run, serial=self.run.serial + 1)
-
-    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A):
-        fingerprint = Fingerprint(request.encode(), quote and mark(quote))
-        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at)
-
-    def record(self, attempt, stamp, reply="reply"):
-        return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
-
-    def settle(self, attempt, event):
-        self.ask(commands.Settle("r", attempt, event, "test"))
-
-    def send(self, attempt, stamp, outcome, request="q"):
-        self.arrive(attempt, request)
-        assert self.record(attempt, stamp) == Done()
-        self.settle(attempt, outcome)
-
-    def rows(self, scope=None):
-        return self.ask(commands.ListCalls(scope, None, False), B).items
-
-    def fates(self):
-        return {row.id: row.fate for row in self.rows()}
-
-    def checkpoint(self, epoch=1):
-        cut = self.ask(commands.Seal(epoch), B)
-        rows = self.rows(commands.Scope(self.run.timeline, epoch))
-        assert (cut.tally.rows, cut.tally.held) == (len(rows), sum(row.held for row in rows))
-        return {row.id: "held" if row.held else "delivered" for row in rows}
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.request import Receipt
 from rollbook.core.shard.state.call_index import SCANNED_CALLS
 from rollbook.core.shard.state.rollout import from_record, record_of
-from tests.core.test_races import Shard
+from tests.core.shard import Shard
 
 
 @pytest.fixture

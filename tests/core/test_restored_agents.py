@@ -5,10 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.lineage import Link
-from tests.core.test_evidence import run
-from tests.core.test_races import A
-
-__all__ = ["run"]
+from tests.core.shard import A
 
 
 def best_of_three(run, keyed):
@@ -22,9 +19,7 @@ def best_of_three(run, keyed):
 @pytest.mark.parametrize("restores", [1, 3])
 @pytest.mark.parametrize("keyed", [True, None])
 @pytest.mark.parametrize("third", ["generating", "waiting to retry", "made in the pause"])
-def test_a_request_that_was_open_gets_a_reply_of_its_own_and_leaves_nothing_behind(
-    run, third, keyed, restores
-):
+def test_a_request_that_was_open_gets_a_reply_of_its_own(run, third, keyed, restores):
     best_of_three(run, keyed)
     paused = third == "made in the pause"
     run.arrive("third", "q", key=keyed and b"3", retry=0, epoch=run.epoch + paused, in_pause=paused)
@@ -36,6 +31,7 @@ def test_a_request_that_was_open_gets_a_reply_of_its_own_and_leaves_nothing_behi
     run.settle("dropped", UNSENT)
     assert isinstance(run.call("three", "q", key=keyed and b"3", retry=2), commands.Generate)
     run.call("last", after="three")
+    run.declare(ending="finished", ack="last", used=("child",))
     assert run.left_out() == {"dropped": "abandoned"}
 
 
@@ -44,6 +40,7 @@ def test_so_does_a_slow_sample_that_its_equals_overtook(run):
     best_of_three(run, None)
     run.round_trip()
     assert isinstance(run.call("three", "q", retry=1), commands.Generate)
+    run.declare(ending="finished", ack="child")
     assert run.left_out() == {"three": "superseded"}
 
 
@@ -64,7 +61,8 @@ def test_one_samples_request_does_not_discard_anothers_unconfirmed_reply(run, si
     run.round_trip()
     run.call("second", "q", key=b"2")
     run.call("next", after="read")
-    assert not run.left_out().keys() & {"read", "next"}
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"read", "next"}
 
 
 def test_a_new_key_is_not_replayed_a_sample_that_the_checkpoint_has_as_acked(run):
@@ -82,23 +80,6 @@ def test_it_is_not_given_what_another_key_is_owed(run):
     assert isinstance(run.call("first", "q", key=b"1"), commands.Replay)
 
 
-@pytest.mark.parametrize("key", [None, b"drawn afresh"])
-def test_a_side_call_stays_when_another_that_was_open_is_repeated(run, key):
-    run.call("side")
-    run.arrive("open", "other")
-    run.round_trip()
-    run.call("again", "other", key=key)
-    assert not run.left_out()
-
-
-def test_so_it_does_when_an_unconfirmed_one_is_repeated(run):
-    run.call("side")
-    run.call("lost", "other", outcome=UNKNOWN)
-    run.round_trip()
-    run.call("again", "other")
-    assert not run.left_out()
-
-
 @pytest.mark.parametrize("key", [None, b"key"])
 @pytest.mark.parametrize("answered", ["before the restore", "after it"])
 def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(run, answered, key):
@@ -110,18 +91,9 @@ def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(ru
     run.call("a", "q", key=key)
     run.call("b", after="a")
     run.round_trip()
-    run.call("again", "q", key=key)
-    assert run.left_out()["b"] == "left_behind"
-
-
-def test_a_request_that_was_given_up_before_the_unread_one_goes_another_way(run):
-    run.call("a")
-    run.arrive("given up", "flaky", after="a")
-    run.settle("given up", UNSENT)
-    run.call("unread", after="a")
-    run.round_trip()
-    run.call("again", "flaky", after="a")
-    assert run.left_out() == {"unread": "left_behind"}
+    assert isinstance(run.call("again", "q", key=key), commands.Replay if key else commands.Generate)
+    run.declare(ending="finished", ack=(last := "a" if key else "again"))
+    assert run.trained() == {last}
 
 
 @pytest.mark.xfail(strict=True, reason="A second sample with an equal reply sends the same.")
@@ -159,17 +131,6 @@ def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run, t
     assert run.book.branch("r").calls["next"].parent.id == ("a" if then.startswith("restores") else None)
 
 
-@pytest.mark.parametrize("tries", [1, 2])
-def test_a_request_that_went_another_way_in_a_pause_does_so_again(run, tries):
-    run.call("unread")
-    run.round_trip()
-    for count in range(tries):
-        run.arrive(f"in the pause {count}", "other", retry=count, epoch=run.epoch + 1, in_pause=True)
-    run.round_trip()
-    run.call("again", "other")
-    assert run.left_out() == {"unread": "left_behind"}
-
-
 def test_an_older_snapshot_that_repeats_its_keys_is_replayed_as_far_as_it_goes(run):
     for id, parent in ("a", None), ("b", "a"), ("c", "b"), ("d", "c"):
         run.call(id, after=parent, key=id.encode())
@@ -177,16 +138,8 @@ def test_an_older_snapshot_that_repeats_its_keys_is_replayed_as_far_as_it_goes(r
     for id, parent in ("a", None), ("b", "a"):
         assert isinstance(run.call(f"{id} again", id, after=parent, key=id.encode()), commands.Replay)
     run.call("another way", after="b", key=b"c")
-    assert run.left_out() == dict.fromkeys("cd", "left_behind")
-
-
-def test_a_reply_that_was_replayed_is_not_left_behind_by_a_later_repeat_of_an_ancestor(run):
-    run.call("a", "q")
-    run.call("b", after="a")
-    run.round_trip()
-    run.call("replay", "b", after="a")
-    run.call("another sample", "q")
-    assert run.left_out() == {"another sample": "superseded"}
+    run.declare(ending="finished", ack="another way")
+    assert run.trained() == {"a", "b", "another way"}
 
 
 def test_an_agent_that_outlived_the_restore_cannot_go_on_from_an_owed_reply(run):
@@ -300,12 +253,11 @@ def test_a_parallel_sample_leaves_that_claim_alone(run):
     assert run.fates() == {"unread": "delivered", "owed": "owed"}
 
 
-def test_samples_wait_for_a_replay_that_would_bring_its_call_back(run):
-    run.call("a", "q", key=b"1")
-    run.call("child", after="a")
+def test_samples_wait_for_a_replay_that_would_deliver_its_call(run):
+    run.call("a", "q", held=True)
     run.round_trip()
-    run.arrive("again", "q", key=b"1")
+    run.arrive("again", "q")
     run.ask(commands.Record("r", "again", None, Stamp(run.epoch)))
     assert [step.id for step in run.steps() if step.sending] == ["a"]
     run.settle("again", TAKEN)
-    assert run.left_out() == {"child": "left_behind"}
+    assert [(step.fate, step.sending) for step in run.steps()] == [("delivered", False)]

@@ -5,9 +5,6 @@ import pytest
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.request import Receipt
-from tests.core.test_evidence import run
-
-__all__ = ["run"]
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
 

@@ -1,277 +1,328 @@
-"""A restore alone changes no verdict, and neither does what a sandbox does after its snapshot in a hold."""
+"""Each clause of the rule for samples, by itself. `test_proofs.py` has the rule's two properties."""
 
 import pytest
 
-from rollbook.core import commands, facts
-from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
-from rollbook.core.cluster import run as barrier
-from rollbook.core.lineage import Fingerprint
-from rollbook.core.request import CallRequest
-from rollbook.core.shard.state.entry import Entry
-from tests.core.test_evidence import run
-from tests.core.test_races import A
-from tests.core.test_receipts import proofs, read
+from rollbook.core import commands
+from rollbook.core.call import TAKEN, TAKEN_SLOWLY, UNKNOWN, Stamp
+from rollbook.core.request import Sender, ToolMark
+from rollbook.core.worker.samples import LeftOut, sift
+from tests.core.shard import proofs
 
-__all__ = ["run"]
+in_one_cluster = pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+SHOWING_X = {"quoted": {"parent": "x"}, "marked": {"marks": (ToolMark("x"),)}, "echoed": {"echoes": (b"x",)}}
 
 
-@pytest.mark.parametrize("then", ["waits", "is restored again", "is finished"])
-def test_a_reply_stays_superseded_by_one_that_is_owed(run, then):
-    run.call("given up", "q")
-    run.call("held", "q", held=True)
-    run.round_trip()
-    if then == "is restored again":
+def key(run, name):
+    return Sender(run.run.timeline, 1, name)
+
+
+def answer(run, id, reply, **request):
+    run.arrive(id, **request)
+    run.record(id, Stamp(run.epoch), reply=reply)
+    run.settle(id, TAKEN)
+
+
+def thread(run, name, **request):
+    run.call(f"{name}1", **request)
+    run.call(f"{name}2", after=f"{name}1", **request)
+
+
+# Proofs
+
+
+@pytest.mark.parametrize("proof", SHOWING_X)
+def test_a_proof_in_a_changed_history_lasts_through_restores(run, proof):
+    run.call("x")
+    run.call("y", after="a changed history", **SHOWING_X[proof])
+    for _ in range(2):
         run.round_trip()
-    elif then == "is finished":
-        run.declare(ending="finished")
-    assert run.left_out()["given up"] == run.left_out(run.seal())["given up"] == "superseded"
+    run.declare(ending="finished", ack="y")
+    assert proofs(run) == {"x": proof, "y": "acked"}
+    assert run.steps()[1].parent.link == "unresolved"
 
 
-@pytest.mark.parametrize("then", [None, "quoted", "replayed"])
-def test_a_reply_stays_superseded_by_one_that_had_a_receipt_until_the_agent_shows_otherwise(run, then):
-    run.call("read", "q")
-    run.call("unread", "q")
-    read(run, "read")
-    for _ in range(3):
-        assert run.left_out() == {"unread": "superseded"}
-        run.round_trip()
+@pytest.mark.parametrize("proof", SHOWING_X)
+def test_every_proof_but_an_echo_settles_a_doubt(run, proof):
+    run.call("x", outcome=UNKNOWN)
+    run.call("y", **SHOWING_X[proof])
+    assert proofs(run)["x"] == ("in_doubt" if proof == "echoed" else proof)
+
+
+@pytest.mark.parametrize(("outcome", "reason"), [(TAKEN, "unproven"), (UNKNOWN, "in_doubt")])
+def test_the_mark_of_an_earlier_tool_call_proves_nothing(run, outcome, reason):
+    run.call("x", outcome=outcome)
+    run.call("y", marks=(ToolMark("x", last=False),))
+    assert proofs(run)["x"] == reason
+
+
+@in_one_cluster
+@pytest.mark.parametrize("reply", ["is likely", "has a twin", "has a discarded twin"])
+def test_an_echo_proves_no_reply_that_may_be_anothers(run, reply):
+    answer(run, "x", words := "ok" if reply == "is likely" else "words")
+    scope = run.seal()
+    if reply != "is likely":
+        answer(run, "twin", words)
+    if reply == "has a discarded twin":
+        run.restore(scope)
+    run.call("y", echoes=(words.encode(),))
+    run.declare(ending="finished", ack="y")
+    assert run.trained() == {"y"}
+
+
+@in_one_cluster
+@pytest.mark.parametrize("proof", ["quoted", "marked"])
+@pytest.mark.parametrize("held", [False, True], ids=["discarded", "owed"])
+def test_a_request_that_names_a_reply_from_after_the_snapshots_is_refused(run, proof, held):
     before = run.seal()
-    if then:
-        run.call("next", after="unread") if then == "quoted" else run.call("again", "q")
-    assert run.left_out(before) == {"unread": "superseded"}
-    for _ in range(2):
-        assert run.left_out() == {"read" if then else "unread": "superseded"}
-        run.round_trip()
+    run.call("x", held=held)
+    run.restore(run.seal() if held else before)
+    assert run.arrive("old", **SHOWING_X[proof]).code == "discarded_history"
 
 
-def test_samples_that_had_receipts_stay_though_a_restore_forgets_those(run):
-    for id in "one", "two", "three":
-        run.call(id, "q", key=id.encode())
-    read(run, "one")
-    read(run, "two")
-    run.call("child", after="one")
+@pytest.mark.parametrize("proof", SHOWING_X)
+@pytest.mark.parametrize("known", [False, True], ids=["unknown", "never sent"])
+def test_naming_a_reply_that_nobody_has_proves_nothing(run, proof, known):
+    if known:
+        run.arrive("x")
+        run.record("x", None, reply="x")
+    run.call("y", **SHOWING_X[proof])
+    run.declare(ending="finished", ack="y")
+    assert run.trained() == {"y"}
+
+
+def test_a_request_is_no_retry_of_the_call_that_it_names_as_its_parent(run):
+    run.call("x", "q", outcome=UNKNOWN)
+    assert isinstance(run.call("y", "q", parent="x"), commands.Generate)
+    assert run.trained() == {"x"}
+
+
+@pytest.mark.parametrize("twins", [2, 20])
+def test_a_quote_of_equal_replies_proves_only_their_parent(run, twins):
+    run.call("a")
+    for n in range(twins):
+        answer(run, f"twin {n}", "same", request="q", after="a")
+    run.round_trip()
+    run.call("next", after="same")
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"a", "next"}
+
+
+@pytest.mark.parametrize("ended", [False, True])
+def test_a_request_that_became_no_row_proves_its_parent_through_restores(run, ended):
+    run.call("a")
+    run.arrive("open", after="a")
+    if ended:
+        run.declare(ending="cancelled")
     for _ in range(3):
-        assert run.left_out() == {"three": "superseded"}
         run.round_trip()
-    run.call("from an older snapshot", "q", key=b"one")
-    run.call("another way", after="one")
-    assert run.left_out()["child"] == "left_behind"
+        assert proofs(run) == {"a": "quoted"}
 
 
-def test_a_side_call_stays_if_the_agent_read_a_later_reply(run):
-    run.call("a")
-    run.call("title")
-    run.call("b", after="a")
-    run.call("c", after="b")
-    run.call("unread")
-    for id in "summary", "another":
-        run.round_trip()
-        run.call(id)
-        run.declare(ack=id)
-        assert run.left_out() == {"unread": "left_behind"}
+def test_calls_are_left_out_with_the_draw_that_was_used_or_with_their_fate(run):
+    run.arrive("first", "q")
+    run.call("used", "q", retry=1)
+    run.call("dropped", "q")
+    run.arrive("next", after="used")
+    assert sift(run.steps())[1] == [
+        LeftOut("first", "abandoned", "retried"),
+        LeftOut("dropped", "superseded", "used"),
+        LeftOut("next", "open"),
+    ]
 
 
-@pytest.mark.parametrize("first", ["the quote", "the new side call"])
-@pytest.mark.parametrize("replayed", [False, True])
-def test_a_side_call_stays_if_the_restored_agent_turns_out_to_have_a_later_reply(run, first, replayed):
-    run.call("a")
-    run.arrive("unread")
-    run.call("title")
-    run.call("b", after="a")
-    run.call("unread")
+# Whose requests count
+
+
+def test_an_agents_other_threads_count_until_its_ending(run):
+    for name in "abc":
+        thread(run, name)
+    ended = run.declare(ending="finished", ack="b2")
+    assert (run.trained(), ended.unproven, ended.replies) == ({"a1", "b1", "b2", "c1"}, 2, 6)
+
+
+@pytest.mark.parametrize("one_agent", [False, True])
+def test_an_earlier_lifes_threads_count_up_to_the_reply_that_the_copy_has(run, one_agent):
+    for name in "abc":
+        thread(run, name)
     run.round_trip()
-    if replayed:
-        run.call("again", "b", after="a")
-    steps = [lambda: run.call("c", after="b"), lambda: run.call("summary")]
-    for step in steps if first == "the quote" else reversed(steps):
-        step()
+    run.call("last", after="b2")
+    run.declare(ending="finished", ack="last", one_agent=one_agent)
+    assert run.trained() == {"a1", "b1", "b2", "last", *["c1"] * one_agent}
+
+
+@pytest.mark.parametrize("cause", ["taken", TAKEN_SLOWLY])
+def test_a_late_acknowledgement_is_a_late_delivery_only_if_the_reply_was_held_up(run, cause):
+    run.arrive("slow")
+    run.record("slow", Stamp(1), reply="slow")
+    thread(run, "a")
+    run.ask(commands.Settle("r", "slow", TAKEN, cause))
+    run.round_trip()
+    run.declare(ending="finished", ack="slow")
+    assert run.trained() == ({"slow", "a1"} if cause == TAKEN_SLOWLY else {"slow"})
+
+
+def test_a_replay_to_a_copy_says_nothing_of_the_threads_before_it(run):
+    thread(run, "a")
+    run.call("held", held=True)
+    run.round_trip()
+    run.call("again", "held", sender=key(run, "new"))
+    run.declare(ending="finished", ack="held")
+    assert run.trained() == {"held"}
+
+
+def test_one_agent_is_ignored_if_a_life_saw_an_old_key_and_a_new_one(run):
+    run.call("first", sender=(old := key(run, "old")))
+    run.round_trip()
+    thread(run, "old", sender=old)
+    thread(run, "new", sender=key(run, "new"))
+    assert run.arrive("late", sender=old).code == "agent_replaced"
+    run.declare(ending="finished", ack="new2", one_agent=True)
+    assert run.trained() == {"new1", "new2"}
+
+
+@pytest.mark.parametrize("sender", [None, Sender()], ids=["the token", "a key with no life"])
+def test_a_new_key_does_not_refuse_one_that_names_no_life(run, sender):
+    run.call("first")
+    run.round_trip()
+    run.call("new", sender=key(run, "new"))
+    assert isinstance(run.arrive("other", sender=sender), commands.Generate)
+
+
+@pytest.mark.parametrize("last_call", [None, "b2"])
+def test_two_new_keys_are_two_agents(run, last_call):
+    run.call("first")
+    run.round_trip()
+    for name in "ab":
+        thread(run, name, sender=key(run, name))
+    run.declare(ending="cancelled", ack=last_call)
+    assert run.trained() == ({"b1", "b2"} if last_call else set())
+
+
+@pytest.mark.parametrize("reply", ["ok", "unlikely words"])
+def test_a_quote_makes_another_keys_threads_count_only_if_it_cannot_be_chance(run, reply):
+    run.call("first")
+    run.round_trip()
+    answer(run, "x", reply, sender=key(run, "a"))
+    thread(run, "a", sender=key(run, "a"))
+    run.call("b", after=reply, sender=key(run, "b"))
+    run.declare(ending="finished", ack="b")
+    assert run.trained() == {"x", "b", *["a1"] * (reply != "ok")}
+
+
+@pytest.mark.parametrize("restored_before", [False, True])
+def test_all_keys_of_a_rollouts_first_life_are_one_agent(run, restored_before):
+    if restored_before:
+        run.round_trip()
+    for name in "ab":
+        thread(run, name, sender=key(run, name))
+    run.declare(ending="cancelled")
+    assert run.trained() == {"a1", "b1"}
+
+
+def test_a_url_that_names_the_timeline_tells_the_copy_from_the_old_agent(run):
+    run.call("first")
+    run.round_trip()
+    thread(run, "new", timeline=run.run.timeline)
+    thread(run, "old")
+    run.declare(ending="cancelled")
+    assert run.trained() == {"new1"}
+
+
+@pytest.mark.parametrize("names_them_by", ["used", "parent"])
+@pytest.mark.parametrize("held", [False, True], ids=["unread", "held"])
+def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(run, held, names_them_by):
+    used = []
+    for n in range(6):
+        named = {"parent": used[-1]} if used and names_them_by == "parent" else {}
+        run.call(id := f"step {n}", held=n == 4 or (n == 1 and held), **named)
+        if n in (1, 4):
+            run.round_trip()
+            assert isinstance(run.call(f"{id} again", id, **named), commands.Replay)
+        used.append(id)
+    run.declare(ending="finished", ack=id, used=tuple(used) if names_them_by == "used" else ())
+    assert run.trained() == set(used)
+
+
+# The trainer's word
+
+
+@pytest.mark.parametrize("settled", [True, False])
+def test_latest_names_the_last_reply_of_an_agent_that_made_one_call_at_a_time(run, settled):
+    run.call("title")
+    run.call("a")
+    run.arrive("b", after="a")
+    run.record("b", Stamp(1))
+    if settled:
+        run.settle("b", TAKEN)
     for _ in range(2):
-        assert set(run.left_out()) == ({"title", "unread"} if replayed else {"unread"})
-        run.round_trip()
-
-
-def test_but_not_if_it_was_left_behind_before_that_reply_was_made(run):
-    run.call("unread")
-    run.round_trip()
-    run.call("rerun")
-    run.round_trip()
-    run.call("next", after="rerun")
-    assert run.left_out() == {"unread": "left_behind"}
+        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3)
+    assert proofs(run) == {"title": "unproven", "a": "quoted", "b": "acked"}
 
 
 @pytest.mark.parametrize(
-    "agent",
-    ["lacks it", pytest.param("read it", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+    "last", ["none", "is open", "is in doubt", "has an equal", "overlaps", "has an old key"]
 )
-def test_a_side_call_that_nothing_follows_is_trained_on_just_if_the_restored_agent_has_it(run, agent):
-    run.call("a")
-    run.call("side")
-    run.call("b", after="a", held=True)
-    run.round_trip()
-    run.call("another side call, or the same with a new time in its prompt")
-    assert ("side" in run.left_out()) == (agent == "lacks it")
-
-
-def roll(run, in_the_hold, *, ok=True):
-    """Returns the checkpoint, and leaves a rollout whose hold failed to be cut in a second one."""
-
-    def note(fact):
-        for book in run.book, run.follower:
-            Entry(book, 0).add(fact)
-
-    def release(held, ok):
-        run.ask(commands.Release(run.epoch, [commands.Released("r", held.outcomes[0].token, ok)]))
-
-    run.ask(commands.ListDoubts())
-    note(facts.RollOpened(run.epoch))
-    run.ask(commands.Hold(run.epoch, ["r"]))
-    in_the_hold()
-    release(run.ask(commands.Hold(run.epoch, ["r"])), ok)
-    if not ok:
-        release(run.ask(commands.Hold(run.epoch, ["r"])), True)
-    scope = run.seal()
-    note(facts.RollEnded())
-    return scope
-
-
-@pytest.mark.parametrize("ok", [True, False])
-def test_a_receipt_in_a_hold_counts_from_the_next_checkpoint(run, ok):
-    run.call("first", "q")
-    run.call("second", "q")
-    during = roll(run, lambda: read(run, "first"), ok=ok)
-    assert proofs(run) == {"first": "acked", "second": "superseded"}
-    assert proofs(run, during) == ({"first": "superseded", "second": "socket"} if ok else proofs(run))
-
-
-def test_so_does_a_call_that_goes_another_way(run):
-    run.call("side")
-    run.round_trip()
-    during = roll(run, lambda: run.arrive("late"))
-    assert (run.left_out(during), run.left_out()["side"]) == ({}, "left_behind")
-    run.restore(during)
-    assert not run.left_out()
-
-
-def test_so_does_a_quote_of_a_call_that_was_left_behind(run):
-    run.call("a")
-    run.round_trip()
-    run.call("b")
-    during = roll(run, lambda: run.arrive("late", after="a"))
-    assert (run.left_out(during), run.left_out()) == ({"a": "left_behind"}, {"late": "open"})
-
-
-def test_so_does_a_repeat_of_an_unconfirmed_call(run):
-    run.call("x", "q", outcome=UNKNOWN)
-    run.round_trip()
-    during = roll(run, lambda: run.arrive("late", "q"))
-    assert (run.unconfirmed(during), run.unconfirmed(run.seal())) == (["x"], [])
-
-
-@pytest.mark.parametrize("proof", ["quote", "ack"])
-@pytest.mark.parametrize("during", ["pause", "hold"])
-def test_but_the_proof_that_makes_a_call_a_row_also_keeps_it_from_being_left_behind(run, proof, during):
-    def prove(epoch=None):
-        run.arrive("late", after="x", epoch=epoch) if proof == "quote" else run.declare(epoch, ack="x")
-
-    run.call("x", outcome=UNKNOWN)
-    run.round_trip()
-    run.call("side")
-    if during == "pause":
-        prove(run.epoch + 1)
-    scope = roll(run, prove) if during == "hold" else run.seal()
-    assert proofs(run, scope) == {"x": "socket", "side": "socket"}
-
-
-@pytest.mark.parametrize("quoted_first", [False, True])
-def test_a_replay_that_the_hold_waited_for_counts_in_its_checkpoint(run, quoted_first):
-    def settle():
-        if quoted_first:
-            run.arrive("next", after="b")
-        run.settle("replay", TAKEN)
-
-    run.call("a", "q")
-    run.call("b", after="a")
-    run.round_trip()
-    run.call("again", "q")
-    run.arrive("replay", "b", after="a")
-    run.record("replay", Stamp(run.epoch))
-    assert run.left_out()["b"] == "left_behind"
-    assert "b" not in run.left_out(roll(run, settle))
-
-
-def test_a_replay_that_never_left_does_not_make_a_quoted_reply_held(run):
-    run.call("x", "q", outcome=UNKNOWN)
-    run.call("replay", "q", held=True, outcome=CUT, cause=NO_ROOM)
-    run.arrive("next", after="x", epoch=2)
-    assert run.checkpoint() == {"x": "delivered"}
-
-
-@pytest.mark.parametrize("waited", [True, False])
-def test_a_retry_that_was_waiting_for_a_send_when_the_hold_began_has_its_reply_held(run, waited):
-    run.arrive("x", "q", key=b"key")
-    run.record("x", Stamp(1))
-    retry = commands.Arrive("retry", CallRequest("r", Fingerprint(b"q", None), b"key"), 1)
-    assert run.ask(retry) == commands.Wait()
-    retry.waited = waited
-    for book in run.book, run.follower:
-        book.apply(facts.RollOpened(1), 0)
-    assert run.ask(commands.Hold(1, ["r"])).outcomes[0].state == "sending"
-    run.settle("x", UNKNOWN)
-    token = run.ask(commands.Hold(1, ["r"])).outcomes[0].token
-    assert isinstance(run.ask(retry), commands.Replay)
-    run.ask(commands.Release(1, [commands.Released("r", token)]))
-    run.record("retry", Stamp(1))
-    run.settle("retry", TAKEN)
-    assert run.checkpoint() == ({"x": "held"} if waited else {})
-
-
-@pytest.mark.parametrize("deleted", [False, True])
-def test_a_doubt_does_not_refuse_a_checkpoint_whose_restore_will_cancel_the_rollout(run, deleted):
-    run.arrive("x")
-    run.record("x", Stamp(1))
-    run.change(barrier.evict(run.run, A, "died"))
-    run.declare(epoch=2, ending="cancelled")
-    if deleted:
-        run.ask(commands.Delete("r", 2))
-    run.ask(commands.Exclude(1, ["r"]))
-    scope = run.seal()
-    assert (run.cut.without, run.listed(scope)) == (1, [])
-
-
-@pytest.mark.parametrize("last", ["idle", "open"])
-def test_the_earlier_steps_of_an_agent_that_sends_one_prompt_stay(run, last):
-    for n in range(5):
-        run.call(f"step {n}")
-    if last == "open":
-        run.arrive("generating", "step 5")
-    for _ in range(2):
+def test_latest_is_refused_unless_only_one_call_can_be_the_last(run, last):
+    if last == "has an equal":
+        run.call("first draw", "q")
+    if last == "overlaps":
+        run.arrive("title")
+    if last == "has an old key":
         run.round_trip()
-    for n in 5, 6:
-        run.call(f"step {n}")
-    assert run.left_out() == ({"step 4": "left_behind"} if last == "idle" else {})
+    if last == "is open":
+        run.arrive("x")
+    elif last != "none":
+        run.call("x", "q", outcome=UNKNOWN if last == "is in doubt" else TAKEN)
+    if last == "overlaps":
+        run.call("title")
+    refusal = run.declare(ending="finished", latest=True)
+    assert (refusal.status, refusal.code, run.endings(), run.trained()) == (409, "latest_unknown", [], set())
 
 
-@pytest.mark.parametrize("asked", ["in turn", "at once"])
-def test_so_do_the_leaves_of_a_node_that_was_expanded_again_after_them(run, asked):
-    run.call("node")
-    for id in ("a", "b") * (asked == "at once"):
-        run.arrive(id, after="node")
-    for id in "a", "b":
-        run.call(id, after="node")
-    run.round_trip()
-    run.call("c", after="node")
-    assert set(run.left_out()) == ({"b"} if asked == "in turn" else {"a", "b"})
+def test_one_unknown_call_in_used_changes_nothing(run):
+    run.call("a")
+    assert run.declare(ending="finished", used=("a", "unknown")).code == "unknown_call"
+    assert (run.endings(), run.trained()) == ([], set())
 
 
-@pytest.mark.parametrize("goes_on", [False, True])
-def test_a_fixed_prompt_leaves_behind_no_thread_that_was_over_by_then(run, goes_on):
-    for thread in "abc":
-        run.call(f"{thread}1", "prompt", key=thread.encode())
-        run.call(f"{thread}2", after=f"{thread}1")
-    run.call("other")
-    run.round_trip()
-    if goes_on:
-        run.call("next", after="other")
-    run.call("d1", "prompt", key=b"d")
-    run.call("d2", after="d1")
-    assert set(run.left_out()) == (set() if goes_on else {"c1", "c2", "other"})
+def test_a_second_finish_is_refused_only_if_its_metadata_differs(run):
+    run.call("a")
+    for metadata in b'{"a":1,"b":2}', b'{"b": 2, "a": 1}':
+        assert run.declare(ending="finished", metadata=metadata).state == "finished"
+    assert run.declare(ending="finished", metadata=b'{"a":true,"b":2}', ack="a").code == "already_ended"
+    assert ([each.metadata for each in run.endings()], run.trained()) == ([b'{"a":1,"b":2}'], set())
+
+
+def at_the_users_risk(run):
+    return {step.id for step in run.steps(train_unproven=True) if not step.left_out} - run.trained()
+
+
+@pytest.mark.parametrize(
+    ("word", "added"),
+    [
+        ({"ending": "finished"}, {"title", "b", "tail"}),
+        ({"ending": "finished", "ack": "b"}, {"title"}),
+        ({"ending": "cancelled"}, {"title"}),
+    ],
+)
+def test_training_on_unproven_replies_spares_other_draws_and_what_follows_a_stop(run, word, added):
+    for id, request, after in ("title", None, None), ("draw", "a", None), ("a", "a", None), ("b", None, "a"):
+        run.call(id, request, after)
+    run.call("tail")
+    run.declare(**word)
+    for _ in range(2):
+        assert at_the_users_risk(run) == added
+        run.round_trip()
+
+
+@pytest.mark.parametrize("has_a_row", [False, True])
+@pytest.mark.parametrize("way", ["restore", "rewind"])
+def test_no_unproven_reply_is_trained_on_in_a_rollout_that_went_back(run, way, has_a_row):
+    run.call("a") if has_a_row else run.arrive("a")
+    scope = run.seal()
+    run.restore(scope) if way == "restore" else run.ask(commands.Rewind(scope, "id", {"r": 1}))
+    run.call("b")
+    run.declare(ending="finished", one_agent=True)
+    for _ in range(2):
+        assert at_the_users_risk(run) == set()
+        run.round_trip()

@@ -1,0 +1,314 @@
+"""Which call a request goes on from, through the real fingerprints, when its harness changes the history."""
+
+from random import Random
+
+import pytest
+
+from rollbook.core import commands, limits
+from rollbook.core.call import CUT, TAKEN, Stamp
+from rollbook.core.request import CallRequest
+from rollbook.core.shard.state import rollout
+from rollbook.core.shard.state import tombstones as graves
+from rollbook.wire import rows
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.engine_answer import Generation
+from rollbook.wire.fingerprints.token_lineage import digests_at
+from rollbook.wire.token_request import TokenRequest
+from tests.core.shard import Run
+from tests.habits.parrot import system
+from tests.wire.samples import assistant, call, user
+
+FIRST, SECOND = [*range(100, 140)], [*range(100, 140), 1, 2, 3, 50, 51]
+
+
+class TurnedAway(Exception):
+    pass
+
+
+def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None):
+    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint, key, parent=parent), run.epoch))
+    if isinstance(answer, commands.Refused):
+        raise TurnedAway(answer.code)
+    assert isinstance(answer, commands.Generate)
+    run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch)))
+    run.ask(commands.Settle("r", id, outcome, "test"))
+    return run.book.branch("r").calls[id].parent
+
+
+def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=TAKEN):
+    """The reply is the call's id, unless it is given."""
+    more = {"messages": [*messages, assistant(prefill)], "continue_final_message": True} if prefill else {}
+    request = ChatRequest({"messages": messages} | more, follows=follows)
+    message = reply if isinstance(reply, dict) else assistant(reply or id)
+    ids = [2] * (len((message.get("content") or "").split()) + 1)
+    made = Generation({"choices": [{"message": message}]}, b"1,", ids, [-1.0] * len(ids))
+    basis = rows.pack(b"{}", b"{}", made, None)[0]
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome)
+
+
+def tokens(run, id, prompt, reply, key=None, parent=None):
+    made = Generation({"choices": [{}]}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
+    request = TokenRequest({}, made.prompt)
+    if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
+        known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
+    request.link(known, parent)
+    basis = rows.pack(b"{}", b"{}", made, None)[0]
+    return serve(run, id, request.fingerprint, request.mark(made), basis, TAKEN, key, parent)
+
+
+def said(run, kind, id, turns, reply):
+    if kind == "messages":
+        return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply)
+    text = "".join(f"<{('user', 'model')[at % 2]}>{turn}$" for at, turn in enumerate(turns))
+    return tokens(run, id, [*f"{text}<model>".encode()], [*f"{reply}$".encode()])
+
+
+def shell(id, command):
+    return assistant(None, call(id, "run", f'{{"command": "{command}"}}'))
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("cut_reply", ["unconfirmed", "discarded", "delivered"])
+@pytest.mark.parametrize("sent", ["The cause is", "The cause"])
+def test_a_trimmed_reply_is_not_taken_for_a_prefill_after_a_restore(run, cut_reply, sent):
+    chat(run, "a", [user("q")])
+    before, history = run.seal(), [user("q"), assistant("a"), user("output")]
+    chat(run, "b", history, "The cause is ", outcome=CUT if cut_reply == "unconfirmed" else TAKEN)
+    run.restore(before if cut_reply == "discarded" else run.seal())
+    assert chat(run, "rest", history, prefill=sent).link == "unresolved"
+
+
+@pytest.mark.parametrize("kept", [[4, 5], [4, 56], []])
+def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before(run, kept):
+    tokens(run, "a", FIRST, [1, 2, 3])
+    assert tokens(run, "b", SECOND, [4, 5, 6]).id == "a"
+    run.round_trip()
+    assert tokens(run, "unread", [*SECOND, *kept, 52], [7]).link == "unresolved"
+    run.round_trip()
+    tokens(run, "rerun", [*SECOND, *kept, 53], [8])
+    assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
+
+
+def test_ids_whose_new_turn_is_another_threads_reply_keep_their_parent(run):
+    prompt = FIRST
+    for n in range(4):
+        reply, report = [*range(1000 * n, 1000 * n + 20), 2], [*range(500 + n, 520 + n), 2]
+        assert tokens(run, f"main {n}", prompt, reply).id == (f"main {n - 1}" if n else None)
+        tokens(run, f"helper {n}", [7, n, *FIRST], report)
+        prompt = [*prompt, *reply, 60, *report, 61]
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("kind", ["chat", "ids"])
+def test_a_restore_does_not_decide_between_equal_replies(run, kind):
+    def ask(id):
+        return chat(run, id, [user("q")], "same") if kind == "chat" else tokens(run, id, FIRST, [1, 2, 3])
+
+    ask("kept")
+    scope = run.seal()
+    ask("discarded")
+    run.restore(scope)
+    for id in "stale", "again":
+        history = [user("q"), assistant("same"), user(id)]
+        link = chat(run, id, history) if kind == "chat" else tokens(run, id, [*SECOND, len(id)], [4])
+        assert (link.link, link.reason) == ("unresolved", "ambiguous")
+
+
+def test_a_prefill_keeps_its_parent_in_a_rollout_too_long_for_its_links_to_be_explained(run, monkeypatch):
+    monkeypatch.setattr(limits, "EXPLAINED_STEPS", 0)
+    for n in range(70):
+        chat(run, f"c{n}", [user(f"task {n}")])
+    history = [user("task 69"), assistant("c69")]
+    chat(run, "unread", [*history, user("1")], prefill="Thought:")
+    run.round_trip()
+    assert chat(run, "rerun", [*history, user("2")], prefill="Thought:").id == "c69"
+
+
+def test_a_retry_of_ids_is_replayed_though_its_prompt_has_since_become_a_root(run):
+    request = TokenRequest({}, rows.ids_text(FIRST))
+    request.link(run.ask(commands.ListReplies("r")))
+    run.ask(commands.Arrive("slow", CallRequest("r", request.fingerprint, b"1"), run.epoch))
+    tokens(run, "another prompt", [9], [8])
+    assert tokens(run, "second", FIRST, [1], key=b"2").link == "unresolved"
+    made = Generation({}, request.prompt, [2], [-1.0])
+    draft = commands.Draft(request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
+    run.ask(commands.Record("r", "slow", draft, Stamp(run.epoch)))
+    request.link(run.ask(commands.ListReplies("r")))
+    retry = commands.Arrive("retry", CallRequest("r", request.fingerprint, b"2"), run.epoch)
+    assert isinstance(run.ask(retry), commands.Replay)
+
+
+def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
+    chat(run, "a", [user("q")], assistant("same") | {"reasoning_content": "at length"})
+    for book in run.book, run.follower:
+        book.rollouts["r"].echoes = graves.grave_of(book.rollouts["r"], set()).echoes
+    history = [user("q"), assistant("same") | {"reasoning_content": "shortened"}, user("output")]
+    assert chat(run, "b", history).detail == "reasoning_changed"
+
+
+@pytest.mark.parametrize("unconfirmed", [False, True])
+def test_a_turn_that_is_done_again_with_the_same_reply_is_verified(run, unconfirmed):
+    before = run.seal()
+    chat(run, "discarded", [user("q")], "same", outcome=CUT)
+    run.restore(run.seal() if unconfirmed else before)
+    chat(run, "redone", [user("q")], "same")
+    run.round_trip()
+    assert chat(run, "next", [user("q"), assistant("same"), user("output")]).id == "redone"
+
+
+def test_a_changed_history_that_names_a_call_has_it_and_is_not_verified(run):
+    chat(run, "a", [system("12:00"), user("q")])
+    for id in "unread", "rerun":
+        link = chat(run, id, [system(id), user("q"), assistant("a"), user(id)], follows="a")
+        assert link.link == "unresolved"
+        run.round_trip()
+    run.declare(ending="finished", ack="rerun")
+    assert run.trained() == {"a", "rerun"}
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_discarded_history_is_served_if_a_longer_one_of_this_life_ends_in_the_same_reply(kind):
+    def ask(id, turns, reply):
+        if kind == "messages":
+            return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply)
+        return tokens(run, id, [*"$".join([*turns, "model:"]).encode()], [*f"{reply}$".encode()])
+
+    scope, start = (run := Run("ledger")).seal(), "You are at the start."
+    ask("discarded", [start], "up")
+    run.restore(scope)
+    ask("a", [start], "left")
+    ask("b", [start, "model:left" if kind == "ids" else "left", start], "up")
+    assert ask("c", [start, "model:up" if kind == "ids" else "up", "On."], "right").link == "unresolved"
+    run.declare(ending="finished", ack="b")
+    assert run.trained() == {"a", "b"}
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_whole_discarded_history_is_turned_away_though_its_last_turns_recur(kind):
+    def go(name, replies):
+        turns = ["Fix it."]
+        for at, reply in enumerate(replies):
+            said(run, kind, f"{name} {at}", turns, reply)
+            turns += [reply, "The file was saved."]
+        return turns
+
+    scope = (run := Run("ledger")).seal()
+    old = go("old", ["edit a", "pytest"])
+    run.restore(scope)
+    go("new", ["edit b", "pytest"])
+    with pytest.raises(TurnedAway):
+        said(run, kind, "stale", old, "rm")
+
+
+def test_an_example_that_equals_a_discarded_reply_is_served(run):
+    chat(run, "a", [user("q")])
+    scope = run.seal()
+    chat(run, "discarded", [user("Is it done?")], "Yes.")
+    run.restore(scope)
+    assert (
+        chat(run, "side", [user("Is water wet?"), assistant("Yes."), user("Is fire?")]).link == "unresolved"
+    )
+
+
+@pytest.mark.parametrize(
+    "echoed, parent",
+    [
+        (shell("x", "ls"), "a"),
+        (shell("x", "cd /repo && ls"), "a"),
+        (shell("y", "ls"), "twin"),
+        (shell("z", "ls"), "twin"),
+        (shell("x", "pwd"), None),
+        (shell("x", "cd /etc && ls"), None),
+    ],
+)
+def test_a_command_that_lost_its_cd_is_linked_by_its_id(run, echoed, parent):
+    chat(run, "a", [user("q")], shell("x", "cd /repo && ls"))
+    chat(run, "twin", [user("q")], shell("y", "ls"))
+    run.round_trip()
+    result = {"role": "tool", "tool_call_id": echoed["tool_calls"][0]["id"], "content": "ok"}
+    assert chat(run, "next", [user("q"), echoed, result]).id == parent
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+@pytest.mark.parametrize("seed", range(40))
+def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, seed, indexed):
+    def links():
+        random, run, found, known = Random(seed), Run("ledger"), [], [([n], []) for n in range(3)]
+        scope = run.seal()
+        for n in range(40):
+            prompt, reply = random.choice(known[-random.choice([1, 4, 99]) :])
+            reply = random.choice([reply] * 4 + [reply[1:], reply[:-1], []])
+            prompt = [*prompt, *reply, *random.choice([[], [5], [6], [5, 6]])]
+            if random.random() < 0.15:
+                prompt[random.randrange(len(prompt))] = 0
+            reply = random.choice([[], [5], [5, 6], [*range(n, n + 14)], [n, *range(14)]])
+            try:
+                link = tokens(run, f"c{n}", prompt, reply, key=bytes([n + 1]))
+                found.append((link.link, link.id, link.reason))
+                known.append((prompt, reply))
+            except TurnedAway as refusal:
+                found.append(str(refusal))
+            except AssertionError:
+                return found  # It is the repeat of a restored call.
+            if random.random() < 0.1:
+                scope = run.seal() if random.random() < 0.5 else run.restore(scope) or scope
+        return found
+
+    listed = links()
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", 0)
+    monkeypatch.setattr(rollout, "SCANNED_CALLS", 0 if indexed else 64)
+    assert links() == listed
+
+
+@pytest.mark.xfail(strict=True, raises=TurnedAway, reason="An old agent sends the very same.")
+def test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served():
+    scope = (run := Run("ledger")).seal()
+    chat(run, "discarded", [user("q")], "look")
+    run.restore(scope)
+    chat(run, "redone", [user("q")], "look, and I see a key")
+    assert chat(run, "next", [user("q"), assistant("look"), user("A table.")]).link == "unresolved"
+
+
+def test_a_cut_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor():
+    run, start = Run("ledger"), [*FIRST, 3, 20, 21, 2]
+    tokens(run, "first", [*FIRST, 3], [20, 21, 2])
+    tokens(run, "cut", [*start, 50, 3], [30, 31, 32, 33, 2])
+    assert tokens(run, "next", [*start, 0, 3, 30, 31, 2, 51, 3], [1]).id is None
+
+
+@pytest.mark.parametrize("length", [2, 6])
+def test_a_short_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor(length):
+    run, white, black, moves = Run("ledger"), [8, 9], [7, 9], [[*range(n, n + length)] for n in (20, 40)]
+    tokens(run, "a", [*FIRST, *white], moves[0])
+    start = [*FIRST, *white, *moves[0]]
+    tokens(run, "b", [*start, 60, *black], moves[1])
+    assert tokens(run, "c", [*start, 0, *black, *moves[1], 61, *white], [1]).link == "unresolved"
+
+
+@pytest.mark.parametrize("listed", [4096, 0])
+@pytest.mark.parametrize(
+    "rest", [[0, 102, 2, 51], [0, 102, 51], [52]], ids=["pruned", "no end token", "a fork"]
+)
+@pytest.mark.parametrize("named", [None, "a"])
+def test_ids_past_a_reply_that_others_went_on_from_are_verified_only_if_they_name_it(
+    monkeypatch, listed, rest, named
+):
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", listed)
+    tokens(run := Run("ledger"), "a", FIRST, [1, 2])
+    for n in range(2, 50):
+        tokens(run, f"sample {n}", [*FIRST, 1, 2, 50], [100 + n, 2])
+    assert tokens(run, "next", [*FIRST, 1, 2, *rest], [1], parent=named).id == named
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"a", "next"}
+
+
+@pytest.mark.parametrize(
+    "used",
+    ["short", pytest.param("long", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+)
+def test_a_history_that_equals_one_draw_after_an_edit_proves_the_draw_that_was_used(used):
+    run = Run("ledger")
+    chat(run, "long", [user("q")], "look, and I see a key")
+    chat(run, "short", [user("q")], "look")
+    chat(run, "next", [user("q"), assistant("look"), user("A table.")])
+    assert run.trained() <= {used}
