@@ -1,5 +1,7 @@
 # Evidence outranks the socket
 
+The rules for samples here were replaced: see [proofs](proofs.md). Those for unconfirmed calls stand.
+
 **Decision:** a call's fate stays what the socket showed. Beside it, the shard notes what the agent's later requests and the
 trainer say, each with its epoch, and samples and checkpoints are judged by that. `core/shard/inference/evidence.py` notes it, and `verdicts.py` judges.
 

@@ -1,0 +1,67 @@
+# Train only on proof
+
+**Decision:** a reply is trained on only if a chain of proofs leads to it from the agent that earned the reward. Each request stores the replies that it shows
+(`core/asked.py`), and samples walk back from the trainer's word (`core/shard/state/verdicts.py`).
+
+## The problem
+
+Under [the earlier rule](evidence.md), a reply was trained on unless a sign spoke against it. Each sign was a guess about a client, and each fix bred new bugs:
+the six files that guessed grew from 343 lines to 1,398, while the known issues grew to 63. Six real coding agents in eight set-ups, on a scripted model, showed that
+this was wrong by default:
+
+| Story | Earlier rule | Prototype of this one |
+| --- | --- | --- |
+| Killed and cancelled in the 30th tool | A pruning SWE-agent loses 25 of 30 replies | Each loses 1 |
+| Frozen while it waits, and finished with no `last_call` | 8 of 8 train on the unread reply | 0 of 8 |
+| The old sandbox outlives a restore | Claude Code trains on 6 of the old agent's replies | None |
+
+Fields that were meant for explanations had also come to decide. `arrived_in and cause != RESTORED` was read as "delivered in this timeline", so a step that was
+replayed after one restore was dropped at the next. Rules now have their own fields (`as_restored`, `went_back`, `worker_lost`, `ledger_lost`, `troubled_in`).
+
+## Options
+
+The figures are from prototypes. Loops on the OpenAI SDK ran 45 rollouts for each story. *Opaque* loops edit replies or change a prompt of token ids.
+
+| Option | Measured | Verdict |
+| --- | --- | --- |
+| More signs | 470 wrong replies in 150 random stories | No |
+| Proofs: acks, quotes, [marks and echoes](marks.md) of text | None wrong, and 777 of 1,916 used replies masked. Opaque loops lose 84% | Yes |
+| And echoes of token ids | None wrong, and 606 masked. Opaque loops lose 38% | Yes |
+| A clean close of the socket as proof | False for 58 of 124 cancelled tasks on a direct path | No |
+| A next request on the connection, or a cookie | Loses nothing with no fault, but is wrong in 45 of 45 rollouts that stop waiting for a thread | No |
+| Trusting a rollout with no sign of trouble | Wrong in 45 of 45 that miss a reply | Only on request, as `unproven=train` |
+| A client's list of the replies that it has read | Wrong in 45 of 45 that stop waiting: read is not used | No. So receipts prove nothing either |
+| An instance id and a sequence number | Not built. A memory image copies both | No |
+| The restored copy claims the rollout | Not built. The old agent can claim it first | No |
+
+Following only a proven call's own request loses sub-agents and the threads before a compaction. So an agent's other requests count too, where no old agent can have sent
+them. The first form of that had holes:
+
+| Story | First form | Mended by | Then |
+| --- | --- | --- | --- |
+| Claude Code with two sub-agents, restored from memory | Loses 18 of 30 | `one_agent` on the ending, in place of a word on the restore | Loses 2 |
+| An old task makes itself a new key | 5 wrong | Telling keys apart after the first life | None |
+| `last_call` names the first of 20 calls | Loses 19 | No time limit in the ending's life | Loses 1 |
+
+## What building it showed
+
+- **A request that became no row still proves.** A checkpoint has the request of a call that is generating, but a restore or an archive drops the call. They keep it as `unkept`,
+  or a cancelled rollout's samples would change at the next restore.
+- **A hash match can be chance.** The guess was that only identical twins could be wrong. With three recurring replies, one of them the start of another, 21 of 900 stories
+  trained on something else: an edit or a window had made the history equal to another call's. In 8 the agent had tools, and its mark now overrules such a match. The rest
+  cannot be told from a quote, and are among the assumptions.
+- **One such match could bring in a whole agent.** In one of those stories it hit a call of an old agent with a new key, all of whose requests then counted. Where a life has
+  several keys, a quote of a likely reply now proves only its own chain.
+- **One leniency stays.** A history that equals a discarded one is served if a longer one of this life ends in the same reply, as a sliding window's can. It proves nothing, and a
+  refusal would end a restored agent.
+
+## Stored data
+
+Judged by the new rule, 555 of 565 rollouts in four old checkpoints gave other samples. Telling users to export first was the cheap way. Instead the old judge is kept
+frozen in `legacy_verdicts.py`, for any view with no new request and no new ending, and only the writers of its signs are gone. `tests/storage/test_before_proofs.py` compares
+nine views of a directory and an archive. The directories of five earlier commits gave the same samples too. A rollout that is live at the upgrade keeps only its quoted and acked replies.
+
+## Tests
+
+978 of the 1,858 cases in `tests/core` pinned the old verdicts. `test_proofs.py` replaces them with two properties over random stories, whose agents know what they used:
+nothing that the rewarded agent lacked is trained on, and every reply with a proof is. `ROLLBOOK_TEST_STORIES` sets how many each kind of agent plays.
