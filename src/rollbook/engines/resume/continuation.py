@@ -30,6 +30,7 @@ from rollbook.engines.resume.last_step import LastSteps
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.probe import is_counting
 from rollbook.engines.servers.questions import Server
+from rollbook.engines.servers.setup import Setup
 from rollbook.protocol.waiting import beside, now
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, Interrupted, token_limit, with_prompt
@@ -57,7 +58,8 @@ class Habits:
     """What a worker has found out about its servers, for all the replies that go on."""
 
     def __init__(self) -> None:
-        self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty()
+        self.setup = Setup()
+        self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty(self.setup)
         self.no_stepping_until = -math.inf
 
     def learn(self, server: Server, body: bytes, made: Generation) -> None:
@@ -167,7 +169,9 @@ class Continuation:
         self._plain = bool(plain)
         if (text := plain or await self._text_of(server, aborted.token_ids)) is not None:
             self._parser = await (
-                reply_parsers.sglangs(server, request, aborted, text)
+                reply_parsers.sglangs(
+                    server, await self._habits.setup.sglangs_options(server), request, aborted, text
+                )
                 if sglang
                 else reply_parsers.vllms(server, request, aborted)
             )

@@ -13,6 +13,7 @@ from cachetools import TLRUCache
 
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
+from rollbook.engines.servers.setup import Setup
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import ASK_FOR, Generation
 from rollbook.wire.parsing.jsontext import dumps, loads
@@ -25,7 +26,8 @@ _UNPENALISED_S = 3600
 
 
 class DefaultPenalty:
-    def __init__(self) -> None:
+    def __init__(self, setup: Setup) -> None:
+        self._setup = setup
         self._known: TLRUCache[Server, bool] = TLRUCache(
             1024, lambda _, applies, now: now + (questions.KNOWN_S if applies else _UNPENALISED_S)
         )
@@ -33,6 +35,8 @@ class DefaultPenalty:
 
     async def may_apply(self, server: Server, model: Any, prompt: bytes) -> bool:
         """`prompt` is an aborted reply's, which the server is about to read again in any case."""
+        if (await self._setup.sglangs_options(server) or {}).get("sampling_defaults") != "model":
+            return False
         async with self._asking.setdefault(server, asyncio.Lock()):
             if (applies := self._known.get(server)) is None:
                 if (applies := await _applies(server, model, prompt)) is None:
@@ -42,8 +46,6 @@ class DefaultPenalty:
 
 
 async def _applies(server: Server, model: Any, prompt: bytes) -> bool | None:
-    if await questions.sampling_defaults(server) != "model":
-        return False
     body = (
         _PROBE
         | ASK_FOR

@@ -13,6 +13,7 @@ from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
+from rollbook.wire.engine_failures import Failed
 from rollbook.wire.parsing.fields import Json
 
 Parser = Callable[[Server, Partial], Awaitable[Parsed | None]]
@@ -81,15 +82,24 @@ def _cut(parsed: Parsed, stop: str, reply: Partial) -> Parsed:
     return parsed._replace(reasoning=thought) if reply.text.rstrip().endswith(thought.rstrip()) else parsed
 
 
-async def sglangs(server: Server, request: Json, aborted: Generation, text: str) -> Parser | None:
-    """None unless its routes find the same reasoning in the aborted `text` as its chat endpoint did."""
-    info = await questions.look_up(server, b"/server_info", root=True)
-    if not isinstance(info, dict):
+async def sglangs(
+    server: Server, info: Json | None, request: Json, aborted: Generation, text: str
+) -> Parser | None:
+    """None unless its routes find the same reasoning in the aborted `text` as its chat endpoint did.
+
+    `info` has the server's options.
+    """
+    if info is None:
         return None
     thinks = info.get("reasoning_parser") if request.get("separate_reasoning") is not False else None
     calls = info.get("tool_call_parser") if may_call(request) else None
     if str(calls).startswith("kimi"):
         return None  # Its template needs the ids of tool calls in a form that only the chat endpoint gives.
+    try:
+        if calls and not await _find_calls(server, request, calls, ""):
+            return None
+    except Failed:  # In 1.0.1 that route crashes for GLM's parser and some others.
+        return None
     expected = (_reasoning(aborted.completion["choices"][0]["message"]) or "").strip()
     for opener in _OPENERS:
         if (split := await _separate(server, thinks, opener + text)) and split[0].strip() == expected:
@@ -105,11 +115,16 @@ async def _parse_as_sglang(
     reasoning, text = split
     if not calls:
         return Parsed(text, reasoning, [])
-    body = {"text": text, "tool_call_parser": calls, "tools": request["tools"]}
+    parsed = await _find_calls(server, request, calls, text)
+    return parsed and parsed._replace(reasoning=reasoning)
+
+
+async def _find_calls(server: Server, request: Json, parser: Any, text: str) -> Parsed | None:
+    body = {"text": text, "tool_call_parser": parser, "tools": request["tools"]}
     match await questions.look_up(server, b"/parse_function_call", body, root=True):
         case {"normal_text": str(content), "calls": list(found)}:
             made = [ToolCall(call["name"], call["parameters"]) for call in found]
-            return Parsed(content if made else text, reasoning, made)
+            return Parsed(content if made else text, None, made)
     return None
 
 
