@@ -44,6 +44,8 @@ class Reciter:
         self.derenders, self.lists_models, self.strict = True, True, False
         self.ids, self.penalty = "call-0", None
         """The form of its calls' ids, and the model's own `repetition_penalty`, if SGLang is to take that."""
+        self.defaults = {"presence_penalty": 0.0, "frequency_penalty": 0.0}
+        """vLLM's, for a request that names none. Its Responses route shows them."""
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
@@ -80,6 +82,8 @@ class Reciter:
                 await asyncio.sleep(0.01)
             if request.path in self.routes:
                 return await self.routes[request.path](request)
+            if request.path == "/v1/responses" and not self.sglang:
+                return web.json_response(self.defaults)
             if request.path.endswith("derender") and not self.derenders:
                 return web.Response(status=404)
             if request.path == "/server_info" and self.penalty:

@@ -35,6 +35,7 @@ class Penalised(Reciter):
     """Greedy, with penalties for what a request has itself generated."""
 
     def sample(self, body, start):
+        body = self.defaults | body
         made, logits = [], {10: 3.0, 12: 2.3, 14: 1.15, 16: 0.02}
 
         def score(token):
@@ -156,7 +157,9 @@ class Splitting(Reciter):
             grammar = {"json_object": True}
         elif body.get("tools") == STRICT or body.get("parallel_tool_calls") is False:
             grammar = {"structural_tag": json.dumps(TAG)}
-        settings = body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}
+        settings = (
+            self.defaults | body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}
+        )
         if settings.get("max_tokens") == 16:  # It lists no setting that has its default.
             del settings["max_tokens"]
         thinks = self.decode(self.tokens).startswith("<think>") and "</think>" not in text

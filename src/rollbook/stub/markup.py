@@ -52,7 +52,9 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) ->
         return {"object": "chat.completion", "choices": [{"index": 0, "message": parse(text)}]}
 
     def render(_: Json) -> Json:
-        return {"sampling_params": {"repetition_penalty": 1.0}}
+        return {
+            "sampling_params": {"presence_penalty": 0.0, "frequency_penalty": 0.0, "repetition_penalty": 1.0}
+        }
 
     def separate_reasoning(body: Json) -> Json:
         return dict(zip(("reasoning_text", "text"), _split_reasoning(body["text"]), strict=True))

@@ -28,7 +28,7 @@ _WITH_MEMORY = (
     *("echo", "prompt_logprobs", "functions", "truncate_prompt_tokens"),
 )
 """What these do depends on where the prompt ended."""
-_ADDED = ("frequency_penalty", "presence_penalty")
+ADDED_PENALTIES = ("frequency_penalty", "presence_penalty")
 _MOST_BIAS = 100
 _LISTS = ("content", "tokens", "token_logprobs", "top_logprobs", "text_offset")
 _MARKUP = re.compile(r"<.+>|\[.+\]")
@@ -55,14 +55,14 @@ def forces_a_call(request: Json) -> bool:
 
 def counts_tokens(request: Json) -> bool:
     """It has a penalty that is added for the reply's tokens, which a bias can stand in for."""
-    return any(request.get(key) for key in _ADDED)
+    return any(request.get(key) for key in ADDED_PENALTIES)
 
 
 def samples_otherwise(request: Json, *, sglang: bool) -> bool:
     """Whether it would, if its first tokens were part of its prompt, in a way that nothing makes up for."""
     if any(request.get(key) for key in _WITH_MEMORY):
         return True
-    numbers = [*(request.get(key) or 0 for key in _ADDED), *mapping(request, "logit_bias").values()]
+    numbers = [*(request.get(key) or 0 for key in ADDED_PENALTIES), *mapping(request, "logit_bias").values()]
     if counts_tokens(request) and any(type(number) not in (int, float) for number in numbers):
         return True
     # vLLM's repetition penalty takes in the prompt too, so there it does not matter where a token stands.
@@ -223,7 +223,7 @@ class Partial:
 
     def _bias(self) -> dict[str, float]:
         """The request's own, less the penalties that the tokens so far have earned."""
-        each, once = (self._request.get(key) or 0 for key in _ADDED)
+        each, once = (self._request.get(key) or 0 for key in ADDED_PENALTIES)
         bias = dict(mapping(self._request, "logit_bias"))
         for token, count in Counter(map(str, self.token_ids)).items():
             bias[token] = max(-_MOST_BIAS, min(bias.get(token, 0) - each * count - once, _MOST_BIAS))

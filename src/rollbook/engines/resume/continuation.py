@@ -14,6 +14,7 @@ from typing import Any
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms.engine_tokens import Conversation
 from rollbook.engines.forms.partial import (
+    ADDED_PENALTIES,
     HALF_A_CHARACTER,
     CannotContinue,
     Partial,
@@ -156,6 +157,8 @@ class Continuation:
             raise CannotContinue("unsupported")
         if self._grammar and (not self._chat or (sglang and forces_a_call(request))):
             raise CannotContinue("grammar")
+        if not sglang:
+            await self._name_vllms_penalties(server)
         if samples_otherwise(request, sglang=sglang):
             raise CannotContinue("sampling")
         self._limit = await self._find_limit(server, sglang=sglang)
@@ -196,21 +199,24 @@ class Continuation:
         room = questions.room_for_reply(card, self._aborted.prompt.count(b","))
         return min(cap or room, asked or room, room)
 
+    async def _name_vllms_penalties(self, server: Server) -> None:
+        """The server's own count as the request's, so that they too are made up for."""
+        request = self._request
+        if (defaults := await self._habits.setup.vllms_penalties(server, request.get("model"))) is not None:
+            request |= {key: value for key, value in defaults.items() if request.get(key) is None}
+        needed = [*ADDED_PENALTIES, *["repetition_penalty"] * counts_tokens(request)]
+        if any(request.get(key) is None for key in needed):
+            raise CannotContinue("sampling")
+
     async def _check_penalty(self, server: Server, reply: Partial) -> None:
+        """Of SGLang's chat endpoint."""
         model, unset = self._request.get("model"), self._request.get("repetition_penalty") is None
-        if (
-            self._penalty_checked
-            or not unset
-            or not (self._chat if reply.sglang else counts_tokens(self._request))
-        ):
+        if self._penalty_checked or not (unset and reply.sglang and self._chat):
             return
         with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            if reply.sglang:
-                self._penalty_checked = not await self._habits.penalty.may_apply(
-                    server, model, self._aborted.prompt
-                )
-            else:
-                self._penalty_checked = await split_chat.repetition_penalty(server, model) == 1
+            self._penalty_checked = not await self._habits.penalty.may_apply(
+                server, model, self._aborted.prompt
+            )
         if not self._penalty_checked:
             raise CannotContinue("sampling")
 

@@ -24,7 +24,7 @@ async def settled(server: Server, request: Json, prompt: list[int]) -> Json | No
     """
     body = {key: value for key, value in request.items() if key not in _OF_THE_MESSAGES}
     body |= {"messages": questions.GREETING, "kv_transfer_params": {"prompt_token_ids": prompt}}
-    match await questions.look_up(server, b"/chat/completions/render", body):
+    match await questions.look_up(server, questions.RENDER, body):
         case {"sampling_params": dict()} as found:
             return dict(found)
     return None
@@ -53,15 +53,6 @@ def grammar_is_at_rest(body: Json, text: str) -> bool:
             marks = [*map(str, triggers), *map(str, tag.get("excludes") or ())]
             return not any(str(each) in text for each in triggers) and not ends_within(text, marks)
     return body.get("reasoning_ended") is False and not may_be_json(text)
-
-
-async def repetition_penalty(server: Server, model: object) -> float | None:
-    """What a request gets that names none."""
-    body = {"model": model, "messages": questions.GREETING}
-    match await questions.look_up(server, b"/chat/completions/render", body):
-        case {"sampling_params": {"repetition_penalty": int(penalty) | float(penalty)}}:
-            return penalty
-    return None
 
 
 def media_of(request: Json) -> list[Json] | None:

@@ -12,6 +12,7 @@ from rollbook.wire.parsing.jsontext import dumps, loads
 KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
 GREETING = [{"role": "user", "content": "Say hello."}]
+RENDER = b"/chat/completions/render"
 _NOT_IMPLEMENTED = 501
 _TRIES = 3
 _SLACK_TOKENS = 32
