@@ -6,6 +6,7 @@ import pytest
 from aiohttp import web
 
 from tests.engines.test_continuation import (
+    END,
     TOOLS,
     WORK,
     Reciter,
@@ -14,6 +15,7 @@ from tests.engines.test_continuation import (
 )
 from tests.engines.test_hard_continuations import Penalised, Splitting
 from tests.engines.test_setbacks import asking
+from tests.wire.samples import answer
 
 
 async def test_the_replies_that_one_update_aborts_share_a_look_at_sglangs_options():
@@ -64,3 +66,41 @@ async def test_a_reply_starts_again_if_nothing_shows_vllms_default_penalties():
     engine.aborts, engine.routes["/v1/responses"] = [3], absent
     async with asking(engine.serve()) as upstreams:
         assert (await ask(upstreams, "ids", {})).restarts == 1
+
+
+class Constraining(Splitting):
+    """An SGLang that has grammars. It may make one of any tools, and its model may always think first."""
+
+    def __init__(self, text, *, of_any_tools, always_thinks=False):
+        super().__init__("sglang", text)
+        self.of_any_tools, self.always_thinks = of_any_tools, always_thinks
+        self.routes["/server_info"] = self.options
+
+    async def options(self, _):
+        return web.json_response(
+            {"reasoning_parser": "r", "tool_call_parser": "t", "grammar_backend": "xgrammar"}
+        )
+
+    async def chat(self, request):
+        body = await request.json()
+        if "regex" not in body and not body.get("ignore_eos"):
+            return await super().chat(request)
+        if self.always_thinks or not ("regex" in body or self.of_any_tools):
+            return web.json_response(
+                answer(tokens=[10 if "regex" in body else END] * 3, finish_reason="length")
+            )
+        return web.json_response(answer(tokens=[10, END] if "regex" in body else [END]))
+
+
+@pytest.mark.parametrize("of_any_tools, always_thinks", [(False, False), (True, False), (True, True)])
+@pytest.mark.parametrize("at, thinking", [(7, True), (23, False)])
+async def test_a_grammar_that_sglang_makes_of_ordinary_tools_is_never_dropped(
+    of_any_tools, always_thinks, at, thinking
+):
+    text = '<think>Let me see now.</think>Run.<call>sh{"a":12}</call>'
+    engine = Constraining(text, of_any_tools=of_any_tools, always_thinks=always_thinks)
+    engine.aborts = [at]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert (made.token_ids, made.restarts) == (engine.tokens, of_any_tools and not thinking)
+    assert ("tools" in engine.requests[-1]) == of_any_tools

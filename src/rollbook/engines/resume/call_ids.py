@@ -20,7 +20,7 @@ _TOOL = {"type": "function", "function": {"name": "greet", "parameters": {"type"
 _FORCED = {
     "tools": [_TOOL],
     "tool_choice": {"type": "function", "function": {"name": "greet"}},
-    "chat_template_kwargs": {"enable_thinking": False, "thinking": False},  # Or it may not get to the call.
+    "chat_template_kwargs": questions.NO_THOUGHT,  # Or it may not get to the call.
 }
 
 

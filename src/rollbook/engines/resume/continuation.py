@@ -39,6 +39,7 @@ from rollbook.wire.engine_failures import Dropped, Failed
 from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.fields import Json, mapping
 from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.tool_use import tool_use
 
 Generate = Callable[[bytes, bytes, int], Awaitable[Generation]]
 """Given a body, its path, and how many more rows of routed experts to leave out."""
@@ -52,6 +53,8 @@ _STEPPING_S = 10.0
 _STEP_S = 0.5
 _NO_STEPPING_S = 600.0
 """So long afterwards none tries, or each would lose that time between any two updates."""
+_FRAMING_EVERY_TURN = ("beam", "response_template")
+"""These parsers of SGLang's make a grammar for a request with no tools too."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
 
 
@@ -180,7 +183,19 @@ class Continuation:
             )
         if text is None or not (self._parser or plain):
             raise CannotContinue("no_parser")
+        if sglang and not self._grammar:
+            self._grammar = await self._sglang_adds_grammar(server)
         return Partial(request, aborted, text)
+
+    async def _sglang_adds_grammar(self, server: Server) -> bool:
+        """Or may."""
+        request, setup = self._request, self._habits.setup
+        if (await setup.sglangs_options(server) or {}).get("tool_call_parser") in _FRAMING_EVERY_TURN:
+            return True
+        use = tool_use(request, strict=False)
+        return bool(
+            request.get("tools") and await setup.makes_grammar(server, request.get("model"), use, sglang=True)
+        )
 
     async def _find_limit(self, server: Server, *, sglang: bool) -> int | None:
         """How many tokens the whole reply may have. None leaves that to SGLang's chat endpoint."""

@@ -12,6 +12,7 @@ from rollbook.wire.parsing.jsontext import dumps, loads
 KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
 GREETING = [{"role": "user", "content": "Say hello."}]
+NO_THOUGHT = {"enable_thinking": False, "thinking": False}
 RENDER = b"/chat/completions/render"
 _NOT_IMPLEMENTED = 501
 _TRIES = 3

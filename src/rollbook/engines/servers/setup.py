@@ -2,20 +2,22 @@
 
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, Literal
 
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.memory import Memory
 from rollbook.engines.servers.questions import Server
+from rollbook.wire.engine_answer import ASK_FOR
 from rollbook.wire.engine_failures import Dropped, Failed
 from rollbook.wire.parsing.fields import Json
+from rollbook.wire.tool_use import ToolUse
+
+Shown = bool | Literal["unknown"]
 
 _PENALTIES = ("presence_penalty", "frequency_penalty", "repetition_penalty")
 
 
 class Setup(Memory):
-    """Each answer is None if the server does not give one."""
-
     async def sglangs_options(self, server: Server) -> Json | None:
         """Its scheduler answers one such request in each step, and an update aborts thousands of calls."""
         found = await self.recall(server, partial(questions.look_up, server, b"/server_info", root=True))
@@ -24,6 +26,46 @@ class Setup(Memory):
     async def vllms_penalties(self, server: Server, model: Any) -> Json | None:
         """What a request gets that names none. It may lack `repetition_penalty`."""
         return await self.recall((server, str(model)), partial(_penalties, server, model))
+
+    async def makes_grammar(
+        self, server: Server, model: Any, use: ToolUse, *, sglang: bool, at_once: bool = False
+    ) -> Shown:
+        """Of tools that are offered in this way. A cluster's servers of one kind are taken to be set up alike."""
+
+        async def question() -> Shown:
+            with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+                if not sglang:
+                    return await _vllm_makes_grammar(server, model, use)
+                if (options := await self.sglangs_options(server)) is not None:
+                    has_grammars = options.get("grammar_backend", "none") != "none"
+                    return has_grammars and await _sglang_makes_grammar(server, model, use)
+            return "unknown"
+
+        return await self.recall((sglang, use), question, at_once=at_once)
+
+
+async def _vllm_makes_grammar(server: Server, model: Any, use: ToolUse) -> Shown:
+    body = {"model": model, "messages": questions.GREETING} | use.example()
+    match await questions.look_up(server, questions.RENDER, body):
+        case {"sampling_params": dict(settings)}:
+            return bool(settings.get("structured_outputs"))
+    return "unknown"
+
+
+async def _sglang_makes_grammar(server: Server, model: Any, use: ToolUse) -> Shown:
+    """No route shows it. But a grammar allows nothing after an end token, even with `ignore_eos`.
+
+    The first request finds that token, and shows that a grammar would not be waiting for a thought to end.
+    """
+    body = {"model": model or "default", "messages": questions.GREETING, "max_tokens": 3, "temperature": 0}
+    body |= ASK_FOR | {"chat_template_kwargs": questions.NO_THOUGHT}
+    held = await questions.generated(server, body | {"regex": "a"})
+    if not held or held.completion["choices"][0]["finish_reason"] != "stop" or len(held.token_ids) != 2:
+        return "unknown"
+    end = held.token_ids[-1]
+    ending = {"ignore_eos": True, "logit_bias": {str(end): 100}}
+    made = await questions.generated(server, body | use.example() | ending)
+    return made.token_ids != [end] * 3 if made else "unknown"
 
 
 async def _penalties(server: Server, model: Any) -> Json | None:
