@@ -112,7 +112,8 @@ def send_and_abort(agent, engine):
 
 
 def samples(agent):
-    lines = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines()
+    """With the replies that nothing has proven yet, since these tests are about their tokens."""
+    lines = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples?unproven=train").body.splitlines()
     return [SimpleNamespace(**json.loads(line)) for line in lines[:-1]]
 
 

@@ -34,9 +34,7 @@ class Memory:
     def __init__(self) -> None:
         self._entries: LRUCache[object, _Entry] = LRUCache(4096)
 
-    async def recall(
-        self, key: object, question: Callable[[], Awaitable[T]], *, at_once: bool = False
-    ) -> T:
+    async def recall(self, key: object, question: Callable[[], Awaitable[T]], *, at_once: bool = False) -> T:
         """Those who need it at the same time share one asking, and its failure. None is not remembered.
 
         With `at_once`, an old answer serves while it is renewed.

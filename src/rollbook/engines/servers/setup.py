@@ -30,7 +30,7 @@ class Setup(Memory):
     async def makes_grammar(
         self, server: Server, model: Any, use: ToolUse, *, sglang: bool, at_once: bool = False
     ) -> Shown:
-        """Of tools that are offered in this way. A cluster's servers of one kind are taken to be set up alike."""
+        """Of tools that are offered in this way. Servers of one kind are taken to be set up alike."""
 
         async def question() -> Shown:
             with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
