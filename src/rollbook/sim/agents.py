@@ -4,86 +4,110 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from msgspec.structs import replace
-
+from rollbook.core.request import Sender
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
-from rollbook.sim.history import NEVER, Exchange, Prompt
-from rollbook.sim.loop import Loop
-from rollbook.sim.receipts import Outbox
-from rollbook.sim.world import World, digest
+from rollbook.sim.history import NEVER, Birth, Exchange, Image, Prompt
+from rollbook.sim.prompts import Prompter
+from rollbook.sim.sandbox import Agent, Sandbox
+from rollbook.sim.world import World
 
 _STEPS = ("sent", "admitted", "ready", "ready", "released", "released", "written")
-_FINAL_ERRORS = ("rollout_ended", "discarded_history", "timeline_ended")
+_FINAL_ERRORS = ("rollout_ended", "discarded_history", "timeline_ended", "agent_replaced")
 
 
-class Agent:
-    def __init__(self, world: World, cluster: Cluster, prompt: Prompt, timeline: int) -> None:
-        self.prompt = prompt
-        self.timeline = timeline
-        self.pinned = world.tends("pinned", 0.5)
-        self.last_call = prompt.parent
-        """The last reply that it has gone on from, or has ended on."""
-        self.loop = Loop(world.scheduler)
-        """While this is frozen, its kernel still takes replies."""
-        self.outbox = Outbox(world, cluster, prompt.rollout, self.loop)
-
-
-class Fleet:
+class Fleet(Prompter):
     def __init__(self, world: World, cluster: Cluster) -> None:
-        self._world = world
+        super().__init__(world)
         self._cluster = cluster
         self.timeline = 1
+        self.sandboxes: dict[str, Sandbox] = {}
+        """The one that will earn each rollout's reward."""
         self.agents: list[Agent] = []
-        self.gone: list[Agent] = []
-        """Those that have ended or were lost, until the trainer says so."""
+        """Their threads, unless a restore is under way."""
+        self.gone: list[Sandbox] = []
+        """Those of which a thread has ended or was lost, until the trainer says so."""
+        self.rewinding: list[str] = []
+        """The rollouts whose life the trainer does not know, and so cannot snapshot."""
+        self._running: list[Agent] = []
+        """With those that the trainer takes to be gone."""
+        self._restoring = False
         self._connections: list[Connection] = []
-
-    def _name(self, prefix: str) -> str:
-        self._world.history.names += 1
-        return f"{prefix}{self._world.history.names}"
-
-    def _key(self) -> bytes | None:
-        return self._name("k").encode() if self._world.tends("keys", 0.5) else None
-
-    def first_prompt(self) -> Prompt:
-        return Prompt(self._name("r"), digest(self._name("task").encode()), self._key())
 
     def fill(self) -> None:
         while len(self.agents) < self._world.shape.agents:
-            self.launch(self.first_prompt())
+            task = self.first_prompt()
+            self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
 
     def reuse(self, rollout: str) -> None:
-        """Start a new task under an id that has been used before."""
+        """Start a new task under an id that has been used before, in its sandbox if it has one."""
         self._world.counts["call.reused_id"] += 1
-        self.intrude(self.first_prompt()._replace(rollout=rollout))
+        task = self.first_prompt(rollout)
+        if sandbox := self.sandboxes.get(rollout):
+            self._launch(sandbox, task)
+        else:
+            self._boot(self._with_new_key(Image(task, (task,)), 1), 1)
 
-    def intrude(self, prompt: Prompt) -> None:
-        """Start an agent that does not simply carry on from its rollout's last one."""
-        self._world.history.tangled.add(prompt.rollout)
-        self.launch(prompt)
+    def resume(self, image: Image, life: int = 1, *, keeps_key: bool = True) -> None:
+        """A copy of its memory keeps its key and URL. One of its disk may lag, and run its tool again."""
+        world, lagging = self._world, self._lagging_disks(image)
+        if keeps_key and (life > 1 or not image.pinned) and world.tends("memory_images", 0.6):
+            self._boot(image, life, true_copy=True)
+            return
+        disk = world.random.choice(lagging) if lagging and world.tends("old_snapshots", 0.25) else image
+        prompts = tuple(self.rerun(each) if world.tends("reruns", 0.7) else each for each in disk.prompts)
+        copy = disk._replace(prompts=prompts, alone=disk is image and image.alone)
+        self._boot(self._with_new_key(copy, life), life, true_copy=disk is image)
 
-    def launch(self, prompt: Prompt) -> None:
-        self.agents.append(agent := Agent(self._world, self._cluster, prompt, self.timeline))
+    def _lagging_disks(self, image: Image) -> list[Image]:
+        """None lacks a reply that the trainer has vouched for, since its word would then be false."""
+        words = (word for word in self._world.history.words if word.rollout == image.task.rollout)
+        acked = {call for word in words for call in (*word.acks, word.latest)}.intersection(image.used)
+        return [disk for disk in image.disks if acked.issubset(disk.used)]
+
+    def replace(self, old: Sandbox, image: Image | None, *, from_scratch: bool, keeps_key: bool) -> None:
+        """Start the next life's sandbox. Whatever is left of the old one runs on by itself."""
+        self.agents = [agent for agent in self.agents if agent.sandbox is not old]
+        if image:
+            self.resume(image, old.life + 1, keeps_key=keeps_key)
+        else:
+            fresh = Image(old.task, (self.again(old.task),), alone=from_scratch)
+            self._boot(self._with_new_key(fresh, old.life + 1), old.life + 1)
+
+    def _with_new_key(self, image: Image, life: int) -> Image:
+        world = self._world
+        sender: Sender | None = Sender(self.timeline, life, self.name("key"))
+        if world.tends("token", 0.3):
+            sender = None
+        elif life == 1 and world.tends("plain_keys", 0.3):
+            sender = Sender()
+        return image._replace(sender=sender, pinned=world.tends("pinned", 0.5))
+
+    def _boot(self, image: Image, life: int, *, true_copy: bool = False) -> None:
+        sandbox = self.sandboxes[image.task.rollout] = Sandbox(image, self.timeline, life)
+        sandbox.alone &= all(agent.sandbox.rollout != sandbox.rollout for agent in self._running)
+        birth = self._world.history.births[self.timeline, life, sandbox.rollout] = Birth(image.used, true_copy)
+        self._world.note("client", "%s boots in life %d with %s: %s", sandbox.rollout, life, image.sender, birth)
+        for prompt in image.prompts:
+            self._launch(sandbox, prompt)
+        if not sandbox.threads:
+            self.gone.append(sandbox)
+
+    def _launch(self, sandbox: Sandbox, prompt: Prompt) -> None:
+        if self._restoring:
+            sandbox.clean = False
+            return
+        agent = Agent(self._world, self._cluster, sandbox, prompt)
+        for agents in sandbox.threads, self.agents, self._running:
+            agents.append(agent)
         self._world.spawn(self._live(agent), agent.loop)
 
-    def resume(self, prompt: Prompt) -> None:
-        """Start an agent from its snapshot. One with only its disk runs its tool again, to other output."""
-        world = self._world
-        if prompt.parent and world.tends("old_snapshots", 0.15):
-            for _ in range(world.random.randint(1, 3)):
-                prompt = world.history.calls[prompt.parent].exchange.prompt if prompt.parent else prompt
-            self.intrude(prompt)
-        elif world.tends("reruns", 0.7):
-            self.launch(self.rerun(prompt))
-        else:
-            self.launch(prompt)
-
-    def rerun(self, prompt: Prompt) -> Prompt:
-        return prompt._replace(digest=digest(prompt.digest, self._name("run").encode()), key=self._key())
-
-    def snapshot(self) -> list[Prompt]:
-        return [agent.prompt for agent in self.agents]
+    def snapshot(self) -> list[Image]:
+        """Of each sandbox that runs, or whose rollout the trainer has yet to end."""
+        words = (word for word in self._world.history.words if word.timeline == self.timeline)
+        ended = {word.rollout for word in words if word.ends and word.answered_at < NEVER}
+        kept = (each for each in self.sandboxes.values() if each.threads or each.rollout not in ended)
+        return [each.image() for each in kept]
 
     def drop_connections(self, rollouts: list[str] | None = None) -> None:
         """As some platforms do when they take a snapshot. A reply that a kernel has is in the snapshot."""
@@ -109,16 +133,49 @@ class Fleet:
 
         return thaw
 
-    def stop(self, *, spare_pinned: bool = False) -> None:
-        """Stop the agents and close their sockets. Those that name their timeline may be left to find out."""
-        agents, self.agents = self.agents, []
-        for agent in agents:
-            if not (spare_pinned and agent.pinned):
-                agent.loop.kill()
+    def destroy(self, sandbox: Sandbox) -> None:
+        for agent in list(sandbox.threads):
+            self._kill(agent, self._world.random.choice(("close", "reset", "silent")))
+
+    def stop(self) -> None:
+        """Stop every agent, and close every socket."""
+        for agent in list(self._running):
+            self._kill(agent, "close")
         for connection in self._connections:
-            if not (spare_pinned and connection.pinned) and not connection.exchange.read:
+            if not connection.exchange.read:
                 connection.leave("close")
-        self._connections = [each for each in self._connections if spare_pinned and each.pinned]
+        self._connections = []
+
+    def stop_for_restore(self) -> Callable[[int], None]:
+        """Returns what to call with the timeline once the restore is answered, be it the same as before.
+
+        Agents that name their timeline may be left to find out. Others may be cut off, and come back afterwards.
+        """
+        world, spares_pinned = self._world, self._world.chance(0.5)
+        agents, self.agents, self._restoring, cut_off = self.agents, [], True, []
+        for agent in list(self._running):
+            if agent.sandbox.pinned and spares_pinned:
+                continue
+            if world.tends("survivors", 0.4):
+                agent.loop.freeze()
+                cut_off.append(agent)
+            else:
+                self._kill(agent, "close")
+        for connection in self._connections:
+            if not (spares_pinned and connection.exchange.pinned) and not connection.exchange.read:
+                connection.leave("close")
+        self._connections = [each for each in self._connections if spares_pinned and each.exchange.pinned]
+
+        def go_on(timeline: int) -> None:
+            self._restoring = False
+            if timeline == self.timeline:
+                self.agents = [a for a in agents if a.loop.alive and a.sandbox in self.sandboxes.values()]
+            else:
+                self.timeline, self.sandboxes = timeline, {}
+            for agent in cut_off:
+                agent.loop.thaw()
+
+        return go_on
 
     def send(
         self,
@@ -129,102 +186,111 @@ class Fleet:
         marked: bool,
         pinned: bool,
         count: int | None = None,
-        loop: Loop | None = None,
+        agent: Agent | None = None,
     ) -> Connection:
         world, exchanges = self._world, self._world.history.exchanges
-        exchanges.append(
-            exchange := Exchange(len(exchanges), prompt, timeline, marked, worker, world.now, count)
-        )
-        world.note("client", "%s is sent to %s, counting %s: %s", exchange, worker, exchange.retry, prompt)
-        self._connections.append(
-            Connection(world, self._cluster, exchange, loop or world.loop, pinned=pinned)
-        )
+        exchange = Exchange(len(exchanges), prompt, timeline, marked, worker, world.now, count, pinned=pinned)
+        exchanges.append(exchange)
+        if agent:
+            exchange.sender, exchange.receipts = agent.sandbox.sender, agent.outbox.take()
+            exchange.home = agent.sandbox.timeline, agent.sandbox.life
+        text = "%s is sent to %s by the agent of %s, counting %s: %s"
+        world.note("client", text, exchange, worker, exchange.home, exchange.retry, prompt)
+        self._connections.append(Connection(world, self._cluster, exchange, agent.loop if agent else world.loop))
         return self._connections[-1]
 
     async def _live(self, agent: Agent) -> None:
-        world = self._world
+        world, sandbox = self._world, agent.sandbox
         while True:
             await asyncio.sleep(world.about(world.shape.think_s))
+            if world.tends("side_calls", 0.08):  # As for a title, which it never sends back.
+                if not (side := await self._ask(agent, self.first_prompt(sandbox.rollout), None)):
+                    break
+                sandbox.use(side, world.now)
             exchange = await (self._best_of(agent) if world.tends("parallel", 0.15) else self._call(agent))
-            agent.last_call = exchange.call if exchange else agent.last_call
-            if not exchange or world.chance(0.07):  # An episode's last reply is never quoted.
+            if not exchange:
                 break
+            if not exchange.read:
+                began = exchange.written_at < NEVER
+                agent.prompt = self.after_a_part(exchange) if began else self.rerun(agent.prompt)
+                continue
+            if world.tends("discards", 0.1):
+                agent.prompt = (self.again if world.chance(0.5) else self.rerun)(agent.prompt)
+                continue
+            sandbox.use(exchange, world.now)
+            if world.chance(0.07):  # An episode's last reply is never quoted.
+                return self._retire(agent, None)
             agent.prompt = self.next_prompt(exchange)
             if exchange.silent_at < NEVER:  # Whatever lost its acknowledgement delays its next call too.
                 await asyncio.sleep(world.about(4))
-            if (
-                agent in self.agents
-                and len(self.agents) < 2 * world.shape.agents
-                and world.tends("forks", 0.06)
-            ):
-                twin = agent.prompt._replace(key=self._key())
-                self.intrude(twin if world.chance(0.6) else self.rerun(twin))
-        agent.outbox.flush()
-        self._retire(agent)
+            has_room = agent in self.agents and len(self.agents) < 2 * world.shape.agents
+            if has_room and world.tends("forks", 0.06):
+                self._launch(sandbox, (self.again if world.chance(0.6) else self.rerun)(agent.prompt))
+        sandbox.clean = False
+        self._retire(agent, None)
 
-    def _retire(self, agent: Agent) -> None:
-        agent.loop.kill()
-        if agent in self.agents:
-            self.agents.remove(agent)
-            self.gone.append(agent)
+    def _retire(self, agent: Agent, how: str | None) -> None:
+        known = agent in self.agents
+        self._kill(agent, how)
+        self.gone.append(agent.sandbox)  # The harness of an old one may still report it.
+        if known:
             self.fill()
 
-    def _lose(self, agent: Agent, how: str) -> None:
-        """The process goes, with whatever it had not read."""
+    def _kill(self, agent: Agent, how: str | None) -> None:
+        """The process goes, with whatever it had not read. With no `how`, it has come to its own end."""
+        if agent not in self._running:
+            return
         for connection in self._connections:
-            if connection.process is agent.loop and not connection.over.done():
+            if how and connection.process is agent.loop and not connection.over.done():
                 connection.leave(how)
-        self._retire(agent)
-
-    def next_prompt(self, exchange: Exchange) -> Prompt:
-        world, parent = self._world, exchange.call
-        quote = world.history.calls[parent].mark
-        if world.tends("edits", 0.04):
-            world.history.tangled.add(exchange.prompt.rollout)
-            edited = replace(quote, chain=digest(quote.chain, b"edited"))
-            return Prompt(exchange.prompt.rollout, digest(edited.chain), self._key(), edited)
-        if world.tends("rewritten_ids", 0.3):
-            quote = replace(quote, ids=b"rewritten")
-        return Prompt(exchange.prompt.rollout, digest(quote.chain), self._key(), quote, parent)
+        agent.loop.kill()
+        agent.sandbox.clean &= not how
+        for agents in agent.sandbox.threads, self.agents, self._running:
+            if agent in agents:
+                agents.remove(agent)
 
     async def _best_of(self, agent: Agent) -> Exchange | None:
         """Equal requests at once, through an SDK. After a blip, each has already had a try refused."""
         world, prompt = self._world, agent.prompt
         tries = int(world.chance(0.3))
-        keys = [prompt.key and self._name("k").encode() for _ in range(world.random.randint(2, 3))]
+        keys = [prompt.key and self.name("k").encode() for _ in range(world.random.randint(2, 3))]
         tasks = [world.spawn(self._ask(agent, prompt._replace(key=key), tries), agent.loop) for key in keys]
         replies: list[Exchange | None] = [await task for task in tasks]
         return world.random.choice(replies)
 
     async def _call(self, agent: Agent) -> Exchange | None:
-        return await self._ask(agent, agent.prompt, None)
+        return await self._ask(agent, agent.prompt, None, may_give_up=True)
 
-    async def _ask(self, agent: Agent, prompt: Prompt, count: int | None) -> Exchange | None:
-        """Ask until there is a reply, or there never will be."""
-        world = self._world
+    async def _ask(
+        self, agent: Agent, prompt: Prompt, count: int | None, *, may_give_up: bool = False
+    ) -> Exchange | None:
+        """Ask until there is a reply, or there never will be. The try that it gives up on is unread."""
+        world, sandbox = self._world, agent.sandbox
         while True:
             connection = self.send(
                 prompt,
-                agent.timeline,
+                sandbox.timeline if sandbox.pinned else self.timeline,
                 self._cluster.pick_worker(),
                 marked=bool(count),
-                pinned=agent.pinned,
+                pinned=sandbox.pinned,
                 count=count,
-                loop=agent.loop,
+                agent=agent,
             )
-            connection.exchange.receipts = agent.outbox.take()
+            exchange = connection.exchange
             self._plan_trouble(agent, connection)
             patience_s = 40 if world.chance(0.5) else world.random.uniform(2, 8)
             timer = agent.loop.call_later(patience_s, connection.leave, "close")
             await connection.over
             timer.cancel()
-            agent.outbox.note(connection.exchange)
-            if connection.exchange.read:
-                return connection.exchange
-            if connection.exchange.final and connection.exchange.error in _FINAL_ERRORS:
+            agent.outbox.note(exchange)
+            if exchange.final and exchange.error in _FINAL_ERRORS:
+                return None
+            if exchange.read or (may_give_up and world.tends("gives_up", 0.3)):
+                return exchange
+            if exchange.error == "life_ended" and world.chance(0.5):  # Or a loop around its SDK goes on.
                 return None
             count = None if world.tends("unmarked", 0.4) else (count or 0) + 1
-            await asyncio.sleep(world.about(0.3 if connection.exchange.error else 0.05))
+            await asyncio.sleep(world.about(0.3 if exchange.error else 0.05))
 
     def _plan_trouble(self, agent: Agent, connection: Connection) -> None:
         world = self._world
@@ -238,7 +304,7 @@ class Fleet:
             for how, probability in (("close", 0.1), ("reset", 0.08), ("hidden", 0.1), ("silent", 0.04))
         ]
         troubles.append(("stopped", 0.05, partial(self._suspend, agent)))
-        troubles.append(("vanishes", 0.03, partial(self._lose, agent, "silent")))
+        troubles.append(("vanishes", 0.03, partial(self._retire, agent, "silent")))
         for habit, probability, trouble in troubles:
             if world.tends(habit, probability):
                 step, delay_s = (
@@ -257,7 +323,7 @@ class Fleet:
         """Its process is stopped, and later goes on or is killed."""
         world = self._world
         agent.loop.freeze()
-        end = agent.loop.thaw if world.chance(0.3) else partial(self._lose, agent, "reset")
+        end = agent.loop.thaw if world.chance(0.3) else partial(self._retire, agent, "reset")
         world.scheduler.after(world.about(2 * world.shape.generate_s + 0.1), end)
 
     def _tire_of_pause(self, connection: Connection) -> None:

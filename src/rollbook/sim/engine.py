@@ -2,6 +2,8 @@
 
 import struct
 
+from msgspec.structs import replace
+
 from rollbook.core.lineage import Mark
 from rollbook.core.worker.samples import TOKEN_BYTES, Delta
 from rollbook.sim.history import Exchange, Generated, Prompt
@@ -14,7 +16,11 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     """Its row has only the tokens that the call named by `basis` lacks, as a real one does."""
     prompt, calls, name = exchange.prompt, world.history.calls, call.encode()
     equal = "equal_replies" in world.habits and prompt.digest[0] % 2
-    mark = Mark(digest(prompt.digest, b"" if equal else name), _ids(prompt, name), b"")
+    chain = digest(prompt.digest, b"" if equal else name)
+    recurs = "equal_replies" in world.habits and not chain[2] % 3  # Other prompts get these words too.
+    words = digest(b"" if recurs else chain)
+    telling = "long_replies" in world.habits and bool(chain[3] % 4)
+    mark = Mark(chain, _ids(prompt, name), b"", whole=(words,), telling=telling)
     asked, reply = _render(prompt, calls), mark.chain[:TOKEN_BYTES] * (1 + mark.chain[-1] % 2)
     base = calls.get(basis.decode()) if basis else None
     known = base.prompt + base.reply if base else b""
@@ -24,12 +30,12 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     rest = asked[shared * TOKEN_BYTES :]
     padding = world.random.randbytes(world.random.randrange(32))
     row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
-    return Generated(exchange, mark, row, asked, reply)
+    return Generated(exchange, mark, row, asked, reply, "tools" in world.habits and bool(chain[4] % 4))
 
 
 def rename(source: Generated, exchange: Exchange, call: str) -> Generated:
     """The same tokens, for another request."""
-    mark = Mark(source.mark.chain, _ids(exchange.prompt, call.encode()), b"")
+    mark = replace(source.mark, ids=_ids(exchange.prompt, call.encode()))
     return source._replace(
         exchange=exchange, mark=mark, row=b"<%b>%b" % (call.encode(), source.row.partition(b">")[2])
     )

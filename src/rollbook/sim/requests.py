@@ -56,8 +56,14 @@ class Requests:
         self._history = world.history
         self.timeline = 1
         """0 while a restore is under way."""
+        self.lives: dict[tuple[int, str], int] = {}
+        """By timeline and rollout, once it has been rewound."""
         self._metadata: dict[int, list[bytes]] = {}
         self._places: dict[int, Places] = {}
+
+    @property
+    def rolling(self) -> bool:
+        return bool(self._cluster.store.run.rolling)
 
     async def ask(self, what: str, work: Work[T], gone: Callable[[], bool] = bool) -> T:
         """Raises `ApiError` for any status but 200, 503 and a checkpoint's 409.
@@ -91,6 +97,11 @@ class Requests:
                 return result  # type: ignore[no-any-return]
             else:
                 await asyncio.sleep(world.about(0.03))
+
+    def send_late(self, work: Work[Any], delay_s: float) -> None:
+        """Once, and nobody waits for the answer."""
+        worker, answer = self._cluster.pick_worker(), self._world.loop.create_future()
+        self._world.scheduler.after(delay_s, self._arrive, worker, work, answer)
 
     def _arrive(self, name: str, work: Work[Any], answer: asyncio.Future[Any], queued_s: float = 0) -> None:
         world, life = self._world, self._cluster.lives.get(name)
@@ -270,10 +281,11 @@ class Requests:
     async def read_samples(self, rollout: str | None) -> None:
         """Of the live run."""
         timeline, asked_at = self.timeline, self._world.now
+        lenient = self._world.tends("trains_unproven", 0.4)
 
         async def read(_: Worker, session: Session) -> dict[str, Yield]:
             await (shards := Shards(session)).require_timeline(timeline)
-            harvest = Harvest(shards)
+            harvest = Harvest(shards, train_unproven=lenient)
             outlines = harvest.outlines_of([rollout]) if rollout else harvest.outlines(None)
             return await samples.build(harvest, outlines, None)
 
@@ -282,55 +294,66 @@ class Requests:
         ):  # A restore has ended the timeline. Any other error has failed the run.
             if timeline:
                 found = await self.ask(f"samples of {rollout}", read, lambda: self._may_be_deleted(rollout))
-                self._history.harvests.append(Harvested(timeline, asked_at, self._world.now, found))
+                self._history.harvests.append(Harvested(timeline, asked_at, self._world.now, found, lenient))
 
     def _may_be_deleted(self, rollout: str | None) -> bool:
         return any(rollout in (None, each.rollout) for each in self._history.deletions)
 
     async def calls(self, rollout: str | None) -> list[Row]:
-        timeline = self.timeline
+        timeline, asked_at = self.timeline, self._world.now
         rows = await self.ask(
             f"calls of {rollout}",
             lambda _, s: collect(records.calls(Shards(s), rollout, with_data=not rollout)),
         )
         if timeline and timeline == self.timeline:
-            self._history.listings.append(Listing(timeline, rows))
+            self._history.listings.append(Listing(timeline, rows, asked_at, self._world.now))
         return rows
 
+    def word(self, kind: str, rollout: str, ack: str | None = None) -> Word:
+        """About the life that the rollout is known to be in."""
+        life = self.lives.get((self.timeline, rollout), 1)
+        return Word(kind, rollout, ack, self.timeline, self._world.now, life=life)
+
     async def declare(self, kind: str, rollout: str, ack: str | None = None) -> None:
-        word, tell = self._word(kind, rollout, ack, pinned=self._world.chance(0.7))
+        await self.say(self.word(kind, rollout, ack))
+
+    async def say(self, word: Word) -> None:
+        tell = self._telling(word, pinned=self._world.chance(0.7))
         with suppress(Gone):
             try:
-                if await self.ask(
-                    f"{kind} {rollout} {ack or ''}", tell, lambda: self._may_be_deleted(rollout)
-                ):
+                if await self.ask(str(word), tell, lambda: self._may_be_deleted(word.rollout)):
                     word.answered_at = self._world.now
-                    self._world.counts[f"trainer.{kind}"] += 1
+                    self._world.counts[f"trainer.{word.kind}"] += 1
             except ApiError as error:  # Any that a trainer should not get has failed the run.
-                word.unknown = error.code == "unknown_call"
+                word.refusal = error.code
+                self._world.counts[f"trainer.refused.{error.code}"] += 1
 
     def declare_late(self, kind: str, rollout: str, delay_s: float, *, pinned: bool) -> None:
         """Once, and nobody waits for the answer. One that names no timeline is held up inside its host."""
-        world, (_, tell) = self._world, self._word(kind, rollout, None, pinned=pinned)
-        worker, answer = self._cluster.pick_worker(), world.loop.create_future()
-        world.note("trainer", "sends %s: %s %s, pinned %s", worker, kind, rollout, pinned)
+        world, tell = self._world, self._telling(self.word(kind, rollout), pinned=pinned)
+        world.note("trainer", "sends %s %s, pinned %s", kind, rollout, pinned)
         if pinned:
-            world.scheduler.after(delay_s, self._arrive, worker, tell, answer)
+            self.send_late(tell, delay_s)
         else:
-            self._arrive(worker, tell, answer, delay_s)
+            self._arrive(self._cluster.pick_worker(), tell, world.loop.create_future(), delay_s)
 
-    def _word(
-        self, kind: str, rollout: str, ack: str | None, *, pinned: bool
-    ) -> tuple[Word, Work[str | None]]:
-        word = Word(kind, rollout, ack, self.timeline, self._world.now)
+    def _telling(self, word: Word, *, pinned: bool) -> Work[object]:
         self._history.words.append(word)
         command = Declare(
-            rollout, 0, ack, abandon=kind == "abandon", request_id=str(len(self._history.words))
+            word.rollout,
+            0,
+            word.ack,
+            abandon=word.kind == "abandon",
+            request_id=str(len(self._history.words)),
+            life=word.life,
+            used=word.used,
+            latest=bool(word.latest),
+            one_agent=word.one_agent,
         )
-        if kind in ("cancel", "finish"):
-            command.ending = "cancelled" if kind == "cancel" else "finished"
+        if word.ends:
+            command.ending = "cancelled" if word.kind == "cancel" else "finished"
 
-        async def obey(worker: Worker, session: Session, arrived: float) -> str | None:
+        async def obey(worker: Worker, session: Session, arrived: float) -> object:
             shards = Shards(session)
             if pinned:
                 await shards.require_timeline(word.timeline)
@@ -338,12 +361,12 @@ class Requests:
                 worker.require_present(arrived)
             return await records.declare(shards, command)
 
-        def arrive(now: float) -> Handler[str | None]:
+        def arrive(now: float) -> Handler[object]:
             # Nothing can date one that names no timeline and is still on its way, so a trainer lets none be.
             sent = word.timeline and (pinned or self.timeline == word.timeline)
             return partial(obey, arrived=now) if sent else lambda *_: asyncio.sleep(0)
 
-        return word, OnArrival(arrive)
+        return OnArrival(arrive)
 
 
 async def unconfirmed_calls(shards: Shards, checkpoint: Checkpoint) -> list[tuple[str, str]]:

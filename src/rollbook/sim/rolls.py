@@ -12,7 +12,7 @@ from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import Hold, Prompt
+from rollbook.sim.history import Hold, Image
 from rollbook.sim.oracle import live
 from rollbook.sim.requests import Gone, Requests, collect
 from rollbook.sim.world import World
@@ -84,7 +84,7 @@ class RollRequests:
         world.counts.update(f"hold.{each.state}" for each in outcomes)
         for each in outcomes:
             if each.token is not None:
-                self.seen.holds.setdefault(each.rollout, []).append(Hold(each.token, world.now))
+                self.seen.holds.setdefault(each.rollout, []).append(Hold(each.token, world.now, self.seen.timeline, each.life))
         return outcomes
 
     async def hold_again(self, rollout: str) -> None:
@@ -144,7 +144,7 @@ class Roll:
         self._requests = requests
         self._fleet = fleet
         self._roll = roll
-        self._snapshots: dict[str, list[Prompt]] = {}
+        self._snapshots: dict[str, list[Image]] = {}
         self._without: list[str] = []
 
     async def run(self) -> Checkpoint | None:
@@ -159,7 +159,7 @@ class Roll:
             if hasty and (early := await roll.commit([])).state != "rolling":
                 return self._concluded(early)
             await self._snapshot_all(
-                left + [e.rollout for e in self._fleet.snapshot() if e.rollout not in left][:1]
+                left + [a.prompt.rollout for a in self._fleet.agents if a.prompt.rollout not in left][:1]
             )
             if world.tends("walk_away", 0.2):
                 return None
@@ -175,7 +175,7 @@ class Roll:
     def _concluded(self, checkpoint: Checkpoint) -> Checkpoint:
         if (checkpoint.state, checkpoint.epoch) == ("committed", self._roll.epoch):
             kept = (each for id, each in self._snapshots.items() if id not in self._roll.seen.without)
-            self._world.history.snapshots[checkpoint.epoch] = [prompt for each in kept for prompt in each]
+            self._world.history.snapshots[checkpoint.epoch] = [image for each in kept for image in each]
             self._world.counts.update({"roll.committed": 1, "roll.held_rows": checkpoint.counts.held})
         return checkpoint
 
@@ -202,22 +202,24 @@ class Roll:
             outcomes = await roll.hold(rollouts)
             rollouts = [each.rollout for each in outcomes if each.state in ("held", "sending", "in_doubt")]
             if held := [each.rollout for each in outcomes if each.state == "held"]:
-                taken = await self._take(held)
+                taken, failed = await self._take(held)
                 if world.tends("walk_away", 0.03):
                     break
-                for rollout in await roll.release({id: not world.tends("without", 0.25) for id in held}):
-                    self._snapshots[rollout] = [each for each in taken if each.rollout == rollout]
+                failed += [id for id in held if world.tends("without", 0.25)]
+                for rollout in await roll.release({id: id not in failed for id in held}):
+                    self._snapshots[rollout] = [each for each in taken if each.task.rollout == rollout]
                     rollouts.remove(rollout)
             if not rollouts:
                 return
             await asyncio.sleep(self._moment_s())
         self._without += rollouts
 
-    async def _take(self, rollouts: list[str]) -> list[Prompt]:
+    async def _take(self, rollouts: list[str]) -> tuple[list[Image], list[str]]:
+        """Also returns the rollouts that could have no snapshot."""
         world = self._world
         await asyncio.sleep(self._moment_s())
         thaw = self._fleet.freeze(rollouts if world.tends("freezes", 0.6) else [])
-        taken = self._fleet.snapshot()
+        taken = self._fleet.snapshot(), list(self._fleet.rewinding)
         self._fleet.drop_connections(rollouts)
         late = world.tends("late_snapshots", 0.15)
         await asyncio.sleep(

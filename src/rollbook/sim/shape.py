@@ -31,6 +31,12 @@ BAD_HABITS = (
     *("silent", "stalls", "lost_packets", "lost_ack", "model_errors"),
     *("walk_away", "rival", "lost_answers", "cancel_doubts", "keep_doubts"),
 )
+# What agents show of their replies and of themselves, and what the trainer says of them.
+PROVING_HABITS = (
+    *("tools", "long_replies", "windows", "opaque", "names_parents", "discards", "gives_up", "side_calls"),
+    *("token", "plain_keys", "memory_images", "survivors", "latest", "used", "one_agent", "trains_unproven"),
+)
+REWINDING_HABITS = ("serves_old_keys", "late_rewinds")
 ROLLING_HABITS = ("late_snapshots", "hasty_commits")
 
 
@@ -117,6 +123,7 @@ class Shape:
         )
         shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
         shape = shape._with_rolls(Random(duration_s + 5))
+        shape = shape._with_proofs(Random(duration_s + 10))
         if Random(duration_s + 6).random() < 0.45:
             shape = replace(shape, habits=(*shape.habits, "drops"))
         if Random(duration_s + 8).random() < 0.3:
@@ -130,6 +137,12 @@ class Shape:
     def _with_rolls(self, random: Random) -> "Shape":
         habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))
         return replace(self, habits=self.habits + habits) if random.random() < 0.35 else self
+
+    def _with_proofs(self, random: Random) -> "Shape":
+        habits = tuple(name for name in PROVING_HABITS if random.random() < 0.5)
+        if random.random() < 0.5:
+            habits += ("rewinds", *(name for name in REWINDING_HABITS if random.random() < 0.6))
+        return replace(self, habits=self.habits + habits)
 
     def _with_upkeep(self, random: Random) -> "Shape":
         if not self.churns or self.weather == "disaster":

@@ -1,8 +1,9 @@
-"""The trainer: it checkpoints, restores and ends rollouts, and on a bad day walks away or has a rival."""
+"""The trainer: it checkpoints, restores, rewinds and ends rollouts, and may walk away or have a rival."""
 
 import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -11,10 +12,12 @@ from rollbook.core.commands import OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import Pause, Prompt, Start
+from rollbook.sim.history import NEVER, Pause, Start
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
+from rollbook.sim.rewinds import Rewinder
 from rollbook.sim.rolls import Roll, RollRequests
+from rollbook.sim.sandbox import Sandbox
 from rollbook.sim.world import World
 
 
@@ -31,6 +34,7 @@ class Trainer:
         self._round = 1000 if world.heirloom else 0
         self._busy = True
         self._main: asyncio.Task[Any] | None = None
+        self._rewinding: asyncio.Task[Any] | None = None
         self._others: list[asyncio.Task[Any]] = []
 
     def start(self) -> None:
@@ -57,16 +61,19 @@ class Trainer:
             self._others.append(world.spawn(self._report_endings()))
         if "rival" in world.habits:
             self._others.append(world.spawn(self._meddle()))
+        if "rewinds" in world.habits:
+            rewinder = Rewinder(world, self._requests, self._fleet)
+            self._rewinding = world.spawn(rewinder.run(lambda: self._busy))
         self._others += map(world.spawn, Housekeeper(world, self._requests, self._fleet).chores())
         self._others += map(world.spawn, self._archives.chores())
 
     async def stop(self) -> None:
-        """Returns once the checkpoint or restore under way has been seen through."""
+        """Returns once the checkpoint, restore or rewind under way has been seen through."""
         self._busy = False
         for task in self._others:
             task.cancel()
-        if self._main:
-            await self._main
+        for task in filter(None, (self._main, self._rewinding)):
+            await task
 
     async def _train(self) -> None:
         world = self._world
@@ -140,9 +147,9 @@ class Trainer:
         await asyncio.sleep(min(world.about(shape.generate_s / 2), 10) if self._busy else 0)
         taken = self._fleet.snapshot()
         self._fleet.drop_connections()
-        failed = [prompt.rollout for prompt in taken if world.tends("without", 0.15)]
+        failed = [each.task.rollout for each in taken if world.tends("without", 0.15)] + self._fleet.rewinding
         failed += [word.rollout for word in world.history.words[-1:] if world.tends("without", 0.2)]
-        self._snapshots[prepared.epoch] = [each for each in taken if each.rollout not in failed]
+        self._snapshots[prepared.epoch] = [each for each in taken if each.task.rollout not in failed]
         mean_s = 1.5 if world.chance(0.1) else shape.generate_s / 2
         await asyncio.sleep(min(world.about(mean_s), 10) if self._busy else 0)
         if world.tends("walk_away", 0.6 if shape.duration_s > shape.pause_limit_s > 20 else 0.25):
@@ -152,42 +159,37 @@ class Trainer:
             await asyncio.sleep(began_at + shape.pause_limit_s + world.random.uniform(-0.05, 0.1) - world.now)
         if world.tends("abort", 0.15):
             return await self._requests.abort(prepared.name, prepared.epoch)
-        return await self._requests.commit(prepared.name, prepared.epoch, failed)
+        return await self._requests.commit(prepared.name, prepared.epoch, list(dict.fromkeys(failed)))
 
     async def settle_doubts(self, rollouts: Iterable[str]) -> None:
         """Do as a refusal advises: ack what the agents have, and abandon the rest."""
         requests = self._requests
         for rollout in rollouts:
             doubts = [row.id for row in await requests.calls(rollout) if row.fate == "in_doubt"]
-            read = self._read_calls(rollout)
             for call in doubts:
-                if call in read:
+                if self._has_used(rollout, call):
                     await requests.declare("ack", rollout, call)
-            if any(call not in read for call in doubts):
+            if not all(self._has_used(rollout, call) for call in doubts):
                 await requests.declare("abandon", rollout)
 
-    def _read_calls(self, rollout: str) -> list[str]:
-        return [
-            exchange.call
-            for exchange in self._world.history.exchanges
-            if exchange.read
-            and (exchange.prompt.rollout, exchange.timeline) == (rollout, self._requests.timeline)
-        ]
+    def _has_used(self, rollout: str, call: str) -> bool:
+        sandbox = self._fleet.sandboxes.get(rollout)
+        return bool(sandbox and call in sandbox.used)
 
     async def _restore(self, epoch: int) -> None:
         world, fleet, base = self._world, self._fleet, self._world.history.pauses[epoch]
         if base.rows is None and "prunes" in world.shape.habits:
             await self._requests.read_checkpoint(base)
         reload = partial(self._archives.load, base) if base.archived else None
-        stale, agents = fleet.snapshot(), fleet.agents
-        self._send_late_words(self._snapshots[epoch])
-        fleet.stop(spare_pinned=world.chance(0.5))
+        running = [agent.prompt.rollout for agent in fleet.agents]
+        self._send_late_words([image.task.rollout for image in self._snapshots[epoch]])
+        go_on = fleet.stop_for_restore()
         await asyncio.sleep(0.05)
         try:
-            fleet.timeline = await self._requests.restore(base.name, reload)
+            go_on(await self._requests.restore(base.name, reload))
         except Gone:
             del self._snapshots[epoch]  # A late try could land if it were loaded again.
-            fleet.agents += [agent for agent in agents if agent.loop.alive]
+            go_on(fleet.timeline)
             if self._busy:
                 fleet.fill()
             return
@@ -195,19 +197,14 @@ class Trainer:
         world.counts["trainer.restore"] += 1
         if not self._busy:
             return
-        for prompt in self._snapshots[epoch]:
-            fleet.resume(prompt)
+        for image in self._snapshots[epoch]:
+            fleet.resume(image)
         for rollout in base.without:
             if world.chance(0.3):
                 fleet.reuse(rollout)
-        for prompt in stale:  # A sandbox that was not put back continues a call that may be gone.
-            made = world.history.calls.get(prompt.parent or "")
-            later = made and made.exchange.admitted_at > base.closed_at(prompt.rollout)
-            if later and "equal_replies" not in world.habits and world.chance(0.2):
-                fleet.intrude(prompt)
         world.counts["roll.restored"] += base.rolling
         if "rolls" in world.habits:
-            self._start_again(base, [each.rollout for each in stale])
+            self._start_again(base, running)
         for word in world.history.deletions[-3:]:
             if world.chance(0.5):
                 fleet.reuse(word.rollout)
@@ -228,26 +225,40 @@ class Trainer:
             if rollout not in base.cuts and rollout not in (base.rollouts or ()) and world.chance(0.4):
                 world.scheduler.after(world.about(world.shape.duration_s / 12), start, rollout)
 
-    def _send_late_words(self, prompts: list[Prompt]) -> None:
+    def _send_late_words(self, rollouts: list[str]) -> None:
         """What a trainer sent as it died comes after the restore."""
         world = self._world
-        for prompt in prompts:
+        for rollout in rollouts:
             if world.tends("late_words", 0.2):
                 kind = world.random.choice(("finish", "cancel", "abandon"))
-                self._requests.declare_late(kind, prompt.rollout, world.about(0.5), pinned=world.chance(0.5))
+                self._requests.declare_late(kind, rollout, world.about(0.5), pinned=world.chance(0.5))
 
     async def _report_endings(self) -> None:
-        """End each rollout whose agent has gone, mostly naming the last reply that it read, and learn."""
+        """End each rollout whose agent has gone, mostly naming the last reply that it used, and learn."""
         world, requests, gone = self._world, self._requests, self._fleet.gone
         while True:
             await asyncio.sleep(world.about(world.shape.duration_s / 30))
             while gone:
-                agent = gone.pop(0)
-                if agent.timeline == requests.timeline:
-                    kind = world.random.choice(("finish", "finish", "cancel"))
-                    last_call = agent.last_call if world.chance(0.75) else None
-                    await requests.declare(kind, agent.prompt.rollout, last_call)
-                    await requests.read_samples(agent.prompt.rollout)
+                if (sandbox := gone.pop(0)).timeline == requests.timeline:
+                    await self._end(world.random.choice(("finish", "finish", "cancel")), sandbox)
+                    await requests.read_samples(sandbox.rollout)
+
+    async def _end(self, kind: str, sandbox: Sandbox) -> None:
+        """It says some of what it knows, and nothing false. If that is refused, it names no call."""
+        world, requests = self._world, self._requests
+        word = replace(requests.word(kind, sandbox.rollout), life=sandbox.life)
+        word.one_agent = sandbox.alone and world.tends("one_agent", 0.7)
+        bare = replace(word)
+        if sandbox.has_exited and world.tends("latest", 0.6):
+            word.latest = sandbox.last_call
+        elif world.chance(0.75):
+            word.ack = sandbox.last_call
+        if world.tends("used", 0.3):
+            share = world.random.choice((0.3, 1))
+            word.used = tuple(call for call in sandbox.used if world.chance(share))
+        await requests.say(word)
+        if word.refusal in ("latest_unclear", "unknown_call"):
+            await requests.say(replace(bare, asked_at=world.now))
 
     async def _manage_rollouts(self) -> None:
         world, requests = self._world, self._requests
@@ -262,10 +273,12 @@ class Trainer:
                 await requests.calls(rollout if world.chance(0.7) else None)
             elif kind == "samples":
                 await requests.read_samples(rollout if world.chance(0.7) else None)
-            elif kind == "abandon" or (kind == "cancel" and world.chance(0.5)):
+            elif kind == "abandon":
                 await requests.declare(kind, rollout)
-            elif agent.last_call and agent.timeline == requests.timeline:
-                await requests.declare(kind, rollout, agent.last_call)
+            elif kind != "ack":
+                await self._end(kind, agent.sandbox)
+            elif agent.sandbox.last_call:
+                await requests.declare(kind, rollout, agent.sandbox.last_call)
 
     async def _meddle(self) -> None:
         """A second trainer, which uses the first one's checkpoint name as often as its own."""

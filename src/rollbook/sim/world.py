@@ -34,6 +34,8 @@ class World:
         self.habits = set(self.shape.habits)
         self.archives: dict[str, dict[str, tuple[bytes, float]]] = {}
         """Each location's files, with when they were written."""
+        self.logs: dict[int, bytearray] = {}
+        """The longest prefix of each shard's log that any copy has called confirmed."""
         self.heirloom: Pause | None = None
         """Another cluster's checkpoint, from which this run starts."""
         self.tracing = tracing

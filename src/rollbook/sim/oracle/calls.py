@@ -14,7 +14,7 @@ def check_rows(evidence: Evidence) -> None:
     read = [
         Listing(pause.timeline, list(pause.rows.values())) for pause in history.pauses.values() if pause.rows
     ]
-    for timeline, rows in history.listings + read:
+    for timeline, rows, *_ in history.listings + read:
         for row in rows:
             made = history.calls.get(row.id)
             if not evidence.belongs(row.id, timeline):
@@ -97,12 +97,11 @@ def check_final(evidence: Evidence) -> None:
 def check_restores(evidence: Evidence) -> None:
     history = evidence.history
     for exchange in history.exchanges:
-        timeline, parent = exchange.timeline, exchange.prompt.parent
+        timeline = exchange.timeline
         if exchange.replay and not evidence.belongs(exchange.call, timeline):
             raise Violation("continuous", f"{exchange} was a replay of a discarded call.")
-        turned_away = exchange.error == "discarded_history" and evidence.inherited(timeline) is not None
-        if turned_away and (not parent or evidence.surely_has(parent, timeline, NEVER)):
-            raise Violation("continuous", f"{exchange} was wrongly told that {parent} is discarded.")
+        if evidence.inherited(timeline) is not None:
+            _check_history(evidence, exchange)
         successor = history.starts.get(timeline + 1)
         over = exchange.final and exchange.error == "timeline_ended"
         if over and history.final and history.final.timeline == timeline:
@@ -110,12 +109,27 @@ def check_restores(evidence: Evidence) -> None:
         if successor and successor.answered_at < exchange.ready_at and exchange.written_at < NEVER:
             raise Violation("continuous", f"{exchange} was answered after its timeline had ended.")
     for word in history.words:
-        if word.unknown and word.ack and evidence.surely_has(word.ack, word.timeline, NEVER):
-            raise Violation("continuous", f"The trainer was wrongly told that {word.ack} is unknown.")
+        known = all(evidence.surely_has(call, word.timeline, NEVER) for call in word.acks)
+        if word.refusal == "unknown_call" and known:
+            raise Violation("continuous", f"The trainer was wrongly told that one of {word.acks} is unknown.")
     for timeline in history.starts:
         for row in (evidence.inherited(timeline) or {}).values():
             if row.held:
                 _check_owed(evidence, timeline, row)
+
+
+def _check_history(evidence: Evidence, exchange: Exchange) -> None:
+    """A request is turned away if it shows a call that was discarded. It may be if it names an owed one."""
+    prompt, timeline = exchange.prompt, exchange.timeline
+    named, rows = [*prompt.by_id, *filter(None, [prompt.part])], evidence.inherited(timeline) or {}
+    if exchange.error == "discarded_history":
+        shown = filter(None, (prompt.parent, *named))
+        owed = any(call in rows and rows[call].held for call in named)
+        if not owed and all(evidence.surely_has(call, timeline, NEVER) for call in shown):
+            raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
+    for call in prompt.by_id if exchange.call else ():
+        if not evidence.belongs(call, timeline) and not evidence.may_be_forgotten(call, timeline):
+            raise Violation("continuous", f"{exchange} was served, though it names {call}, which is discarded.")
 
 
 def _equals(evidence: Evidence, timeline: int, exchange: Exchange) -> list[Exchange]:
@@ -165,7 +179,7 @@ def check_evictions(evidence: Evidence) -> None:
         _check_not_late(evidence, exchange, rivals)
         _check_own_reply(evidence, exchange)
         for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
-            covered = word.kind in ("cancel", "finish") or exchange.admitted_at < word.asked_at
+            covered = word.ends or exchange.admitted_at < word.asked_at
             unsent = word.answered_at < exchange.ready_at or any(
                 start < word.answered_at < end and start < exchange.written_at
                 for start, end in _silences(evidence, exchange)
@@ -180,8 +194,8 @@ def _silences(evidence: Evidence, exchange: Exchange) -> Iterator[tuple[float, f
     for pause in evidence.history.pauses.values():
         if not pause.rolling:
             yield evidence.surely_closed(pause)
-        elif pause.began_at >= evidence.history.founded_at and pause.timeline == exchange.timeline:
-            for hold in pause.holds.get(rollout, ()):
+        elif pause.began_at >= evidence.history.founded_at:
+            for hold in (each for each in pause.holds.get(rollout, ()) if each.timeline == exchange.timeline):
                 yield hold.held_at, evidence.surely_held_until(pause, rollout, hold)
 
 

@@ -11,7 +11,7 @@ def check_silence(evidence: Evidence, roll: Pause) -> None:
     for rollout, holds in roll.holds.items():
         for hold in holds:
             start, end = hold.held_at, evidence.surely_held_until(roll, rollout, hold)
-            for exchange in evidence.by_rollout[roll.timeline, rollout]:
+            for exchange in evidence.by_rollout[hold.timeline, rollout]:
                 if start < exchange.taken_at < end or start < exchange.written_at < end:
                     raise Violation("silence", f"The reply to {exchange} was sent while {roll.name} held it.")
 
@@ -24,7 +24,3 @@ def check_cuts(evidence: Evidence, roll: Pause) -> None:
     for row in (roll.rows or {}).values():
         if evidence.surely_outside(roll, row.rollout):
             raise Violation("exact", f"{roll.name} holds {row.id}, whose rollout began after it opened.")
-    if roll.committed and (progress := roll.committed.progress):
-        cut = sum(rollout not in roll.without for rollout in roll.cuts)
-        if (progress.uncut, progress.held, progress.cut) != (0, 0, cut):
-            raise Violation("exact", f"{roll.name} had {cut} rollouts cut, but says {progress}.")

@@ -1,39 +1,63 @@
-"""Samples train once on each reply that an agent used, and on none that the evidence says it lacks."""
+"""Nothing that the rewarded agent lacked is trained on, and every reply with a proof is."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from rollbook.sim.history import NEVER, Yield
-from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment, Violation
-from rollbook.sim.oracle.testimony import Testimony
+from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
+from rollbook.sim.oracle.proofs import Proofs
 
 _TOKEN_BYTES = 4
 
 
+class _Reading(NamedTuple):
+    name: str
+    moment: Moment
+    rollouts: dict[str, Yield]
+    train_unproven: bool = False
+    last: bool = False
+
+
 def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
-    for name, moment, rollouts in _readings(evidence):
+    for name, moment, rollouts, train_unproven, last in _readings(evidence):
         for rollout, found in rollouts.items():
             trained = _check_tokens(evidence, name, found)
             if not _is_known(evidence, moment.timeline):
                 continue
-            testimony = Testimony(evidence, moment, rollout, found.parents)
-            _check_process(evidence, name, rollout, testimony, trained)
-            _check_proofs(name, testimony, found)
-            _check_reasons(name, testimony, found)
+            proofs = Proofs(evidence, moment, rollout, found.parents)
+            risked = [call for call, proof in trained.items() if train_unproven and proof == "socket"]
+            proven = {call: proof for call, proof in trained.items() if call not in risked}
+            had = proofs.had()
+            twins = _check_nothing_lacked(evidence, name, had, proven)
+            _check_proofs(name, proofs, proven)
+            _check_reasons(evidence, name, found, proven, trained)
+            if train_unproven:
+                _check_risked(evidence, name, rollout, proofs, found, proven, risked)
             counts.update(f"sample.{each.reason}" for each in found.left_out if each.call in found.parents)
+            counts.update(f"sample.proof.{proof}" for proof in trained.values())
             counts["sample.trained"] += len(trained)
+            counts["sample.twins"] += twins
+            if last:
+                used, ending = had & found.parents.keys(), proofs.ending()
+                named = ending and (ending.ack or ending.latest)
+                for group in ("all", "with_last_call")[: 2 if named else 1]:
+                    counts[f"replies.{group}.used"] += len(used)
+                    counts[f"replies.{group}.masked"] += len(used - trained.keys())
 
 
-def _readings(evidence: Evidence) -> Iterator[tuple[str, Moment, dict[str, Yield]]]:
+def _readings(evidence: Evidence) -> Iterator[_Reading]:
     history = evidence.history
     for pause in history.pauses.values():
         calls = {call for found in pause.samples.values() for call in found.parents}
         if odd := calls ^ set(pause.rows or ()):
             raise Violation("samples", f"The samples and the rows of {pause.name} differ in {sorted(odd)}.")
         for rollout, found in pause.samples.items():
-            yield pause.name, evidence.moment(pause, rollout), {rollout: found}
-    for timeline, asked_at, answered_at, rollouts in history.harvests:
-        yield f"The run at {answered_at:.4f}", Moment(timeline, asked_at, answered_at, answered_at), rollouts
+            yield _Reading(pause.name, evidence.moment(pause, rollout), {rollout: found})
+    for each in history.harvests:
+        at, is_last = each.answered_at, bool(history.final) and each is history.harvests[-1]
+        moment = Moment(each.timeline, each.asked_at, at, at)
+        yield _Reading(f"The run at {at:.4f}", moment, each.rollouts, each.train_unproven, is_last)
     if history.final and history.harvests:
         last = history.harvests[-1].rollouts
         calls = {call for found in last.values() for call in found.parents}
@@ -53,8 +77,8 @@ def _is_known(evidence: Evidence, timeline: int) -> bool:
     return True
 
 
-def _check_tokens(evidence: Evidence, name: str, found: Yield) -> list[str]:
-    """Returns the calls that are trained on. Each sample is what the model saw and made, token for token."""
+def _check_tokens(evidence: Evidence, name: str, found: Yield) -> dict[str, str]:
+    """Each sample is what the model saw and made. Returns the calls that are trained on, with their proofs."""
     calls, trained = evidence.history.calls, list[str]()
     for sample in found.samples:
         last = calls[sample.spans[-1].call]
@@ -73,96 +97,60 @@ def _check_tokens(evidence: Evidence, name: str, found: Yield) -> list[str]:
     for call in trained:
         if not any(each.taken_at < NEVER for each in evidence.sends[call]):
             raise Violation("seen", f"{name} trains on {call}, which no client took.")
-    return trained
+    return {span.call: span.proof for each in found.samples for span in each.spans if span.trained}
 
 
-def _check_process(
-    evidence: Evidence, name: str, rollout: str, testimony: Testimony, trained: list[str]
-) -> None:
-    """Where one agent made the rollout and the trainer closed it, only what that agent went on from counts.
-
-    This asks nothing of the rules for leaving calls out. It is what they are for.
-    """
-    history = evidence.history
-    chains = {history.calls[call].mark.chain for call in testimony.sends}
-    if rollout in history.tangled or len(chains) < len(testimony.sends) or not testimony.closed().must:
-        return
-    kept = testimony.with_ancestors(word.ack for past in testimony.pasts() for word in past.words)
-    kept |= testimony.with_ancestors(
-        call for call in trained if testimony.read(call).may or testimony.may_still_stand(call)
-    )
-    for past in testimony.pasts():
-        kept |= testimony.with_ancestors(each.prompt.parent for each in past.exchanges)
-    for call in trained:
-        if call not in kept or not any(each.read for each in testimony.sends[call]):
-            raise Violation("seen", f"{name} trains on {call}, which the agent of {rollout} does not have.")
+def _check_nothing_lacked(evidence: Evidence, name: str, had: set[str], trained: dict[str, str]) -> int:
+    """Returns how many of them only have the very prompt and reply of a call that the agent used."""
+    calls = evidence.history.calls
+    lacked = [call for call in trained if call not in had]
+    for call in lacked:
+        if all((calls[c].prompt, calls[c].reply) != (calls[call].prompt, calls[call].reply) for c in had):
+            raise Violation("seen", f"{name} trains on {calls[call].exchange}, which its agent lacks.")
+    return len(lacked)
 
 
-def _check_proofs(name: str, testimony: Testimony, found: Yield) -> None:
-    for call, proof in {span.call: span.proof for each in found.samples for span in each.spans}.items():
-        right = {
-            "quoted": testimony.quoted(call).may,
-            "acked": testimony.acked(call).may or testimony.read(call).may,
-            "socket": not testimony.had(call).must,
-        }
-        if not right[proof]:
+def _check_proofs(name: str, proofs: Proofs, trained: dict[str, str]) -> None:
+    if masked := proofs.proven() - trained.keys():
+        raise Violation("left_out", f"{name} does not train on {max(masked)}, which has a proof.")
+    for call, proof in trained.items():
+        if proof not in proofs.offered(call):
             raise Violation("proof", f"{name} wrongly gives {call} the proof {proof}.")
 
 
-def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
-    given = {each.call: each.reason for each in found.left_out}
-    proven = {call: testimony.proven(call) for call in found.parents}
-    had = {call: testimony.had(call) for call in found.parents}
-    behind = {call: testimony.left_behind(call) for call in found.parents}
-    still = {call: testimony.still_superseded(call) for call in found.parents}
-    equals = defaultdict(list)
-    for call in found.parents:
-        equals[testimony.request(call)].append(call)
-    closed = testimony.closed()
-    for call in found.parents:
-        twins = [each for each in equals[testimony.request(call)] if each != call]
-        rivals = [each for each in twins if not still[each].may], twins
-        must, may = (_superseded(testimony, call, each, had, behind) for each in rivals)
-        stands = testimony.may_still_stand(call)
-        reasons = {
-            "superseded": Bounds(
-                (must.must and not stands) or still[call].must,
-                (may.may or still[call].may) and not testimony.surely_stands(call),
-            ),
-            "unproven": _unproven(testimony, call, proven, closed),
-            "left_behind": behind[call],
-        }
-        if reason := given.get(call):
-            if reason not in reasons or not reasons[reason].may or testimony.vouched_for(call).must:
-                raise Violation("left_out", f"{name} wrongly leaves out {call} as {reason}.")
-            if all(given.get(each) == "superseded" and not still[each].may for each in (call, *twins)):
-                raise Violation("left_out", f"{name} leaves out {call} and all its equals as superseded.")
-            continue
-        due = [reason for reason, bounds in reasons.items() if bounds.must]
-        if not (had[call].may or stands) and any(
-            each not in given and not testimony.may_still_stand(each) for each in twins
-        ):
-            due.append("superseded")  # Whichever was delivered later, one of them is.
-        if due:
-            raise Violation("seen", f"{name} trains on {call}, which is {due[0]}.")
+def _check_reasons(
+    evidence: Evidence, name: str, found: Yield, proven: dict[str, str], trained: dict[str, str]
+) -> None:
+    """A masked reply is `superseded` just if an equal request's reply is trained on."""
+    request = {call: evidence.history.calls[call].exchange.prompt.digest for call in found.parents}
+    for each in (each for each in found.left_out if each.call in found.parents):
+        equal = {call for call in trained if request[call] == request[each.call]}
+        right = {"superseded": each.detail in equal, "unproven": equal.isdisjoint(proven)}
+        if not right.get(each.reason):
+            raise Violation("left_out", f"{name} wrongly leaves out {each.call} as {each.reason}.")
 
 
-def _superseded(
-    testimony: Testimony, call: str, twins: list[str], proven: dict[str, Bounds], behind: dict[str, Bounds]
-) -> Bounds:
-    must = may = False
-    for twin in twins:
-        (least, most), (its_least, its_most) = testimony.counts(call), testimony.counts(twin)
-        surely = (its_least, testimony.surely_before(call, twin)) > (most, False)
-        perhaps = (its_most, not testimony.surely_before(twin, call)) > (least, False)
-        must |= not behind[twin].may and (proven[twin].must or surely)
-        may |= not behind[twin].must and (proven[twin].may or perhaps)
-    return Bounds(must and not proven[call].may, may and not proven[call].must)
-
-
-def _unproven(testimony: Testimony, call: str, proven: dict[str, Bounds], closed: Bounds) -> Bounds:
-    if (had := testimony.had(call)).must or not closed.may:
-        return Bounds(False, False)
-    after = all(testimony.surely_before(each, call) for each in proven if proven[each].may)
-    before = any(testimony.surely_before(call, each) for each in proven if proven[each].must)
-    return Bounds(closed.must and not had.may and after, not before)
+def _check_risked(
+    evidence: Evidence,
+    name: str,
+    rollout: str,
+    proofs: Proofs,
+    found: Yield,
+    proven: dict[str, str],
+    risked: list[str],
+) -> None:
+    """With `unproven=train`. It counts only where no restore or rewind has been, and has two exceptions."""
+    made = {call: evidence.history.calls[call].exchange for call in found.parents}
+    closed, (_, *earlier) = proofs.closed(), proofs.lives
+    touched = any(each.stale or each.life > 1 for each in made.values()) or any(
+        life.sure and not evidence.ended(life.moment, rollout).may for life in earlier
+    )
+    sends = [each for call in proven for each in evidence.sends[call] if each.ready_at < NEVER]
+    for call in risked:
+        superseded = any(made[each].prompt.digest == made[call].prompt.digest for each in proven)
+        if touched or superseded or (closed.must and all(e.settled_at < made[call].sent_at for e in sends)):
+            raise Violation("seen", f"{name} trains on {made[call]}, which `unproven=train` does not cover.")
+    draws = Counter(each.prompt.digest for each in made.values())
+    for each in found.left_out if not earlier and not closed.may else ():
+        if each.call in made and draws[made[each.call].prompt.digest] == 1:
+            raise Violation("left_out", f"{name} leaves out {each.call}, despite `unproven=train`.")
