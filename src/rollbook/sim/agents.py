@@ -86,8 +86,12 @@ class Fleet(Prompter):
     def _boot(self, image: Image, life: int, *, true_copy: bool = False) -> None:
         sandbox = self.sandboxes[image.task.rollout] = Sandbox(image, self.timeline, life)
         sandbox.alone &= all(agent.sandbox.rollout != sandbox.rollout for agent in self._running)
-        birth = self._world.history.births[self.timeline, life, sandbox.rollout] = Birth(image.used, true_copy)
-        self._world.note("client", "%s boots in life %d with %s: %s", sandbox.rollout, life, image.sender, birth)
+        birth = self._world.history.births[self.timeline, life, sandbox.rollout] = Birth(
+            image.used, true_copy
+        )
+        self._world.note(
+            "client", "%s boots in life %d with %s: %s", sandbox.rollout, life, image.sender, birth
+        )
         for prompt in image.prompts:
             self._launch(sandbox, prompt)
         if not sandbox.threads:
@@ -149,7 +153,7 @@ class Fleet(Prompter):
     def stop_for_restore(self) -> Callable[[int], None]:
         """Returns what to call with the timeline once the restore is answered, be it the same as before.
 
-        Agents that name their timeline may be left to find out. Others may be cut off, and come back afterwards.
+        Agents that name their timeline may be left to find out. Others may be cut off for a while.
         """
         world, spares_pinned = self._world, self._world.chance(0.5)
         agents, self.agents, self._restoring, cut_off = self.agents, [], True, []
@@ -192,11 +196,13 @@ class Fleet(Prompter):
         exchange = Exchange(len(exchanges), prompt, timeline, marked, worker, world.now, count, pinned=pinned)
         exchanges.append(exchange)
         if agent:
-            exchange.sender, exchange.receipts = agent.sandbox.sender, agent.outbox.take()
+            exchange.credential, exchange.receipts = agent.sandbox.sender, agent.outbox.take()
             exchange.home = agent.sandbox.timeline, agent.sandbox.life
         text = "%s is sent to %s by the agent of %s, counting %s: %s"
         world.note("client", text, exchange, worker, exchange.home, exchange.retry, prompt)
-        self._connections.append(Connection(world, self._cluster, exchange, agent.loop if agent else world.loop))
+        self._connections.append(
+            Connection(world, self._cluster, exchange, agent.loop if agent else world.loop)
+        )
         return self._connections[-1]
 
     async def _live(self, agent: Agent) -> None:
@@ -219,7 +225,8 @@ class Fleet(Prompter):
                 continue
             sandbox.use(exchange, world.now)
             if world.chance(0.07):  # An episode's last reply is never quoted.
-                return self._retire(agent, None)
+                self._retire(agent, None)
+                return
             agent.prompt = self.next_prompt(exchange)
             if exchange.silent_at < NEVER:  # Whatever lost its acknowledgement delays its next call too.
                 await asyncio.sleep(world.about(4))

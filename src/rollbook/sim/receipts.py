@@ -27,7 +27,9 @@ class Outbox:
     def note(self, over: Exchange) -> None:
         """A request that got no reply may not have brought its receipts to the ledger."""
         if self._on:
-            self._waiting += [Receipt(over.timeline, over.call, over.told_life)] if over.read else over.receipts
+            self._waiting += (
+                [Receipt(over.timeline, over.call, over.told_life)] if over.read else over.receipts
+            )
             self._process.call_later(self._world.about(2 * self._world.shape.think_s), self.flush)
 
     def flush(self) -> None:
@@ -35,7 +37,9 @@ class Outbox:
         world = self._world
         for receipt in self.take():
             world.note("client", "sends a receipt for %s", receipt.call)
-            word = Word("receipt", self._rollout, receipt.call, receipt.timeline, world.now, life=receipt.life)
+            word = Word(
+                "receipt", self._rollout, receipt.call, receipt.timeline, world.now, life=receipt.life
+            )
             world.history.receipts.append(word)
             delay_s = world.about(world.shape.generate_s) if world.chance(0.3) else world.latency()
             world.scheduler.after(delay_s, self._arrive, receipt, word)

@@ -70,7 +70,9 @@ class Rewinder:
         """Mostly one that will do."""
         world, history, timeline = self._world, self._world.history, self._requests.timeline
         taken = {epoch: pause for epoch in history.snapshots if (pause := history.pauses[epoch]).committed}
-        own = [e for e, each in taken.items() if each.timeline == timeline or each is history.bases.get(timeline)]
+        own = [
+            e for e, each in taken.items() if each.timeline == timeline or each is history.bases.get(timeline)
+        ]
         among = own[-world.random.choice((1, 1, 3)) :] if world.chance(0.9) else list(taken)
         return world.random.choice(among) if among else None
 
@@ -84,9 +86,9 @@ class Rewinder:
             return
         refuses = not world.tends("serves_old_keys", 0.6)
         fleet.rewinding = [each.rollout for each in lost]
-        for each in lost:
+        for old in lost:
             if not world.tends("survivors", 0.5):
-                fleet.destroy(each)
+                fleet.destroy(old)
         lives = {each.rollout: each.life for each in lost}
         asked = await rewind(world, requests, base, lives, refuses=refuses)
         fleet.rewinding = []

@@ -84,7 +84,9 @@ class RollRequests:
         world.counts.update(f"hold.{each.state}" for each in outcomes)
         for each in outcomes:
             if each.token is not None:
-                self.seen.holds.setdefault(each.rollout, []).append(Hold(each.token, world.now, self.seen.timeline, each.life))
+                self.seen.holds.setdefault(each.rollout, []).append(
+                    Hold(each.token, world.now, self.seen.timeline, each.life)
+                )
         return outcomes
 
     async def hold_again(self, rollout: str) -> None:

@@ -12,7 +12,7 @@ from rollbook.core.commands import OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import NEVER, Pause, Start
+from rollbook.sim.history import Pause, Start
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
 from rollbook.sim.rewinds import Rewinder

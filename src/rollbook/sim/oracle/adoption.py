@@ -43,22 +43,18 @@ def _check_right_to(evidence: Evidence, adopter: Exchange, source: Exchange) -> 
 
 
 def _had_rivals(evidence: Evidence, source: Exchange) -> bool:
-    """A retry with no key may have been its client's, and may have been another try's."""
-    tries = [
-        each
-        for each in evidence.history.exchanges
-        if each.prompt[:3] == (*source.prompt[:2], None) and each.arrived_at <= source.orphaned_at
+    """A retry with no key replaced it, which may have been its client's, and may have been another try's."""
+    counts = [
+        each.retry or 0
+        for each in _equals(evidence, source)
+        if not each.prompt.key and each.arrived_at <= source.orphaned_at
     ]
     own = source.retry or 0
-    retries = {each.retry or 0 for each in tries if each.timeline == source.timeline}
-    # The tries that count one less than a retry shut out those before them. A restore resets the counts.
-    return any(
-        each.timeline < source.timeline or (each.retry or 0) == own or max(each.retry or 0, own) < count - 1
-        for count in retries
-        if count > own
-        for each in tries
-        if each is not source
+    # The tries that count one less than a retry shut out those before them.
+    rivals = (
+        other == own or max(other, own) < retry - 1 for retry in counts if retry > own for other in counts
     )
+    return source.refusal == "call_replaced" and not source.prompt.key and any(rivals)
 
 
 def _equals(evidence: Evidence, exchange: Exchange) -> list[Exchange]:

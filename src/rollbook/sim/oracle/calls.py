@@ -51,6 +51,8 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
     made = calls[parent].exchange
     if evidence.surely_has(parent, quote.timeline, NEVER):
         return False
+    if parent in quote.prompt.by_id and not evidence.may_be_forgotten(parent, quote.timeline):
+        return False
     own, other = calls[parent].mark, calls[linked].mark
     sent = any(send.ready_at < quote.admitted_at for send in evidence.sends[linked])
     forgotten = evidence.may_be_forgotten(parent, quote.timeline)
@@ -73,7 +75,7 @@ def check_final(evidence: Evidence) -> None:
     """Once all is quiet, the ledger has every reply that a client took, and knows which those are."""
     if not evidence.history.final:
         return
-    timeline, listed = evidence.history.final
+    timeline, listed, *_ = evidence.history.final
     rows, inherited = {row.id: row for row in listed}, evidence.inherited(timeline) or {}
     omitted = evidence.omitted(Moment.last(timeline), listed)
     for call, restored_row in inherited.items():
@@ -129,7 +131,9 @@ def _check_history(evidence: Evidence, exchange: Exchange) -> None:
             raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
     for call in prompt.by_id if exchange.call else ():
         if not evidence.belongs(call, timeline) and not evidence.may_be_forgotten(call, timeline):
-            raise Violation("continuous", f"{exchange} was served, though it names {call}, which is discarded.")
+            raise Violation(
+                "continuous", f"{exchange} was served, though it names {call}, which is discarded."
+            )
 
 
 def _equals(evidence: Evidence, timeline: int, exchange: Exchange) -> list[Exchange]:

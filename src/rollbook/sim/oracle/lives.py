@@ -54,7 +54,9 @@ def acted(history: History, timeline: int, rollout: str) -> list[Rewind]:
 def lives_between(history: History, timeline: int, rollout: str, start: float, end: float) -> range:
     """Those that the rollout may have had at some time from `start` to `end`."""
     rewinds = acted(history, timeline, rollout)
-    return range(1 + sum(e.answered_at <= start for e in rewinds), 2 + sum(e.asked_at <= end for e in rewinds))
+    return range(
+        1 + sum(e.answered_at <= start for e in rewinds), 2 + sum(e.asked_at <= end for e in rewinds)
+    )
 
 
 def views(history: History) -> Iterator[History]:
@@ -94,7 +96,9 @@ class _View:
             },
             words=self._words(whole.words),
             receipts=self._words(whole.receipts),
-            deletions=[replace(w, timeline=self._last(w.timeline)) for w in whole.deletions if has(w.rollout)],
+            deletions=[
+                replace(w, timeline=self._last(w.timeline)) for w in whole.deletions if has(w.rollout)
+            ],
             rewinds=[replace(e, timeline=self._last(e.timeline)) for e in whole.rewinds if has(e.rollout)],
             endings={self._last(t): list(filter(has, followed)) for t, followed in whole.endings.items()},
             pauses={epoch: self._pause(pause) for epoch, pause in whole.pauses.items()},

@@ -53,7 +53,7 @@ class Proofs:
     def had(self) -> set[str]:
         """The replies that the agent used, be it before its snapshot or since. This asks nothing of any rule.
 
-        An agent that is no true copy becomes the rollout's with its first call, or when the trainer names its last.
+        One that is no true copy takes over with its first row, or once the trainer names its last call.
         """
         had = set[str]()
         for life in self.lives:
@@ -72,7 +72,8 @@ class Proofs:
             "acked": any(call in life.may_ack for life in self.lives),
             "quoted": any(p.named == call or (p.quote and p.quote.chain == mark.chain) for p in prompts),
             "marked": any(call in p.marks for p in prompts),
-            "echoed": mark.telling and any(calls[c].mark.whole == mark.whole for p in prompts for c in p.echoes),
+            "echoed": mark.telling
+            and any(calls[c].mark.whole == mark.whole for p in prompts for c in p.echoes),
         }
         return {kind for kind, offered in found.items() if offered}
 
@@ -138,7 +139,9 @@ class Proofs:
         shown = [*prompt.marks, prompt.named, *(c for c in prompt.echoes if self._is_echoed(c, exchange))]
         if prompt.quote and self._chains[prompt.quote.chain] == 1:
             shown.append(prompt.parent)
-        known = (c for c in shown if c and self._evidence.surely_has(c, exchange.timeline, exchange.written_at))
+        known = (
+            c for c in shown if c and self._evidence.surely_has(c, exchange.timeline, exchange.written_at)
+        )
         return filter(None, (*known, self._parents.get(exchange.call)))
 
     def _is_echoed(self, call: str, by: Exchange) -> bool:
@@ -148,4 +151,6 @@ class Proofs:
             return False
         row = (evidence.inherited(by.timeline) or {}).get(call)
         sends = (each for each in evidence.by_call[by.timeline, call] if each.taken_at < by.sent_at)
-        return bool(row and not row.held) or any(e.seen == "taken" and not evidence.unsure(e, NEVER) for e in sends)
+        return bool(row and not row.held) or any(
+            e.seen == "taken" and not evidence.unsure(e, NEVER) for e in sends
+        )

@@ -86,14 +86,14 @@ def _check_fence(history: History, exchange: Exchange) -> None:
 
     def replacements(life: int) -> list[Exchange]:
         """The requests with that life's key. They turn away the older keys that name a life."""
-        others = history.exchanges if exchange.sender and exchange.sender.name else ()
+        others = history.exchanges if exchange.credential and exchange.credential.name else ()
         return [each for each in others if each.names == (timeline, life) and each.prompt.rollout == rollout]
 
-    if exchange.error == "life_ended" and len(lives) == 1:
+    if exchange.refusal == "life_ended" and len(lives) == 1:
         raise Violation("rewind", f"{exchange} was told that its life had ended.")
     if exchange.written_at < NEVER and not (exchange.told_life == exchange.life in lives):
         raise Violation("rewind", f"{exchange} came in life {exchange.life}, and was answered in another.")
-    if exchange.error == "agent_replaced":
+    if exchange.refusal == "agent_replaced":
         older = (life for life in lives if exchange.names not in (None, (timeline, life)))
         if not any(life in refusing or replacements(life) for life in older):
             raise Violation("replaced", f"{exchange} was turned away, though nothing had replaced its key.")

@@ -78,7 +78,7 @@ def _is_known(evidence: Evidence, timeline: int) -> bool:
 
 
 def _check_tokens(evidence: Evidence, name: str, found: Yield) -> dict[str, str]:
-    """Each sample is what the model saw and made. Returns the calls that are trained on, with their proofs."""
+    """Each sample is what the model saw and made. Returns the proof of each call that is trained on."""
     calls, trained = evidence.history.calls, list[str]()
     for sample in found.samples:
         last = calls[sample.spans[-1].call]

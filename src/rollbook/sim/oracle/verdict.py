@@ -9,14 +9,14 @@ from rollbook.sim.world import World
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:
     """With `count_known_bugs`, those that the README lists show in the counts and do not end the run."""
-    history, known_bugs = world.history, list[Violation]()
+    history, shape, known_bugs = world.history, world.shape, list[Violation]()
     try:
         lives.place(history, world.logs)
         rewinds.check_rewinds(history)
         for pause in history.pauses.values():
             checkpoints.check_totals(pause)
         for view in lives.views(history):
-            evidence = Evidence(view, world.shape.clock_skew, calm=world.shape.weather == "calm")
+            evidence = Evidence(view, shape.clock_skew, calm=shape.weather == "calm", shards=shape.shards)
             _check(evidence, world.counts)
             known_bugs += evidence.known_bugs
         if known_bugs and not count_known_bugs:
