@@ -22,6 +22,10 @@ QUIET |= {"changes_hosts": False, "spares": 0, "move_bytes_per_s": 1e9, "keepers
 QUIET |= {"long_turns": False}
 
 
+class KnownBug(AssertionError):
+    """The very failure that a test is expected to have."""
+
+
 def perform(script, seed, plant=None, **shape):
     """Returns the failure, if any. The seed still draws latencies, clocks and buffer sizes."""
     world = World(seed, tracing=False)
