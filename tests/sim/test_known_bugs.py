@@ -7,14 +7,9 @@ import pytest
 
 from rollbook.protocol.ports import Presence
 from rollbook.sim.history import NEVER, Prompt, Start
-from tests.sim.stage import perform
+from tests.sim.stage import KnownBug, perform
 from tests.sim.test_rolling import committed, opened, state_of_hold
 from tests.sim.test_storage_scripts import checkpoint
-
-
-class KnownBug(AssertionError):
-    pass
-
 
 KNOWN = pytest.mark.xfail(raises=KnownBug, strict=True, reason="The other run looks the same to the ledger.")
 
