@@ -35,7 +35,7 @@ class Fleet(Prompter):
         self._connections: list[Connection] = []
 
     def fill(self) -> None:
-        while len(self.agents) < self._world.shape.agents:
+        while not self._restoring and len(self.agents) < self._world.shape.agents:
             task = self.first_prompt()
             self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
 

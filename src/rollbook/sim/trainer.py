@@ -257,7 +257,7 @@ class Trainer:
             share = world.random.choice((0.3, 1))
             word.used = tuple(call for call in sandbox.used if world.chance(share))
         await requests.say(word)
-        if word.refusal in ("latest_unclear", "unknown_call"):
+        if word.refusal in ("latest_unknown", "unknown_call"):
             await requests.say(replace(bare, asked_at=world.now))
 
     async def _manage_rollouts(self) -> None:
