@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 from rollbook.core.cluster.placement import keeper_name
-from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.fates import Ruling
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Start
@@ -59,9 +59,7 @@ async def a_rollout_is_abandoned_while_its_reply_is_held(stage):
 def test_a_reply_that_outlasts_the_trainers_word_in_a_hold_is_noticed():
     run = partial(perform, a_rollout_is_abandoned_while_its_reply_is_held, 1, pause_limit_s=28)
     assert run() is None
-    spared = Plant(
-        Decision._declare, "self._evict(call, cause)", "book.is_held(rollout) or self._evict(call, cause)"
-    )
+    spared = Plant(Ruling.abandon, "self.evict(", "self.book.is_held(call.rollout) or self.evict(")
     assert run(spared).check == "abandoned"
 
 
