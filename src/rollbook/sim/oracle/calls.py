@@ -125,8 +125,8 @@ def _check_history(evidence: Evidence, exchange: Exchange) -> None:
     prompt, timeline = exchange.prompt, exchange.timeline
     named, rows = [*prompt.by_id, *filter(None, [prompt.part])], evidence.inherited(timeline) or {}
     if exchange.error == "discarded_history":
-        shown = filter(None, (prompt.parent, *named))
-        owed = any(call in rows and rows[call].held for call in named)
+        shown = list(filter(None, (prompt.parent, *named)))
+        owed = any(call in rows and rows[call].held for call in (shown if exchange.stale else named))
         if not owed and all(evidence.surely_has(call, timeline, NEVER) for call in shown):
             raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
     for call in prompt.by_id if exchange.call else ():

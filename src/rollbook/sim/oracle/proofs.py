@@ -55,13 +55,15 @@ class Proofs:
 
         One that is no true copy takes over with its first row, or once the trainer names its last call.
         """
-        had = set[str]()
+        had, copied = set[str](), False
         for life in self.lives:
-            had |= life.used | set(life.birth.used if life.birth else ())
+            if not copied:
+                had |= life.used | set(life.birth.used if life.birth else ())
             named = (ending := self.ending()) and ending.timeline == life.moment.timeline and ending.ack
             heard = any(each.call in self._parents and not each.replay for each in life.sure)
-            if life.birth and (life.birth.true_copy or named or heard):
+            if life.birth and (named or heard):
                 break
+            copied = bool(life.birth and life.birth.true_copy)
         return had
 
     def offered(self, call: str) -> set[str]:
