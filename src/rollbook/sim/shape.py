@@ -36,7 +36,7 @@ PROVING_HABITS = (
     *("tools", "long_replies", "windows", "opaque", "names_parents", "discards", "gives_up", "side_calls"),
     *("token", "plain_keys", "memory_images", "survivors", "latest", "used", "one_agent", "trains_unproven"),
 )
-REWINDING_HABITS = ("serves_old_keys", "late_rewinds")
+REWINDING_HABITS = ("serves_old_keys", "late_rewinds", "relapses")
 ROLLING_HABITS = ("late_snapshots", "hasty_commits")
 
 

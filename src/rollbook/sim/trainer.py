@@ -85,7 +85,7 @@ class Trainer:
             restorable = [epoch for epoch in self._snapshots if world.history.pauses[epoch] in kept]
             if restorable and world.chance(0.3):
                 await self._requests.read_checkpoint(world.history.pauses[world.random.choice(restorable)])
-            if restorable and world.tends("restore", 0.3):
+            if restorable and world.tends("restore", 0.7 if "relapses" in world.habits else 0.3):
                 await self._restore(restorable[-1] if world.chance(0.7) else world.random.choice(restorable))
             if restorable and world.tends("archives", 0.5):
                 await self._archives.save(world.history.pauses[restorable[-1]])
