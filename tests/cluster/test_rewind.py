@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -172,6 +173,33 @@ def test_a_send_to_a_dead_sandbox_settles_first_and_leaves_no_doubt(scene, book)
     assert agent.rollout not in {each.rollout for each in book.checkpoint_unconfirmed(later.name)}
 
 
+def test_a_reply_that_is_still_being_read_puts_it_off(scene, book):
+    agent, checkpoint = scene.agent(), scene.checkpoint().take()
+    exchange, call = agent.being_sent()
+    with ThreadPoolExecutor() as threads:
+        asking = threads.submit(ask_once, checkpoint, body := request(book, agent, checkpoint))
+        while wait([asking], timeout=1).not_done:
+            exchange.read_what_has_come()
+    assert asking.result().error == (503, "sending") and agent.fates() == {call: "open"}
+    exchange.reset()
+    assert state(ask_once(checkpoint, body)) == ("restarted", 2)
+
+
+def test_a_discarded_reply_is_refused_by_its_id_and_by_its_tokens(scene, book):
+    agent, checkpoint = scene.agent(), scene.checkpoint().take()
+
+    def ask(path, **body):
+        url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1/{path}"
+        return fetch("POST", url, {"model": "stub", **body}, bearer(scene.cluster.token))
+
+    response, prompt = ask("responses", input="Hello").id, [*range(1000, 1020)]
+    (choice,) = ask("completions", prompt=prompt, return_token_ids=True).ok()["choices"]
+    rewind(book, agent, checkpoint)
+    assert ask("responses", input="Go on.", previous_response_id=response).error == DISCARDED
+    assert ask("completions", prompt=[*prompt, *choice["token_ids"], 1000]).error == DISCARDED
+    assert agent.ask({"Rollbook-Parent": response}).error == DISCARDED
+
+
 def test_earlier_keys_are_refused_and_the_token_is_not(scene, book):
     agent, checkpoint = scene.agent(), scene.checkpoint().take()
     old = [book.key(agent.rollout), rewind(book, agent, checkpoint).key]
@@ -285,10 +313,12 @@ def test_checkpoints_on_both_sides_restore_exactly_what_they_hold(scene, book, t
     lost, earlier = dead.turn(), scene.checkpoint().take()
     (archive := tmp_path / "archive").mkdir()
     book.save(earlier.name, archive)
+    samples = scene.cluster.get(f"{earlier.path}/samples")
     rewind(book, dead, target)
     book.delete_checkpoint(target.name)
     new, later = agent.turn(), scene.checkpoint().take()
     book.save(later.name, archive)
+    assert lost.encode() in samples.body == scene.cluster.get(f"{earlier.path}/samples").body
     sides = (earlier, lost, dead, agent), (later, new, agent, dead)
 
     for checkpoint, second, right, wrong in sides:
