@@ -53,7 +53,7 @@ def test_the_retry_is_a_new_call_of_the_next_epoch_with_the_same_tokens(scene, f
     agent.let_generate()
     new = agent.take(answer := retry.answer())
     assert agent.generated == 2
-    last = agent.turn()
+    agent.ack(last := agent.turn())
 
     rows = agent.rows("?include=reply,tokens")
     assert [rows[call]["fate"] for call in (old, new)] == ["abandoned", "delivered"]
@@ -90,7 +90,7 @@ def test_a_prompt_of_token_ids_adopts_too(scene, route):
     checkpoint.commit().ok()
     adopted = loop.take(loop.delivered(RETRY))
     assert loop.generated == 2
-    last = loop.take(loop.delivered())
+    loop.ack(last := loop.take(loop.delivered()))
     [sample] = Rollbook.from_dir(scene.cluster.dir).samples(loop.rollout)
     assert (sample.calls, sample.token_ids.tolist()) == ([first, adopted, last], loop.ids[:-2])
 

@@ -34,7 +34,8 @@ def test_rows_hold_what_the_model_generated(scene):
     for answer in answers:
         row, generation = rows[answer.id], scene.upstream.generations[answer.message["content"]]
         assert row["rollout"] == agent.rollout
-        assert row["reply"] == answer.message
+        unmarked = [call | {"id": call["id"][:-10]} for call in answer.message["tool_calls"]]
+        assert row["reply"] == answer.message | {"tool_calls": unmarked}
         assert row["reply"]["tool_calls"] == generation.message["tool_calls"]
         assert row["prompt_token_ids"] == generation.prompt_token_ids
         assert (row["token_ids"], row["logprobs"]) == (generation.token_ids, generation.logprobs)

@@ -17,7 +17,7 @@ def with_result(agent, text, task=None):
     return other
 
 
-def test_a_fork_that_reports_is_trained_on_and_an_old_agent_that_prunes_is_not(scene):
+def test_neither_an_old_agent_that_prunes_nor_an_unacked_report_is_trained_on(scene):
     agent = scene.agent(tools=TOOLS)
     first = agent.turn(stub={"tool_calls": 1})
     scene.checkpoint().take().restore().ok()
@@ -25,6 +25,8 @@ def test_a_fork_that_reports_is_trained_on_and_an_old_agent_that_prunes_is_not(s
     report = with_result(agent, "You are the fork.").delivered(stub={"text": "The bug is in the parser."})
     last = with_result(agent, f"<report>{report.message['content']}</report>", "(omitted)").turn()
     scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish", last_call=last).ok()
+    assert trained(agent) == {first, last}
+    agent.ack(report.id)
     assert trained(agent) == {first, report.id, last}
 
 
@@ -41,7 +43,7 @@ def test_a_command_that_lost_its_cd_is_linked_and_starts_a_sample_of_the_tokens_
     agent.messages[1]["tool_calls"][0]["function"]["arguments"] = '{"command": "ls"}'
     assert agent.link(second := agent.turn()) == ("verified", first)
     rows = agent.rows("?include=tokens")
-    assert [sample.token_ids for sample in samples(agent)] == [
+    assert [sample.token_ids for sample in samples(agent.ack_all())] == [
         rows[call]["prompt_token_ids"] + rows[call]["token_ids"] for call in (first, second)
     ]
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from rollbook import RequestRejected, Rollbook
+from rollbook import CheckpointRefused, RequestRejected, Rollbook
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, running_cluster
 from tests.support.waiting import until
 
@@ -120,18 +120,22 @@ def test_the_command_deletes_by_name_from_stdin_and_by_count(scene):
 
 def test_a_checkpoint_that_the_archive_lacks_is_kept_unless_forced(tmp_path):
     archive = tmp_path / "archive"
-    archive.write_text("A file is in the way.")
+    archive.mkdir()
     with running_cluster(tmp_path / "run", hosts=1, workers=1, options=["--archive", archive]) as cluster:
         book = Rollbook.from_dir(cluster.dir)
+        book.resume()
+        archive.rename(tmp_path / "aside")
+        archive.write_text("A file is in the way.")
         take(book, "a", "b", "c")
         assert outcomes(book.keep_last(1)) == {"a": "not_saved", "b": "not_saved"}
         book.delete_checkpoint("a", force=True)
         archive.unlink()
         until(lambda: outcomes(book.keep_last(1)) == {"b": "deleted"}, "the save of b")
 
-        # The archive keeps the first b, so it will never take this one.
-        take(book, "b", "d", "e")
+        # The archive keeps the first b, so it could never take another.
+        with pytest.raises(CheckpointRefused, match="name_taken"):
+            take(book, "b")
+        take(book, "d", "e")
         until(lambda: outcomes(book.delete_checkpoints(["d"])) == {"d": "deleted"}, "the save of d")
-        assert outcomes(book.keep_last(1)) == {"c": "deleted", "b": "not_saved"}
-        book.delete_checkpoint("b", force=True)
+        assert outcomes(book.keep_last(1)) == {"c": "deleted", "b": "deleted"}  # The refused attempt.
         assert book.load("b").epoch < book.get_checkpoint("e").epoch

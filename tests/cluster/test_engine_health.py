@@ -63,7 +63,7 @@ def test_a_hung_server_is_reported_loses_its_waiting_call_and_gets_its_rollout_b
 
         home.frozen = False
         until(lambda: health()[home.url] == "ok", "the server to recover")
-        agent.turn(at=other)
+        agent.ack(agent.turn(at=other))
         assert (home.calls, spare.calls) == (3, 1)
         *samples, _ = map(json.loads, cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines())
         assert [span["restarts"] for sample in samples for span in sample["spans"]] == [0, 1, 0]

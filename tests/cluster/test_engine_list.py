@@ -51,7 +51,7 @@ def test_the_list_changes_under_a_call_and_lasts_until_the_configuration_changes
             assert book.set_engines([f"{with_login}/", with_login], request_id="first").upstreams == [new.url]
             assert calls_after_a_turn_on_each_worker(cluster) == [1, 2, 0]
             old.slow = False
-            agent.take(under_way.answer())
+            agent.ack(agent.take(under_way.answer()))
             assert [span.restarts for span in book.samples(agent.rollout)[0].spans] == [0]
 
             command = [ROLLBOOK, "engine", "set", edited.url, new.url, "--dir", cluster.dir, "--json"]

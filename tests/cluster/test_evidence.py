@@ -40,7 +40,7 @@ def test_an_agent_that_reruns_its_tool_after_a_restore_is_trained_on_one_branch(
     restored.messages[-1] = {"role": "user", "content": "Go on. That took 0.43 s."}
     last = restored.turn()
     agent.tell("finish", last_call=last).ok()
-    assert samples(agent) == ({first: "quoted", last: "acked"}, {unseen: "left_behind"})
+    assert samples(agent) == ({first: "quoted", last: "acked"}, {unseen: "unproven"})
 
 
 @pytest.mark.parametrize("action", ["finish", "cancel"])
@@ -82,7 +82,8 @@ def test_an_agent_that_had_an_unconfirmed_reply_goes_on_after_a_restore(scene, o
     agent.messages += [reply, {"role": "user", "content": "Go on."}]
     child = agent.turn(stub={})
     assert agent.link(child) == ("verified", call)
-    assert samples(agent) == ({call: "quoted", child: "socket"}, {})
+    agent.ack(child)
+    assert samples(agent) == ({call: "quoted", child: "acked"}, {})
 
 
 def test_a_lost_workers_doubt_can_be_kept(own_scene):
@@ -210,7 +211,7 @@ def test_best_of_eight_with_the_sdk_gets_eight_replies_when_every_first_try_fail
         assert len(failed) == len({reply.result().id for reply in replies}) == 8
 
 
-def test_a_restore_trains_on_no_reply_that_a_held_one_superseded(scene):
+def test_neither_an_unread_reply_nor_its_held_repeat_is_trained_on(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
     unread = agent.delivered().id
     [again] = checkpoint.hold(agent)
@@ -223,9 +224,9 @@ def test_a_restore_trains_on_no_reply_that_a_held_one_superseded(scene):
         own = (each for each in lines if each["rollout"] == agent.rollout)
         return [span["call"] for sample in own for span in sample["spans"] if span["trained"]]
 
-    assert trained(f"{checkpoint.path}/samples") == [held]
+    assert trained(f"{checkpoint.path}/samples") == []
     checkpoint.restore().ok()
     assert trained("/v1/samples") == []
-    assert samples(agent) == ({}, {unread: "superseded", held: "owed"})
+    assert samples(agent) == ({}, {unread: "unproven", held: "owed"})
     agent.tell("finish").ok()
-    assert samples(agent) == ({}, {unread: "superseded", held: "abandoned"})
+    assert samples(agent) == ({}, {unread: "unproven", held: "abandoned"})

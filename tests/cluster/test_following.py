@@ -38,6 +38,7 @@ def test_samples_are_arrays_that_carry_their_weight_versions(scene):
         assert book.set_weights(version) == str(version)
         agent.turn()
         made.append(scene.upstream.generations[agent.messages[-2]["content"]])
+    agent.ack_all()
     [sample] = book.samples(agent.rollout)
     assert [a.dtype for a in (sample.token_ids, sample.loss_mask, sample.logprobs)] == [
         np.int64,

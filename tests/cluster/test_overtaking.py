@@ -200,6 +200,7 @@ def test_a_stale_first_try_with_no_key_and_no_count_is_a_second_sample(scene, eq
     if equal_replies:
         assert agent.link(child) == ("unresolved", "ambiguous")
     else:
+        agent.ack(child)
         assert (agent.link(child), trained(agent)) == (("verified", retry.id), {retry.id, child})
 
 

@@ -83,7 +83,8 @@ def test_proof_that_comes_in_a_hold_counts_only_if_that_hold_lapses(scene):
     roll = Roll(scene)
     roll.hold(*agents)
     acked.tell("ack", call=firsts[1]).ok()
-    left, going_on = lapses.generating(), quotes.generating()
+    present = f"/t/{scene.cluster.status()['timeline']}"
+    left, going_on = lapses.generating(prefix=present), quotes.generating(prefix=present)
     left.close()
     lapses.wait_for_fates("delivered", "abandoned")
     roll.release(lapses, ok=False)
@@ -94,9 +95,9 @@ def test_proof_that_comes_in_a_hold_counts_only_if_that_hold_lapses(scene):
     def proofs(path):
         *samples, _ = map(json.loads, scene.cluster.get(path).body.splitlines())
         spans = [span for sample in samples for span in sample["spans"]]
-        return [next(span["proof"] for span in spans if span["call"] == call) for call in firsts]
+        return [next((span["proof"] for span in spans if span["call"] == call), None) for call in firsts]
 
-    assert proofs(f"{roll.path}/samples") == ["socket", "socket", "quoted"]
+    assert proofs(f"{roll.path}/samples") == [None, None, "quoted"]
     assert proofs("/v1/samples") == ["quoted", "acked", "quoted"]
     going_on.close()
 

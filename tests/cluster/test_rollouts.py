@@ -20,10 +20,11 @@ def test_abandon_drops_unsent_calls_and_the_rollout_goes_on(scene):
 @pytest.mark.parametrize(("action", "state"), [("cancel", "cancelled"), ("finish", "finished")])
 def test_an_ended_rollout_takes_no_more_calls_on_any_worker(scene, action, state):
     agent = scene.agent()
-    agent.turn()
+    call = agent.turn()
     exchange = agent.generating()
     for _ in range(2):
-        assert agent.tell(action).ok() == {"rollout": agent.rollout, "state": state}
+        ended = agent.tell(action, last_call=call).ok()
+        assert ended == {"rollout": agent.rollout, "state": state, "replies": 1, "unproven": 0}
     assert exchange.answer().status == 410
     assert {agent.ask(at=worker).status for worker in scene.cluster.workers} == {410}
     agent.wait_for_fates("delivered", "abandoned")

@@ -1,11 +1,9 @@
 """Samples over HTTP, token for token against what the model generated."""
 
 import json
-import time
 
 import pytest
 
-from rollbook.protocol import timing
 from tests.support.scene import RETRY
 
 
@@ -51,7 +49,7 @@ def reasons(agent):
 def test_a_finished_rollout_is_one_sample_with_its_reward(scene):
     agent = scene.agent()
     calls = [agent.take(agent.ask()) for _ in range(4)]
-    agent.tell("finish", metadata={"reward": 0.5}).ok()
+    agent.tell("finish", last_call=calls[-1], metadata={"reward": 0.5}).ok()
     [sample], end = samples(agent)
     assert sample["calls"] == calls
     assert sample["split"] == {"reason": "root", "call": calls[0]}
@@ -70,6 +68,7 @@ def test_a_fork_trains_on_its_shared_turns_once(scene):
     twin = agent.snapshot()
     twin.messages[-1] = {"role": "user", "content": "Try another way."}
     left, right = agent.turn(), twin.turn()
+    agent.ack(left, right)
     found, end = samples(agent)
     assert [[(span["call"], span["trained"]) for span in sample["spans"]] for sample in found] == [
         [(first, True), (left, True)],
@@ -83,6 +82,7 @@ def test_dropped_reasoning_splits_the_rollout_and_loses_no_token(scene):
     for _ in range(3):
         calls.append(agent.turn())
         agent.messages[-2] = {"role": "assistant", "content": agent.messages[-2]["content"]}
+    agent.ack(calls[-1])
     found, end = samples(agent)
     assert [sample["calls"] for sample in found] == [[call] for call in calls]
     assert end["split_counts"] == {"root": 1, "reasoning_dropped": 2}
@@ -93,7 +93,7 @@ def test_reasoning_dropped_from_older_turns_names_the_first_of_them(scene):
     agent = scene.agent(stub={"reasoning": True})
     first, second = agent.turn(), agent.turn()
     agent.messages = [{"role": turn["role"], "content": turn["content"]} for turn in agent.messages]
-    third = agent.turn()
+    agent.ack(third := agent.turn())
     found, _ = samples(agent)
     assert [sample["calls"] for sample in found] == [[first, second], [third]]
     split = found[1]["split"]
@@ -105,6 +105,7 @@ def test_a_sub_agent_on_the_same_url_does_not_split_its_parent(scene):
     helper = agent.snapshot()
     helper.messages = [{"role": "user", "content": "Find the config file."}]
     calls = [each.turn() for each in (agent, helper, agent, helper, agent)]
+    agent.ack(*calls[-2:])
     assert runs(agent) == sorted([calls[0::2], calls[1::2]])
 
 
@@ -113,18 +114,19 @@ def test_compaction_starts_a_sample_and_keeps_the_one_before(scene):
     before = [agent.turn(), agent.turn()]
     agent.messages = [{"role": "user", "content": "Summary: the test still fails."}, *agent.messages[-2:]]
     after = [agent.turn(), agent.turn()]
+    agent.ack(before[-1], after[-1])
     found, end = samples(agent)
     assert [sample["calls"] for sample in found] == [before, after]
     assert end["split_counts"] == {"root": 1, "unresolved": 1}
     assert found[1]["split"]["detail"] == agent.link(after[0])[1]
 
 
-def test_a_reply_that_the_harness_discards_is_still_trained_on(scene):
+def test_a_reply_that_the_harness_discards_is_not_trained_on(scene):
     agent = scene.agent()
     first, discarded = agent.turn(), agent.delivered().id
     agent.messages.append({"role": "user", "content": "That was not a valid command."})
-    corrected = agent.turn()
-    assert runs(agent) == sorted([[first, discarded], [first, corrected]])
+    agent.ack(corrected := agent.turn())
+    assert (runs(agent), reasons(agent)) == ([[first, corrected]], {discarded: "unproven"})
 
 
 def test_retries_leave_no_dead_branch(scene):
@@ -135,7 +137,7 @@ def test_retries_leave_no_dead_branch(scene):
     agent.wait_for_fates("delivered", "abandoned", "open")
     agent.let_generate()
     unused, second = retry.answer().id, agent.turn()
-    third = agent.turn()
+    agent.ack(third := agent.turn())
     assert runs(agent) == [[first, second, third]]
     left_out = samples(agent)[1]["left_out"]
     assert [(each["reason"], each["detail"]) for each in left_out] == [
@@ -145,23 +147,14 @@ def test_retries_leave_no_dead_branch(scene):
     assert left_out[1]["call"] == unused
 
 
-def test_of_equal_requests_the_last_delivered_counts_until_one_is_acked(scene):
+def test_of_equal_requests_none_counts_until_one_is_acked(scene):
     agent = scene.agent()
     early, late = agent.delivered().id, agent.delivered().id
-    assert (runs(agent), reasons(agent)) == ([[late]], {early: "superseded"})
+    assert (runs(agent), reasons(agent)) == ([], {early: "unproven", late: "unproven"})
     agent.tell("ack", call=early).ok()
     assert (runs(agent), reasons(agent)) == ([[early]], {late: "superseded"})
     agent.tell("ack", call=late).ok()
     assert runs(agent) == sorted([[early], [late]])
-
-
-def test_delivery_decides_and_not_arrival(scene):
-    agent = scene.agent()
-    slow, arrived_first = agent.being_sent()
-    arrived_last = agent.delivered().id
-    time.sleep(4 * timing.DELAYED_ACK)  # Any sooner, and the reply might only have been acknowledged late.
-    assert slow.answer().id == arrived_first
-    assert (runs(agent), reasons(agent)) == ([[arrived_first]], {arrived_last: "superseded"})
 
 
 @pytest.mark.parametrize("quoted", [True, False])
@@ -170,10 +163,10 @@ def test_a_restore_gives_the_checkpoints_samples_whatever_came_later(scene, quot
     early, late = agent.delivered(), agent.delivered()
     agent.take(early)
     if quoted:  # By a call that is carried, so that the checkpoint has the quote but not the child.
-        agent.generating()
+        agent.generating(prefix=f"/t/{scene.cluster.status()['timeline']}")
     checkpoint.take()
     then, _ = listing(scene, f"{checkpoint.path}/samples")
-    assert [sample["calls"] for sample in then] == [[early.id if quoted else late.id]]
+    assert [sample["calls"] for sample in then] == ([[early.id]] if quoted else [])
 
     agent.let_generate()
     agent.turn()
@@ -185,14 +178,15 @@ def test_a_restore_gives_the_checkpoints_samples_whatever_came_later(scene, quot
 
 def test_an_owed_call_is_omitted_until_it_is_replayed(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
-    first = agent.turn()
+    agent.ack(first := agent.turn())
     [exchange] = checkpoint.hold(agent)
     checkpoint.commit().ok()
     held = exchange.answer().id
-    assert [sample["calls"] for sample in listing(scene, f"{checkpoint.path}/samples")[0]] == [[first, held]]
+    assert [sample["calls"] for sample in listing(scene, f"{checkpoint.path}/samples")[0]] == [[first]]
     checkpoint.restore().ok()
     assert (runs(agent), reasons(agent)) == ([[first]], {held: "owed"})
     assert agent.turn() == held
+    agent.ack(held)
     assert runs(agent) == [[first, held]]
 
 

@@ -60,7 +60,7 @@ def test_a_loop_gives_one_sample_of_its_own_tokens(scene, route):
         logprobs += [*loop.read(answer)[2], 0, 0]
         calls.append(loop.take(answer))
     assert [loop.link(call) for call in calls] == [("root", None), *(("verified", c) for c in calls[:-1])]
-    [sample] = samples(loop)
+    [sample] = samples(loop.ack_all())
     assert (sample.calls, sample.token_ids, sample.logprobs) == (calls, loop.ids[:-2], logprobs[:-2])
     assert sample.loss_mask == [int(value < 0) for value in logprobs[:-2]]
     assert loop.rows("?include=reply")[calls[0]]["reply"]["content"]
@@ -121,7 +121,7 @@ def test_token_ids_go_on_from_a_chat_call_and_from_the_other_route(scene):
     second = loop.turn()
     loop.route = "v1/completions"
     third = loop.turn()
-    assert [sample.calls for sample in samples(loop)] == [[chat["id"], second, third]]
+    assert [sample.calls for sample in samples(loop.ack_all())] == [[chat["id"], second, third]]
     loop.route = "v1/responses"
     refused = loop.ask(input="Go on.", previous_response_id=third)
     assert refused.status == 400 and b"token ids" in refused.body

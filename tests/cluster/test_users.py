@@ -44,7 +44,7 @@ def test_the_openai_sdk_runs_a_tool_loop_as_one_verified_chain(scene, book, styl
             message = choice.message
             generated = scene.upstream.generations[message.content].message
             assert choice.finish_reason == "tool_calls"
-            assert [(call.id, call.function.arguments) for call in message.tool_calls] == [
+            assert [(call.id[:-10], call.function.arguments) for call in message.tool_calls] == [
                 (call["id"], call["function"]["arguments"]) for call in generated["tool_calls"]
             ]
             agent.messages.append(message if style == "plain" else message.model_dump())
@@ -120,10 +120,11 @@ def test_the_client_keeps_a_doubt_apart_until_it_is_named_as_the_last_call(scene
     assert (listed.last_call, listed.unconfirmed) == (first, [doubted])
 
     book.restore(name)
+    agent.ack(first)
     assert [sample.calls for sample in book.samples(agent.rollout)] == [[first]]
     book.cancel(agent.rollout, last_call=doubted)
     proofs = {span.call: span.proof for sample in book.samples(agent.rollout) for span in sample.spans}
-    assert proofs == {first: "quoted", doubted: "acked"}
+    assert proofs == {first: "acked", doubted: "acked"}
 
 
 def test_a_harness_ends_no_restored_rollout_until_it_enters_the_new_timeline(scene, book):

@@ -29,7 +29,7 @@ def test_each_branch_has_its_own_and_those_that_it_shares(scene):
     show(agent, CAT, DOG)
     fork = agent.snapshot()
     show(agent, CAT), agent.turn(), show(fork, "https://example.com/\ud83d.png")
-    found = {len(each.calls): each for each in samples(agent)}
+    found = {len(each.calls): each for each in samples(agent.ack_all())}
     assert found[4].media == [picture(CAT), picture(DOG), picture(CAT)]
     assert found[3].media == [picture(CAT), picture(DOG), picture("https://example.com/\ufffd.png")]
     assert [span["media"] for span in found[4].spans] == [False, True, True, True]
@@ -40,7 +40,7 @@ def test_a_pruned_history_has_only_what_is_left(scene):
     show(agent, CAT)
     agent.messages[0] = user("[An image was here.]")
     show(agent, DOG)
-    assert [each.media for each in samples(agent)] == [[picture(CAT)], [picture(DOG)]]
+    assert [each.media for each in samples(agent.ack_all())] == [[picture(CAT)], [picture(DOG)]]
 
 
 def test_those_of_other_dialects_and_of_tools(scene):
@@ -51,7 +51,7 @@ def test_those_of_other_dialects_and_of_tools(scene):
     first = call(agent, "messages", messages=[user("Go."), assistant([used]), user([result])]).ok()
     shown = user([{"type": "input_image", "image_url": DOG}])
     call(agent, "responses", previous_response_id=first["id"], input=[shown]).ok()
-    assert [each.media for each in samples(agent)] == [[picture(CAT), picture(DOG)]]
+    assert [each.media for each in samples(agent.ack_all())] == [[picture(CAT), picture(DOG)]]
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "jsonl"])

@@ -31,7 +31,10 @@ def scene(scene_with):
 def test_the_engine_gets_them_and_the_span_says_so(scene, path, body):
     agent = scene.agent(model="claude-haiku", seed=3)
     call(agent, path, **body).ok()
-    [sent], [[span]] = scene.upstream.requests[agent.rollout], [each.spans for each in samples(agent)]
+    [sent], [[span]] = (
+        scene.upstream.requests[agent.rollout],
+        [each.spans for each in samples(agent.ack_all())],
+    )
     assert (span["model"], span["sampling"]) == ("policy", PINNED | {"seed": 3})
     assert {key: sent.get(key) for key in ("model", *PINNED)} == {"model": "policy", **PINNED}
     assert not sent.keys() & {"top_p", "top_k", "max_completion_tokens"}
@@ -48,7 +51,7 @@ def test_so_it_does_for_a_prompt_of_token_ids(scene, path, body):
     agent = scene.agent()
     url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/{path}"
     fetch("POST", url, body, bearer(scene.cluster.token)).ok()
-    [[span]], sent = [each.spans for each in samples(agent)], scene.upstream.requests[None][-1]
+    [[span]], sent = [each.spans for each in samples(agent.ack_all())], scene.upstream.requests[None][-1]
     for seen in sent, span["sampling"] | {"model": span["model"]}:
         assert [seen.get(key) for key in ("model", "top_p", *PINNED)] == ["policy", None, *PINNED.values()]
 

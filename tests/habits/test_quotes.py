@@ -31,7 +31,7 @@ def test_a_prefill_on_every_turn_is_one_sample_that_trains_on_no_prefill(scene):
         go_on(agent, "{" + reply["content"][0]["text"])
         calls.append(reply["id"])
     assert [agent.link(each) for each in calls[1:]] == [("verified", each) for each in calls[:2]]
-    [sample] = samples(agent)
+    [sample] = samples(agent.ack_all())
     trained = "".join(chr(id) for id, mask in zip(sample.token_ids, sample.loss_mask, strict=True) if mask)
     assert trained == "0}\x031}\x032}\x03"
 
@@ -47,7 +47,7 @@ def test_the_history_and_the_images_are_whole_after_a_prefill_and_after_a_cut_re
     assert [agent.link(each.id) for each in (rest, last)] == [("verified", cut.id), ("verified", rest.id)]
     after = call(agent, "responses", previous_response_id=last.id, input="Done?").ok()
     assert agent.link(after["id"]) == ("verified", last.id)
-    assert samples(agent)[-1].media == [picture(CAT), picture(DOG)]
+    assert samples(agent.ack_all())[-1].media == [picture(CAT), picture(DOG)]
 
 
 @pytest.mark.parametrize("start", ["", "{"])
@@ -88,7 +88,7 @@ def test_a_stop_string_may_be_put_back(scene, name, echo, count):
     first = agent.delivered()
     go_on(agent, echo)
     assert agent.link(agent.delivered().id) == ("verified", first.id)
-    assert len(samples(agent)) == count
+    assert len(samples(agent.ack_all())) == count
 
 
 def test_so_it_may_in_a_rollout_of_many_calls(scene):
@@ -96,7 +96,7 @@ def test_so_it_may_in_a_rollout_of_many_calls(scene):
     for _ in range(SCANNED_CALLS + 3):
         agent.ask().ok()
         go_on(agent, "<act>ls</act>")
-    assert [len(sample.calls) for sample in samples(agent)] == [SCANNED_CALLS + 3]
+    assert [len(sample.calls) for sample in samples(agent.ack_all())] == [SCANNED_CALLS + 3]
 
 
 @pytest.mark.parametrize("said, echo", [("<act>ls", "<act>ls</act>"), (STOP["say"], "<act>ls</run>")])
@@ -120,7 +120,7 @@ def test_items_of_every_kind_are_looked_up_over_several_turns(scene):
     for _ in range(3):
         items += *references(call(agent, "responses", input=items).ok()), *results
     assert last_sent(agent)[1] == last_sent(agent)[4] == assistant("") | said
-    assert [len(sample.calls) for sample in samples(agent)] == [3]
+    assert [len(sample.calls) for sample in samples(agent.ack_all())] == [3]
 
 
 def test_a_reference_tells_equal_replies_apart_and_outlasts_a_changed_history(scene):

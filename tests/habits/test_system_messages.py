@@ -31,7 +31,7 @@ def test_instructions_and_a_developer_message_become_one(picky):
     first = call(agent, "responses", instructions="Fix it.", input=[rule, user("Go.")]).ok()
     call(agent, "responses", instructions="Fix it.", previous_response_id=first["id"], input="More.").ok()
     assert sent(agent)[0] == [system("Fix it.\n\nNo network."), user("Go.")]
-    assert [len(sample.calls) for sample in samples(agent)] == [2]
+    assert [len(sample.calls) for sample in samples(agent.ack_all())] == [2]
 
 
 def test_a_later_one_stays_in_its_place_and_the_rollout_stays_one_sample(picky):
@@ -46,7 +46,7 @@ def test_a_later_one_stays_in_its_place_and_the_rollout_stays_one_sample(picky):
         assistant("Fine."),
         user("Go on.\n\nIt is turn 1."),
     ]
-    assert [len(sample.calls) for sample in samples(agent)] == [4]
+    assert [len(sample.calls) for sample in samples(agent.ack_all())] == [4]
 
 
 def test_a_template_that_takes_them_gets_them_even_after_another_refusal(scene):

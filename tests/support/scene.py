@@ -101,6 +101,15 @@ class Agent:
     def tell(self, action, **body):
         return self.cluster.post(f"/v1/rollouts/{self.rollout}/{action}", **body)
 
+    def ack(self, *calls):
+        for call in calls:
+            self.tell("ack", call=call).ok()
+
+    def ack_all(self):
+        """For a test whose agent used every reply, and that is not about proofs."""
+        self.ack(*self.rows())
+        return self
+
     def rows(self, query=""):
         return {
             row["id"]: row for row in self.cluster.get(f"/v1/rollouts/{self.rollout}/calls{query}").rows()

@@ -31,7 +31,8 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
             replies.setdefault(step("assistant", chain), []).append(call)
     known = {own for call in others for own in split_steps(call.steps)}.union(replies)
     turn = next((at for at, own in enumerate(steps) if own not in known), len(steps) - 1)
-    if (heads := replies.get(steps[turn - 1])) and turn and not any(call.has_child for call in heads):
+    parents = {call.parent.id for call in branch.calls.values()}
+    if (heads := replies.get(steps[turn - 1])) and turn and not any(call.id in parents for call in heads):
         # No call goes on from that reply, so what follows is merely new, up to the next assistant turn.
         turn = next(at for at in range(turn, len(steps)) if ROLES.get(steps[at][:1]) == "assistant")
     role = ROLES.get(steps[turn][:1], "other")
