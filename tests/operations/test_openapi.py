@@ -113,7 +113,11 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask("POST /v1/rollouts/delete", {"rollouts": [agent.rollout, other.rollout, "absent"]})
     ask(f"DELETE {checkpoint}", query="?dry_run=true")
     ask("POST /v1/checkpoints/delete", {"names": ["step-1"], "dry_run": True})
+    lives = [{"rollout": each.rollout, "life": 1} for each in (agent, other)]
+    epoch = scene.cluster.get("/v1/checkpoints/step-1").ok()["epoch"]
+    ask(f"POST {checkpoint}/rewind", {"timeline": 1, "epoch": epoch, "request_id": "once", "rollouts": lives})
     ask(f"POST {checkpoint}/restore", {"from_timeline": 1})
+    ask("POST /v1/resume", {"timeline": 2, "request_id": "once"})
     with port_block() as port:
         ask("POST /v1/hosts/{host}/add", {"address": "127.0.0.1", "port": port})
         ask("POST /v1/hosts/{host}/drain")

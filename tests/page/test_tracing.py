@@ -33,7 +33,7 @@ def test_a_digest_finds_a_rollout_on_disk_with_one_read_and_its_trail_is_whole()
         shard.ask(BY_DIGEST)
     shard.book.lend(dict(zip(wanted.value.records, decision.rows, strict=True)))
     assert shard.ask(BY_DIGEST) == in_memory and not shard.book.rollouts
-    assert [each.cause for each in in_memory.lives[1].calls[0].trail] == ["cut a", "replay", "cut 1"]
+    assert [each.cause for each in in_memory.call.trail] == ["cut a", "replay", "cut 1"]
 
 
 def test_endless_replays_leave_a_short_trail_with_both_its_ends():
