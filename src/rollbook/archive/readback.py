@@ -36,6 +36,10 @@ class _Reading(NamedTuple):
     def is_sound(self) -> bool:
         return self.task.done() and not self.task.cancelled() and not self.task.exception()
 
+    def is_overruled_by(self, marks: dict[str, Entry]) -> bool:
+        """One that has failed stands, and may have left those marks itself."""
+        return marks != self.marks and (self.is_sound or not self.task.done())
+
 
 def _files_of(read: Part | Manifest) -> Set[str]:
     """Of a manifest, only its metadata."""
@@ -166,8 +170,8 @@ async def read_back(
     reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
     unread = ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
     marks = await _marks(archive, manifest)
-    if key in reader.readings and (afresh or marks != reader.readings[key].marks):
-        if not reader.readings[key].task.done():
+    if (kept := reader.readings.get(key)) and (afresh or kept.is_overruled_by(marks)):
+        if not kept.task.done():
             raise unread
         del reader.readings[key]
     if own := key not in reader.readings:
