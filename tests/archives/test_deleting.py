@@ -97,7 +97,7 @@ def test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on(new_scene, t
     own += [restored.turn(), restored.turn()]
     restored.tell("finish", last_call=own[-1]).ok()
     trained, left_out = samples(restored)
-    assert (set(trained), left_out) == ({first, *own}, dict.fromkeys(stale, "left_behind"))
+    assert (set(trained), left_out) == ({first, *own}, dict.fromkeys(stale, "unproven"))
 
 
 @pytest.mark.xfail(strict=True, reason="A restored harness that adds a turn of its own sends the very same.")

@@ -9,7 +9,7 @@ from rollbook.core.call import (
 )
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES
-from rollbook.core.shard import adoption, receipts, rolling, senders
+from rollbook.core.shard import adoption, receipts, redraws, rolling, senders
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
 from rollbook.core.shard.inference.divergence import explainable
@@ -68,6 +68,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
                 entry.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
             return _OVERTAKEN
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
+        redraws.note_retry(entry, earlier, command)
         entry.evict(
             earlier,
             "retried",
@@ -120,6 +121,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         entry.add(facts.Interrupted(request.rollout, attempt))
     if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
         entry.add(facts.Adopted(request.rollout, attempt, orphan.id))
+    if equal or branch.lost:
+        redraws.inherit(entry, entry.book.branch(request.rollout).calls[attempt], equal, replaces)
+    if command.salt and not branch.salt:
+        entry.add(facts.Salted(request.rollout, command.salt))
     return next_step(entry, request.rollout, attempt)
 
 
@@ -139,7 +144,9 @@ def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
         return commands.Replay(call.stored, life=branch.life)
     unresolved = call.parent if call.parent.link == "unresolved" else None
     adopts = adoption.source(entry.book, call) if call.adoption else None
-    return commands.Generate(basis(entry, call), unresolved, adopts, branch.life)
+    return commands.Generate(
+        basis(entry, call), unresolved, adopts, branch.life, branch.salt, redraws.before(call)
+    )
 
 
 def basis(entry: Ruling, call: Call) -> bytes | None:

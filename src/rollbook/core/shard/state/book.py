@@ -308,6 +308,7 @@ class Book(Lookup):
             rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
             branch.unanswered = saved.unanswered or branch.unanswered
             branch.unkept = saved.unkept or branch.unkept
+            branch.lost = saved.lost or branch.lost
             for asked in (*saved.unkept, *(asked for call in saved.calls for asked in call.asked)):
                 self.summary.ticks = max(self.summary.ticks, asked.tick + 1)
             if saved.without:
@@ -417,6 +418,10 @@ class Book(Lookup):
                         replace(asked[at], epoch=fact.epoch),
                         *asked[at + 1 :],
                     )
+            case facts.Drawn():
+                branch.note_draws(fact)
+            case facts.Salted():
+                branch.salt = fact.salt
             case facts.Rekeyed():
                 branch.rekeyed = True
             case facts.Withdrawn():

@@ -26,6 +26,7 @@ from rollbook.core.call import (
     UNCONFIRMED,
     Adoption,
     Call,
+    LostDraws,
     Stamp,
     State,
     Stored,
@@ -73,6 +74,9 @@ class Branch:
     """What began this life."""
     earlier: list["Branch"] = field(default_factory=list)
     """The timeline's past lives, oldest first. They have no `earlier` of their own, and never change."""
+    salt: str = ""
+    lost: dict[str, LostDraws] = field(default_factory=dict)
+    """By call, in the checkpoint that it was restored from."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     @property
@@ -187,6 +191,15 @@ class Branch:
                 if fact.source:
                     change(fact.source, orphaned=False, adopter=fact.call)
 
+    def note_draws(self, fact: facts.Drawn) -> None:
+        call = self.calls[fact.call]
+        call.draws = fact.draws
+        for id in fact.takes:
+            if id in self.lost:
+                self.lost[id] = replace(self.lost[id], redrawn_in=call.arrived_in)
+            else:
+                self.calls[id].redrawn_in = call.arrived_in
+
     def claimed_by(self, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""
         call = self.calls.get(self.other_attempts.get(attempt) or attempt)
@@ -264,6 +277,22 @@ class Branch:
                     asked = replace(each, quoted=each.quoted + parent)
                     found.setdefault(asked.undated, asked)
         return tuple(found.values())
+
+    def lost_in(self, epoch: int) -> dict[str, LostDraws]:
+        """The generations that began before the checkpoint, and that none of its calls counts."""
+        if self.ended_by(epoch):
+            return {}
+        own = {
+            id: LostDraws(call.request, call.draws, call.redrawn_in)
+            for id, call in self.calls.items()
+            if call.arrived_in <= epoch and not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch))
+        }
+        waiting = [
+            (id, replace(each, redrawn_in=0))
+            for id, each in (self.lost | own).items()
+            if each.draws and not 0 < each.redrawn_in <= epoch
+        ]
+        return dict(waiting[-limits.REMEMBERED_REQUESTS :])
 
     def _outlasted(self, call: Call, epoch: int) -> bool:
         """It was still open at the checkpoint, or until its snapshot dropped the connection."""
@@ -346,6 +375,7 @@ class Branch:
             begun_in=begun_in,
             unanswered=unanswered,
             unkept=self.unkept_in(epoch),
+            lost=self.lost_in(epoch),
         )
 
 
@@ -456,6 +486,8 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     life: int = 1
     rewound: facts.Rewound | None = None
     earlier: list["_PackedBranch"] = []
+    salt: str = ""
+    lost: dict[str, LostDraws] = {}
 
     @staticmethod
     def of(timeline: int, branch: Branch) -> "_PackedBranch":
@@ -475,6 +507,8 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             branch.life,
             branch.rewound,
             [_PackedBranch.of(timeline, life) for life in branch.earlier],
+            branch.salt,
+            branch.lost,
         )
 
     def unpacked(self) -> Branch:
@@ -486,7 +520,16 @@ class _PackedBranch(Struct, array_like=True, gc=False):
         rest = self.deleted_in, begun_in, self.unanswered, self.turned_away, self.layout
         lives = self.life, self.rewound, [life.unpacked() for life in self.earlier]
         return Branch(
-            calls, self.other_attempts, self.ended, self.place, *rest, self.unkept, self.rekeyed, *lives
+            calls,
+            self.other_attempts,
+            self.ended,
+            self.place,
+            *rest,
+            self.unkept,
+            self.rekeyed,
+            *lives,
+            self.salt,
+            self.lost,
         )
 
 

@@ -1,0 +1,29 @@
+"""What a worker's drawing of one reply takes from the call's shard, and gives back."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+from hashlib import blake2b
+
+from msgspec import msgpack
+
+
+@dataclass(slots=True)
+class Drawing:
+    salt: str = ""
+    """An engine shares cached prefixes only among requests that have the same one."""
+    draws: int = 0
+    """How many generations of the reply have begun, those of earlier calls included."""
+
+
+@lru_cache(1)
+def salt_for(cluster: str, timeline: int, weight_version: str | None) -> str:
+    """For a rollout that starts now. After a restore, a version's name is given to other weights."""
+    return _digest(msgpack.encode((cluster, timeline, weight_version)))
+
+
+def with_agents_salt(salt: str, own: bytes) -> str:
+    return _digest(salt.encode() + own) if own else salt
+
+
+def _digest(data: bytes) -> str:
+    return blake2b(data, digest_size=12).hexdigest()
