@@ -65,3 +65,5 @@ nine views of a directory and an archive. The directories of five earlier commit
 
 978 of the 1,858 cases in `tests/core` pinned the old verdicts. `test_proofs.py` replaces them with two properties over random stories, whose agents know what they used:
 nothing that the rewarded agent lacked is trained on, and every reply with a proof is. `ROLLBOOK_TEST_STORIES` sets how many each kind of agent plays.
+With 150, which makes 4,500 stories, each through the ledger and through archives, both held. Where replies recur, twins and chance matches are allowed. The default of 20 caught each of
+nine faults that were planted in the rule. Entries under `bugs/` may name tests of the old verdicts, which are gone.
