@@ -7,6 +7,8 @@ from contextlib import asynccontextmanager
 
 import pytest
 from aiohttp import web
+from huggingface_hub import hf_hub_download
+from tokenizers import Tokenizer
 from transformers import AutoTokenizer
 
 from rollbook.config import Engine
@@ -44,7 +46,7 @@ class Served:
         self.tokenizer, self.folder, self.sent = tokenizer, folder, []
         self.owner, self.template, self.defaults, self.info = "vllm", TEMPLATE, {}, None
         self.renders, self.status, self.says, self.listing = True, 200, "Yes.", 200
-        self.shows_tools = True
+        self.shows_tools, self.encode, self.asks = True, tokenizer.encode, "Sure?"
         tokenizer.save_pretrained(folder)
         self.config = folder / "generation_config.json"
         self.config.write_text(json.dumps(CONFIG))
@@ -57,9 +59,7 @@ class Served:
             | body.get("chat_template_kwargs", {})
             | {"chat_template": self.template}
         )
-        return self.tokenizer.encode(
-            self.tokenizer.apply_chat_template(body["messages"], tokenize=False, **options)
-        )
+        return self.encode(self.tokenizer.apply_chat_template(body["messages"], tokenize=False, **options))
 
     async def handle(self, http):
         body = await http.json() if http.method == "POST" else None
@@ -73,6 +73,8 @@ class Served:
             )
         if http.path == "/server_info" and self.info:
             return web.json_response(self.info)
+        if http.path == "/tokenize" and self.renders and "prompt" in body:
+            return web.json_response({"tokens": self.encode(body["prompt"])})
         if http.path == "/tokenize" and self.renders:
             return web.json_response({"tokens": self.prompt(body)})
         if not http.path.endswith("completions"):
@@ -101,7 +103,7 @@ class Served:
                 chat = request(messages, **fields)
                 made = await engine.generate("r", chat.for_engine, "c", basis)
                 basis, row = chat.row(b"{}", made, basis)
-                messages += assistant("Yes."), user("Sure?")
+                messages += assistant("Yes."), user(self.asks)
         self.sampling = json.loads(rows.delta_of(row).origin.sampling)
         return [self.tokenizer.decode(body["prompt"]) if "prompt" in body else None for body in self.sent]
 
@@ -405,3 +407,23 @@ async def test_a_stray_closing_tag_does_not_cut_the_call_that_the_agent_gets_out
         made = await engine.generate("r", chat.for_engine, "c", None)
     assert len(made.completion["choices"][0]["message"]["tool_calls"]) == 1
     assert server.tokenizer.decode(made.token_ids).endswith(first)
+
+
+@pytest.mark.parametrize("by_the_file", [True, False], ids=["sglang", "vllm"])
+async def test_later_turns_are_split_into_tokens_as_the_server_splits_the_first(server, by_the_file):
+    server.asks = "The file:\n     1\tdef f(x):\n     2\t    return 10"
+    original = Tokenizer.from_file(hf_hub_download(SMOL, "tokenizer.json"))
+    original.save(str(server.folder / "tokenizer.json"))
+    assert original.encode(server.asks).ids != server.encode(server.asks)
+    if by_the_file:
+        server.encode = lambda text: original.encode(text).ids
+    await server.talk(2)
+    turn = server.encode(f"<|im_start|>user\n{server.asks}<|im_end|>")
+    assert rows.ids_text(turn) in rows.ids_text(server.sent[-1]["prompt"])
+
+
+async def test_a_server_that_splits_text_in_a_way_of_its_own_gets_no_call(server):
+    server.encode = lambda text: [id for each in text for id in server.tokenizer.encode(each)]
+    with pytest.raises(ApiError) as caught:
+        await server.talk()
+    assert (caught.value.code, server.sent) == ("wrong_tokenizer", [])

@@ -14,7 +14,7 @@ from cachetools import LRUCache
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms.engine_tokens import Conversation, wrong_tokenizer
-from rollbook.engines.rendering import Format
+from rollbook.engines.rendering import HARD_TEXT, Format
 from rollbook.engines.rendering.text import after_stand_in
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
@@ -57,6 +57,18 @@ class ChatDefaults:
         """`ask` puts a question to a rollout's server, and `off_loop` runs its work with `format`."""
         self._format, self._config, self._ask, self._off_loop = format, config, ask, off_loop
         self._known: LRUCache[Hashable, tuple[float, Any]] = LRUCache(256)
+
+    async def match_tokenizer(self, rollout: str, model: Any) -> None:
+        """The server tokenises a sample's first turn and the worker its others, so they have to agree."""
+
+        async def question(server: Server) -> bool:
+            body = {"prompt": HARD_TEXT, "add_special_tokens": False} | ({"model": model} if model else {})
+            tokens = _tokens(await questions.look_up(server, b"/tokenize", body, root=True))
+            return bool(tokens) and not await self._off_loop(rollout, self._format.agree_with, tokens)
+
+        if await self._remembered(rollout, ("splits otherwise", str(model)), question):
+            why = "The model server's /tokenize gives other ids than the configured tokenizer does"
+            raise ApiError(502, "wrong_tokenizer", f"{why}. Give `tokenizer` the server's own files.")
 
     async def switches(self, rollout: str, conversation: Conversation) -> Json | None:
         """The server's defaults for the template, or None if it does not render prompts on request."""

@@ -149,6 +149,7 @@ class TokenIn(Upstreams):
     ) -> tuple[_Prompt, int]:
         """The tokens, and how many of them are the parent's: all of its tokens, or 0."""
         size = await self._checked_size(rollout, conversation, whole=not parent)
+        await self._defaults.match_tokenizer(rollout, conversation.model)
         switches = await self._defaults.switches(rollout, conversation)
         if parent and not await self._starts_alike(rollout, conversation, parent, switches):
             parent, size = None, await self._checked_size(rollout, conversation, whole=True)

@@ -17,6 +17,11 @@ _QUIET = {
     "OPENBLAS_NUM_THREADS": "1",
     "TRANSFORMERS_NO_ADVISORY_WARNINGS": "1",
 }
+HARD_TEXT = (
+    "It's 12345 o'CLOCK:\r\n\n\t  camelCase_x/y.py  \x85\u00a0e\u0301 \ufb01\u00b2 中文 😀 "
+    "\u0928\u092e\u0938\u094d\u0924\u0947\n     1\tdef f(x):\n    10\t    return [\n\n1. It has  4 lines. "
+)
+"""Tokenizers with one vocabulary may split it in different ways."""
 
 
 class Format(Protocol):
@@ -43,6 +48,9 @@ class Format(Protocol):
 
     def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
         """How many tokens of a reply with several calls reach to the end of the first, if it can tell."""
+
+    def agree_with(self, ids: list[int]) -> bool:
+        """Splits text from now on as the server that made these of `HARD_TEXT` does. False if it cannot."""
 
     def encode(self, text: str) -> list[int]: ...
 

@@ -5,19 +5,30 @@ is four times as quick, but it does not take every tokenizer or every text.
 """
 
 import secrets
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
 import fastokens
 import tokenizers
 
+from rollbook.engines.rendering import HARD_TEXT
+
 _ANCHOR = f"<{secrets.token_hex(8)}>"
-_PROBE = "It's 12345 o'CLOCK:\r\n\n\t  camelCase_x/y.py  \x85\u00a0e\u0301 \ufb01\u00b2 中文 😀 "
 
 
 def spellings(added: dict[int, Any]) -> tuple[dict[int, str], set[int]]:
     """A tokenizer's `AddedToken`s, as `Format.added_tokens` gives them."""
     return {id: token.content for id, token in added.items()}, {id for id in added if added[id].special}
+
+
+def _readings(name: str) -> Iterator[Any]:
+    """SGLang goes by `tokenizer.json`. vLLM goes by transformers, which rebuilds some models' rules."""
+    from transformers import AutoTokenizer, PreTrainedTokenizerFast
+
+    for kind in PreTrainedTokenizerFast, AutoTokenizer:
+        with suppress(OSError, ValueError, AttributeError):
+            yield kind.from_pretrained(name, local_files_only=True, trust_remote_code=False).backend_tokenizer
 
 
 class Encoder:
@@ -35,11 +46,21 @@ class Encoder:
         self._bare.add_special_tokens([_ANCHOR])
         self.quick: fastokens.Tokenizer | None = None
         added = [token.content for token in backend.get_added_tokens_decoder().values()]
-        probes = [_PROBE, *(f"a{token}b {token} \n{token}{token}" for token in added)]
+        probes = [HARD_TEXT, *(f"a{token}b {token} \n{token}{token}" for token in added)]
         with suppress(ValueError):
             quick = fastokens.Tokenizer.from_json_str(backend.to_str())
             if all(quick.encode(text).ids == self._plainly(text) for text in probes):
                 self.quick = quick
+
+    def like(self, ids: list[int], name: str) -> "Encoder | None":
+        """One with this vocabulary that makes `ids` of `HARD_TEXT`, from the tokenizer of that name."""
+        for other in _readings(name):
+            if other.encode(HARD_TEXT, add_special_tokens=False).ids == ids:
+                twin = tokenizers.Tokenizer.from_str(self._backend.to_str())
+                for part in "normalizer", "pre_tokenizer", "decoder":
+                    setattr(twin, part, getattr(other, part))
+                return Encoder(twin)
+        return None
 
     def encode(self, text: str) -> list[int]:
         """It adds no special tokens, but it finds those that the text has."""

@@ -20,7 +20,7 @@ from rollbook.engines.forms.engine_tokens import (
     for_template,
     marked_reply,
 )
-from rollbook.engines.rendering import harmony
+from rollbook.engines.rendering import HARD_TEXT, harmony
 from rollbook.engines.rendering.encoding import Encoder, spellings
 from rollbook.engines.rendering.text import after_stand_in, closed_by, json_call
 
@@ -188,6 +188,12 @@ class Family:
         if not parsed.tool_calls and text.strip() != lead.strip() and set(body).isdisjoint(self.stop_ids):
             text = parsed.content  # It was in several pieces, with the format's own markers between them.
         return Parsed(text, parsed.reasoning_content, [])
+
+    def agree_with(self, ids: list[int]) -> bool:
+        if isinstance(ours := self._tokenizer, _Sharing) and self.encode(HARD_TEXT) != ids:
+            ours.encoder = ours.encoder.like(ids, ours.name_or_path) or ours.encoder
+            self._with_options.cache_clear()
+        return self.encode(HARD_TEXT) == ids
 
     def encode(self, text: str) -> list[int]:
         return list(self._tokenizer.encode(text, add_special_tokens=False))

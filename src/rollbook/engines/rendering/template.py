@@ -23,6 +23,7 @@ from rollbook.engines.forms.engine_tokens import (
     for_template,
     marked_reply,
 )
+from rollbook.engines.rendering import HARD_TEXT
 from rollbook.engines.rendering.encoding import Encoder, spellings
 from rollbook.engines.rendering.text import closed_by, json_call
 
@@ -95,6 +96,11 @@ class Template:
             return str(self._tokenizer.apply_chat_template(messages, **options))
         except TemplateError as error:
             raise ValueError(str(error)) from error
+
+    def agree_with(self, ids: list[int]) -> bool:
+        if self._encoder and self.encode(HARD_TEXT) != ids:
+            self._encoder = self._encoder.like(ids, self._tokenizer.name_or_path) or self._encoder
+        return self.encode(HARD_TEXT) == ids
 
     def encode(self, text: str) -> list[int]:
         if self._encoder:
