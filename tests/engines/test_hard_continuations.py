@@ -155,7 +155,10 @@ class Splitting(Reciter):
         text, grammar = self.decode(token for token in ids if token not in PROMPT), None
         if "response_format" in body:
             grammar = {"json_object": True}
-        elif body.get("tools") == STRICT or body.get("parallel_tool_calls") is False:
+        elif (
+            any(tool["function"].get("strict") for tool in body.get("tools", ()))
+            or body.get("parallel_tool_calls") is False
+        ):
             grammar = {"structural_tag": json.dumps(TAG)}
         settings = (
             self.defaults | body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}

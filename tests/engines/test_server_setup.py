@@ -1,10 +1,12 @@
 """What a server does because of how it was started. `real/` shows the same on the real ones."""
 
 import asyncio
+import json
 
 import pytest
 from aiohttp import web
 
+from rollbook.wire import rows
 from tests.engines.test_continuation import (
     END,
     TOOLS,
@@ -13,9 +15,9 @@ from tests.engines.test_continuation import (
     ask,
     no_back_off,  # noqa: F401
 )
-from tests.engines.test_hard_continuations import Penalised, Splitting
+from tests.engines.test_hard_continuations import STRICT, Penalised, Splitting
 from tests.engines.test_setbacks import asking
-from tests.wire.samples import answer
+from tests.wire.samples import answer, request, user
 
 
 async def test_the_replies_that_one_update_aborts_share_a_look_at_sglangs_options():
@@ -104,3 +106,42 @@ async def test_a_grammar_that_sglang_makes_of_ordinary_tools_is_never_dropped(
         made = await ask(upstreams, "chat", {"tools": TOOLS})
     assert (made.token_ids, made.restarts) == (engine.tokens, of_any_tools and not thinking)
     assert ("tools" in engine.requests[-1]) == of_any_tools
+
+
+class Signed(Splitting):
+    def answer(self, body, *, chat):
+        signs = {"kv_transfer_params": None, "system_fingerprint": "vllm-0.36.0"}
+        return web.json_response(json.loads(super().answer(body, chat=chat).body) | signs)
+
+
+async def tool_grammar_in_span(upstreams, **fields):
+    chat = request([user("Hi")], **fields)
+    made = await upstreams.generate("r", chat.for_engine, tools=chat.tool_use)
+    return json.loads(rows.delta_of(chat.row(b"{}", made, None)[1]).origin.sampling).get("tool_grammar")
+
+
+async def test_a_span_says_if_vllm_made_a_grammar_of_its_tools():
+    engine = Signed("vllm", WORK)
+    offers = {}, {"tools": TOOLS}, {"tools": STRICT}, {"tools": TOOLS, "parallel_tool_calls": False}
+    async with asking(engine.serve()) as upstreams:
+        shown = [await tool_grammar_in_span(upstreams, **each) for each in offers * 2]
+    assert (shown, engine.paths["/v1/chat/completions/render"]) == ([None, None, True, True] * 2, 3)
+
+
+@pytest.mark.parametrize(
+    "always_thinks, of_any_tools, shown",
+    [(False, False, None), (False, True, True), (True, False, "unknown")],
+)
+async def test_a_span_says_if_sglang_made_a_grammar_of_its_tools(always_thinks, of_any_tools, shown):
+    engine = Constraining(WORK, of_any_tools=of_any_tools, always_thinks=always_thinks)
+    async with asking(engine.serve()) as upstreams:
+        assert await tool_grammar_in_span(upstreams, tools=TOOLS) == shown
+
+
+async def test_a_server_that_is_silent_about_its_grammars_costs_no_reply(monkeypatch):
+    monkeypatch.setattr("rollbook.engines.upstream._FIRST_LOOK_S", 0.05)
+    engine = Signed("vllm", WORK)
+    engine.silent_on = "/v1/chat/completions/render"
+    async with asking(engine.serve()) as upstreams:
+        assert await tool_grammar_in_span(upstreams, tools=TOOLS) == "unknown"
+        engine.silent_on = None

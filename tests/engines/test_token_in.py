@@ -115,6 +115,7 @@ def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
     agent.turn()
     checkpoint.restore().ok()
     calls = [saved.turn(seed=1), saved.turn()], [fork.turn(seed=2), fork.turn()]
+    scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish", used=[root, *calls[0], *calls[1]]).ok()
     assert sorted(sample.calls for sample in samples(agent)) == sorted([root, *each] for each in calls)
 
 

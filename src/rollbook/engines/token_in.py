@@ -28,6 +28,7 @@ from rollbook.wire.engine_failures import unusable
 from rollbook.wire.parsing.bounds import load_stored
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps
+from rollbook.wire.tool_use import ToolUse
 
 T = TypeVar("T")
 
@@ -108,12 +109,18 @@ class TokenIn(Upstreams):
         await super().__aexit__()
 
     async def _chat(
-        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
+        self,
+        rollout: str,
+        body: bytes,
+        call: str = "",
+        basis: bytes | None = None,
+        parent: str = "",
+        tools: ToolUse | None = None,
     ) -> Generation:
         with _rendering():
             conversation = Conversation(body)  # Decoding holds the GIL, so a thread would not free the loop.
         if conversation.needs_engine:
-            return await super()._chat(rollout, body)
+            return await super()._chat(rollout, body, tools=tools)
         before = await self._parent(rollout, call, basis, parent) if basis else None
         prompt, inherited = await self._prompt(rollout, conversation, before)
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(

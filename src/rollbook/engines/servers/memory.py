@@ -34,10 +34,12 @@ class Memory:
     def __init__(self) -> None:
         self._entries: LRUCache[object, _Entry] = LRUCache(4096)
 
-    async def recall(self, key: object, question: Callable[[], Awaitable[T]], *, at_once: bool = False) -> T:
+    async def recall(
+        self, key: object, question: Callable[[], Awaitable[T]], *, within_s: float | None = None
+    ) -> T:
         """Those who need it at the same time share one asking, and its failure. None is not remembered.
 
-        With `at_once`, an old answer serves while it is renewed.
+        With `within_s`, an old answer serves while it is renewed, and a first may raise `TimeoutError`.
         """
         entry = self._entries.setdefault(key, _Entry())
         if now() - entry.at < questions.KNOWN_S:
@@ -45,9 +47,9 @@ class Memory:
         if not entry.asking:
             entry.asking = asyncio.create_task(entry.renew(question), context=Context())  # It is no call's.
             entry.asking.add_done_callback(lambda task: task.cancelled() or task.exception())
-        if at_once and entry.answer is not None:
+        if within_s and entry.answer is not None:
             return cast(T, entry.answer)
-        return cast(T, await asyncio.shield(entry.asking))
+        return cast(T, await asyncio.wait_for(asyncio.shield(entry.asking), within_s))
 
     def close(self) -> None:
         for entry in self._entries.values():

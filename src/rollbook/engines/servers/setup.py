@@ -28,7 +28,7 @@ class Setup(Memory):
         return await self.recall((server, str(model)), partial(_penalties, server, model))
 
     async def makes_grammar(
-        self, server: Server, model: Any, use: ToolUse, *, sglang: bool, at_once: bool = False
+        self, server: Server, model: Any, use: ToolUse, *, sglang: bool, within_s: float | None = None
     ) -> Shown:
         """Of tools that are offered in this way. Servers of one kind are taken to be set up alike."""
 
@@ -41,7 +41,7 @@ class Setup(Memory):
                     return has_grammars and await _sglang_makes_grammar(server, model, use)
             return "unknown"
 
-        return await self.recall((sglang, use), question, at_once=at_once)
+        return await self.recall((sglang, use), question, within_s=within_s)
 
 
 async def _vllm_makes_grammar(server: Server, model: Any, use: ToolUse) -> Shown:

@@ -50,7 +50,7 @@ class HiddenEndings:
     async def hides(self, server: Server, made: Generation) -> bool:
         version = _FINGERPRINT.match(str(made.completion.get("system_fingerprint")))
         if not (version := version or _FINGERPRINT.match(await self._version(server))):
-            return "kv_transfer_params" in made.completion  # Every release of vLLM has that field.
+            return made.is_vllms
         return (int(version[1]), int(version[2])) < _FIRST_FRANK
 
     async def _version(self, server: Server) -> str:

@@ -61,6 +61,9 @@ class Tools(Struct, frozen=True, gc=False):
     """By tool and argument, the spelling of each default that a schema declares."""
     size: int = 0
     """About how many bytes of memory the defaults take."""
+    offered: bool = False
+    strict: bool = False
+    """Whether there is any tool, and any that is `strict`."""
 
 
 def spelling(value: Any) -> bytes:
