@@ -1,4 +1,4 @@
-"""Stories that lean toward restores and rewinds. Only about one ordinary seed in ten has both.
+"""Stories that lean toward restores and rewinds. Few ordinary seeds have both.
 
 `python -m tests.sim.going_back FIRST_SEED STORIES JOBS` runs seeds until that many have had both.
 """
@@ -13,9 +13,10 @@ from rollbook.sim.shape import Shape
 
 
 def story(seed):
-    habits = Shape.draw(Random(seed)).habits
+    habits = (shape := Shape.draw(Random(seed))).habits
     habits += tuple(each for each in ("restore", "relapses", "rewinds", "reports") if each not in habits)
-    return simulate(seed, habits=habits, duration_s=5, fault_gap_s=2.5)
+    commits = {"pause_limit_s": max(shape.pause_limit_s, 1), "sync_s": min(shape.sync_s, 0.004)}
+    return simulate(seed, habits=habits, duration_s=5, fault_gap_s=2.5, **commits)
 
 
 def has_both(counts):
