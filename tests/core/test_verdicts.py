@@ -1,12 +1,13 @@
 """Each clause of the rule for samples, by itself. `test_proofs.py` has the rule's two properties."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import TAKEN, TAKEN_SLOWLY, UNKNOWN, Stamp
+from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, Stamp
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
-from tests.core.shard import proofs
+from tests.core.shard import mark, proofs
 
 in_one_cluster = pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
 SHOWING_X = {"quoted": {"parent": "x"}, "marked": {"marks": (ToolMark("x"),)}, "echoed": {"echoes": (b"x",)}}
@@ -326,3 +327,39 @@ def test_no_unproven_reply_is_trained_on_in_a_rollout_that_went_back(run, way, h
     for _ in range(2):
         assert at_the_users_risk(run) == set()
         run.round_trip()
+
+
+@pytest.mark.parametrize("acked", ["before", "in the ending"])
+def test_latest_is_refused_if_an_acked_draw_may_be_the_last(run, acked):
+    run.call("chosen", "q")
+    run.call("thrown away", "q")
+    if acked == "before":
+        run.declare(ack="chosen")
+    refusal = run.declare(ending="finished", latest=True, used=() if acked == "before" else ("chosen",))
+    assert refusal.code == "latest_unknown"
+
+
+def test_latest_is_refused_if_the_last_call_is_unconfirmed(run):
+    run.call("thrown away")
+    run.call("x", outcome=CUT)
+    run.round_trip()
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+def test_an_unconfirmed_calls_request_is_still_proof_once_a_restore_has_cancelled_its_rollout(run):
+    run.call("a")
+    run.call("x", after="a", outcome=CUT)
+    run.ask(commands.Exclude(run.epoch, ["r"]))
+    run.round_trip()
+    assert run.trained() == {"a"}
+
+
+def test_a_reply_with_no_mark_is_the_parent_though_a_marked_earlier_turn_had_its_words(run):
+    run.call("a")
+    run.arrive("b", after="a", marks=(ToolMark("a"),))
+    run.ask(
+        commands.Record("r", "b", commands.Draft(replace(mark("b"), whole=(b"a",)), b"", b"row"), Stamp(1))
+    )
+    run.settle("b", TAKEN)
+    run.call("c", after="b", marks=(ToolMark("a"),))
+    assert run.trained() == {"a", "b"}

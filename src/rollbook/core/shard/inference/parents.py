@@ -107,7 +107,10 @@ def _is_anothers_reply(
     if not pointed or {mark.name for mark in request.marks} & {mark_name(call.id) for call in matches}:
         return False
     replies = {reply for call in matches if call.mark for reply in call.mark.whole}
-    if any(call.mark and not replies.isdisjoint(call.mark.whole) for call in pointed):
+    givers = (call for call in pointed if call.mark and not replies.isdisjoint(call.mark.whole))
+    if any(
+        not _leads_to(branch, matches, call) for call in givers
+    ):  # An earlier turn may have said the same.
         return True
     # A reply whose tool call is answered has the last mark, unless it got none and its request had that one.
     since = request.fingerprint.steps[request.fingerprint.quoted_size :]

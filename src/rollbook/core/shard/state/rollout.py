@@ -267,11 +267,11 @@ class Branch:
             found.setdefault(request, []).append(key)
         return found
 
-    def unkept_in(self, epoch: int) -> tuple[Asked, ...]:
-        """The checkpoint's requests whose calls it lacks. They prove as much as any."""
+    def unkept_in(self, epoch: int, *, keeps_unconfirmed: bool = True) -> tuple[Asked, ...]:
+        """The checkpoint's requests whose calls a copy of it lacks. They prove as much as any."""
         found = {asked.undated: asked for asked in self.unkept}
         for call in self.calls.values():
-            if not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)):
+            if not (call.in_checkpoint(epoch) or (keeps_unconfirmed and call.unconfirmed_in(epoch))):
                 parent = (call.parent.id,) if call.parent.id else ()
                 for each in call.asked_by(epoch):
                     asked = replace(each, quoted=each.quoted + parent)
@@ -374,7 +374,7 @@ class Branch:
             place=place,
             begun_in=begun_in,
             unanswered=unanswered,
-            unkept=self.unkept_in(epoch),
+            unkept=self.unkept_in(epoch, keeps_unconfirmed=not ended),
             lost=self.lost_in(epoch),
         )
 
