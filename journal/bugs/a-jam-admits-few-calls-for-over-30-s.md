@@ -25,4 +25,4 @@ when a jam still looks like a burst, which must get no 503.
 The shard delivered as many replies under each. The quota swings about the shard's pace, so a rule that ends the first backlog sooner moves the dip.
 The present rule also gave a 503 to 1.6 calls a run that had reached the model. The last rule nearly ended that, but would refuse more of a large burst.
 
-**Test.** `tests/sim/test_overload.py`, `test_a_standing_jam_admits_calls_at_its_pace_again_after_30_s`. `test_a_standing_jam` measures from 40 s.
+**Test.** `tests/sim/test_overload.py`, `test_a_standing_jam_admits_calls_at_its_pace_again_after_20_s`. `test_a_standing_jam` measures from 40 s.

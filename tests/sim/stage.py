@@ -8,7 +8,7 @@ import pytest
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.sim.agents import Fleet
-from rollbook.sim.books import check_rest
+from rollbook.sim.books import Fold, check_rest
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.oracle.verdict import judge
@@ -78,6 +78,11 @@ class Stage:
     @property
     def leader(self):
         return self.cluster.store.placements[0].leader
+
+    def delivery(self, exchange):
+        """The tick from which the ledger dates its reply."""
+        book = Fold(bytes(self.cluster.drives[self.leader].files[0].data)).book
+        return book.branch(exchange.prompt.rollout).calls[exchange.call].delivery
 
     def program(self, name):
         return self.cluster.lives[name].program

@@ -329,9 +329,7 @@ async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
     await asyncio.gather(stuck.over, twin.over)
     await asyncio.sleep(1)
     assert twin.exchange.taken_at < stuck.exchange.taken_at < stuck.exchange.written_at + timing.DELAYED_ACK
-    await stage.requests.read_samples(prompt.rollout)
-    [left_out] = stage.world.history.harvests[-1].rollouts[prompt.rollout].left_out
-    assert left_out.call == twin.exchange.call, "It trains on the earlier."
+    assert stage.delivery(twin.exchange) < stage.delivery(stuck.exchange), "It counts as the earlier."
 
 
 async def retried_after_a_crash(stage, first, *keepers, restart):

@@ -14,8 +14,7 @@ from rollbook.core.cluster.run import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import late, rolling
-from rollbook.core.shard.rules import Decision
+from rollbook.core.shard import declarations, late, rolling
 from rollbook.core.shard.state import lookup
 from rollbook.core.shard.state import record_cache as decoded
 from rollbook.core.shard.state import tombstones as graves
@@ -370,7 +369,7 @@ async def a_command_that_trips_a_bug_halfway_fails_alone(stage):
     mishaps.CONTAINED = (Exception,)  # `play` puts it back.
     await some_calls(stage, 2)
     term = stage.cluster.store.placements[0].term
-    with patch.object(Decision, "_declared", side_effect=OverflowError):
+    with patch.object(declarations, "_declared", side_effect=OverflowError):
         for _ in range(10):
             assert await ask(stage, commands.Declare("odd", 1, ending="finished")) == "internal_error"
             await asyncio.sleep(0.01)

@@ -70,9 +70,8 @@ async def a_reply_waits_for_room_while_an_equal_one_is_taken(stage):
     quick.generate_s = 0.1
     await slow.over
     await quick.over
-    await stage.requests.read_checkpoint(pause := await checkpoint(stage, "c"))
-    (found,) = pause.samples.values()
-    assert [each.call for each in found.left_out] == [quick.exchange.call]
+    await stage.requests.read_checkpoint(await checkpoint(stage, "c"))
+    assert stage.delivery(quick.exchange) < stage.delivery(slow.exchange)
 
 
 def test_a_reply_that_found_no_room_dates_from_when_it_was_taken():

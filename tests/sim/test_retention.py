@@ -58,7 +58,7 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     winners = Counter()
     assert [failure for seed in SEEDS if (failure := perform(restore_against_delete(winners), seed))] == []
     assert winners["restore"] and winners["checkpoint_deleted"]
-    unchecked = Plant(_leave_timeline, "if not stored or", "if False and")
+    unchecked = Plant(_leave_timeline, "require_kept(checkpoint, stored)", "pass")
     failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
     assert any("restored after it was deleted" in str(failure) for failure in failures)
 

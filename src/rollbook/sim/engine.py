@@ -30,7 +30,7 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     rest = asked[shared * TOKEN_BYTES :]
     padding = world.random.randbytes(world.random.randrange(32))
     row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
-    return Generated(exchange, mark, row, asked, reply, "tools" in world.habits and bool(words[4] % 4))
+    return Generated(exchange, mark, row, asked, reply, "tools" in world.habits and bool(chain[4] % 4))
 
 
 def rename(source: Generated, exchange: Exchange, call: str) -> Generated:
