@@ -27,3 +27,18 @@ No rejected option was built.
 - **A sandbox that keeps dying copies its calls each time.** A life that no checkpoint can hold drops its copies at once, and the others share the pool that restores use.
   Twenty rewinds of 50 calls, ten with a checkpoint between, leave under 200 stored calls where copies would make 1,070.
 - **Everything that recomputes a digest must follow the lives:** the recount after lost bytes, and a shelved rollout's card. `tests/core/test_rewind.py` checks both in random stories.
+
+## How many at once
+
+Each copy of the shard copies and digests every kept call. That took 12 to 21 µs a call, so 2,000 rollouts of 30 calls cost each of three hosts at least 0.7 s.
+An entry takes rollouts up to a number of calls, and other calls wait behind it. `python benchmarks/rewind.py` timed three sizes in turn on one cluster,
+on a 32-core Xeon with a load average of about 55.
+
+| Calls in an entry | The rewind, s | Another rollout's slowest call, ms |
+| --- | --- | --- |
+| 1,000 | 1.6, 1.8, 3.1 | 452, 293, 348 |
+| 250 | 3.2, 2.6, 3.9 | 262, 140, 251 |
+| 100 | 4.3, 4.3, 5.1 | 197, 179, 208 |
+
+By the medians, entries of 100 shorten that one wait by less than half, and the rewind takes 2.4 times as long. So it is 1,000, as for listings.
+Nothing was timed on an idle machine.

@@ -310,7 +310,8 @@ def test_in_a_roll_a_cut_stands_and_a_hold_lapses(scene, book):
 def test_checkpoints_on_both_sides_restore_exactly_what_they_hold(scene, book, tmp_path):
     dead = scene.agent()
     first, target, agent = dead.turn(), scene.checkpoint().take(), dead.snapshot()
-    lost, earlier = dead.turn(), scene.checkpoint().take()
+    book.ack(dead.rollout, lost := dead.turn())
+    earlier = scene.checkpoint().take()
     (archive := tmp_path / "archive").mkdir()
     book.save(earlier.name, archive)
     samples = scene.cluster.get(f"{earlier.path}/samples")
