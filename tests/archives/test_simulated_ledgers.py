@@ -65,11 +65,12 @@ def load(rollouts, epoch, rng):
 
 
 def restored(book, rollout, timeline, epoch):
-    branch = book.branch(rollout, timeline).restored(epoch)
+    branch = book.branch_in(rollout, Scope(timeline, epoch)).restored(epoch)
     if branch.deleted_in:
         return branch.ended.ending, branch.deleted_in
     unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
-    return branch.ended, [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
+    calls = [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
+    return branch.ended, calls, branch.unkept, branch.lost
 
 
 def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):
@@ -104,8 +105,11 @@ def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypat
 
 
 def test_a_loaded_history_counts_as_discarded_only_once_it_has_been_restored(monkeypatch):
+    books = (book for seed in range(40) for book in books_of(seed, monkeypatch))
     book = next(
-        book for seed in range(40) for book in books_of(seed, monkeypatch) if book.summary.timelines[1].seals
+        book
+        for book in books
+        if (first := book.summary.timelines[1]).seals and first.tally(max(first.seals)).rows
     )
     epoch = max(book.summary.timelines[1].seals)
     other, cut = load(block_of(book, Scope(1, epoch), 0), epoch, Random(0))

@@ -361,7 +361,8 @@ class Branch:
                 as_restored=True,
                 worker_lost=False,
                 ledger_lost=False,
-                troubled_in=call.troubled_in if call.troubled_in <= epoch else 0,
+                troubled_in=0,
+                redrawn_in=0,
                 superseded_by=beaten.get(call.id),
             )
             for call in kept
