@@ -35,6 +35,8 @@ class Server:
     A lame one has a rank that is stuck.
     """
 
+    models = ()
+
     def __init__(self, url):
         self.url, self.state, self.asked = url, "well", Counter()
         self.waited_on, self.replying, self.longest_s = True, False, 0.0

@@ -17,7 +17,7 @@ from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.engines.workarounds.hidden_endings import HiddenEndings, cannot_tell
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialects.dialect import engine_error
-from rollbook.wire.engine_answer import ASK_FOR, Generation, first_model
+from rollbook.wire.engine_answer import ASK_FOR, Generation, model_names
 from rollbook.wire.engine_failures import Setback
 from rollbook.wire.parsing.jsontext import dumps, loads
 
@@ -36,7 +36,7 @@ async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
     settings = replace(settings, update_patience_s=0.5, model=model)
     try:
         async with _client(url, settings) as engine, asyncio.timeout(PATIENCE_S):
-            if not (model := model or first_model(await engine.models(_ROLLOUT))):
+            if not (model := model or next(iter(model_names(await engine.models(_ROLLOUT))), None)):
                 return check.fail("It lists no model.", "Check that the URL ends in /v1, or give --model.")
             return await _converse(check, engine, model, url, settings)
     except Rejected as error:

@@ -11,6 +11,7 @@ from rollbook.client.cluster import Cluster
 from rollbook.config import Config, ConfigError, Engine, load, public_url
 from rollbook.doctor import engine, etcd, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
+from rollbook.engines.vetting import objection
 from rollbook.host.doors import require_closed
 
 
@@ -47,6 +48,8 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
             yield finding
         if not upstreams:
             upstreams, settings = config.upstreams, config.engine
+    if why := await objection(upstreams, settings):
+        yield Check("models", "all servers").fail(why, "No call is served until that is done.")
     for url in upstreams:
         if routed := await router.in_front(url, settings):
             yield routed

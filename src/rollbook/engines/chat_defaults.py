@@ -37,6 +37,7 @@ _SWITCHES: list[Json] = [
 ]
 """The options of templates that change how a reply is opened."""
 _ROLES = {"user", "tool", "system", "developer"}
+SPLITS_OTHERWISE = "splits text into other tokens than `tokenizer` does. Give that the server's own files."
 _SAID = "Something new."
 
 
@@ -62,13 +63,11 @@ class ChatDefaults:
         """The server tokenises a sample's first turn and the worker its others, so they have to agree."""
 
         async def question(server: Server) -> bool:
-            body = {"prompt": HARD_TEXT, "add_special_tokens": False} | ({"model": model} if model else {})
-            tokens = _tokens(await questions.look_up(server, b"/tokenize", body, root=True))
+            tokens = await hard_text_ids(server, model)
             return bool(tokens) and not await self._off_loop(rollout, self._format.agree_with, tokens)
 
         if await self._remembered(rollout, ("splits otherwise", str(model)), question):
-            why = "The model server's /tokenize gives other ids than the configured tokenizer does"
-            raise ApiError(502, "wrong_tokenizer", f"{why}. Give `tokenizer` the server's own files.")
+            raise ApiError(502, "wrong_tokenizer", f"The model server {SPLITS_OTHERWISE}")
 
     async def switches(self, rollout: str, conversation: Conversation) -> Json | None:
         """The server's defaults for the template, or None if it does not render prompts on request."""
@@ -197,6 +196,11 @@ class ChatDefaults:
             self._known.pop(key, None)
             raise
         return found
+
+
+async def hard_text_ids(server: Server, model: Any) -> list[int] | None:
+    body = {"prompt": HARD_TEXT, "add_special_tokens": False} | ({"model": model} if model else {})
+    return _tokens(await questions.look_up(server, b"/tokenize", body, root=True))
 
 
 def _probe(conversation: Conversation, role: str, *, in_parts: bool) -> Conversation:

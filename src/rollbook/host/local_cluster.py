@@ -18,6 +18,7 @@ from rollbook.adapters.control_store.control import open_control
 from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.durable import open_private, sync_directory, write_private
 from rollbook.engines.rendering import load_format
+from rollbook.engines.vetting import objection
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.node import ONE_COPY
@@ -54,8 +55,12 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
             raise ConfigError(f"--stub-args has no effect: this cluster uses {_model_servers(config)}.")
         if config.etcd_members():
             machine.find_etcd()
-        if config.engine.tokenizer:  # One download and one clear error, rather than one from each worker.
-            load_format(config.engine.tokenizer, config.engine.renderer)
+        # One download and one clear error, rather than one from each worker.
+        format = (
+            load_format(config.engine.tokenizer, config.engine.renderer) if config.engine.tokenizer else None
+        )
+        if why := asyncio.run(objection(config.upstreams if wishes.upstreams else (), config.engine, format)):
+            raise ConfigError(why)
         ports = [port for host in config.hosts for port in machine.host_ports(config, host.name)]
         ports += [planned.stub_port] if planned.stub_port else []
         machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")

@@ -5,7 +5,7 @@ A server is hung only if it fails to answer a question that takes a sound one no
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -46,6 +46,8 @@ class Health(Struct, frozen=True, array_like=True, gc=False):
     for_s: float = 0.0
     move: bool = False
     """The calls that wait on it should start again elsewhere."""
+    barred: bool = False
+    """It may serve another model than the policy, so it gets no call even if no other server is well."""
 
 
 @dataclass(slots=True)
@@ -69,6 +71,9 @@ class Case:
     paused: bool = False
     failed: bool = False
     """These two are by its own account."""
+    models: tuple[str, ...] = ()
+    """What it has listed, if anything."""
+    barred: bool = False
     state: State = "unknown"
     state_since: float = -math.inf
 
@@ -101,11 +106,18 @@ class Case:
         return steady and self.generated > other.owes_answer_since + SILENT_S
 
 
+def shared_models(listings: Iterable[Iterable[str]]) -> set[str]:
+    first, *others = listings
+    return set(first).intersection(*others)
+
+
 class Judge:
     def __init__(self, update_patience_s: float) -> None:
         self._update_patience_s = update_patience_s
         self._longest_s, self._longest_at = 0.0, -math.inf
         self.weights_changed = -math.inf
+        self._policy: set[str] = set()
+        """The names that every server had, when they last agreed."""
 
     def note(self, case: Case, seen: Sighting, now: float) -> None:
         case.showed_progress(now - seen.replied_s)
@@ -116,6 +128,7 @@ class Judge:
             self._longest_s, self._longest_at = seen.longest_s, now
 
     def verdicts(self, cases: Collection[Case], now: float) -> list[Health]:
+        self._bar_other_models(cases)
         found = []
         for case in cases:
             asked = case.owes_answer_since < now - SILENT_S
@@ -125,11 +138,25 @@ class Judge:
                 first = case.state == "unknown" and state == "ok"
                 case.state, case.state_since = state, -math.inf if first else now
             for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
-            found.append(Health(case.url, state, detail, for_s, move and refuge))
+            found.append(Health(case.url, state, detail, for_s, move and refuge, case.barred))
         return found
+
+    def _bar_other_models(self, cases: Collection[Case]) -> None:
+        """If they have never all agreed, nothing tells which has the policy."""
+        listings = [case.models for case in cases if case.models]
+        agreed = not listings or bool(shared_models(listings))
+        trusted = [case.models for case in cases if agreed or not case.barred]
+        if trusted and all(trusted):
+            self._policy = shared_models(trusted) or self._policy
+        for case in cases:
+            if case.models:
+                case.barred = not agreed and self._policy.isdisjoint(case.models)
 
     def _verdict(self, case: Case, now: float, *, refuge: bool) -> tuple[State, str | None, bool]:
         silent_s, stalled_s = now - case.pinged_since, now - case.examined_since
+        if case.barred and not case.refusal:
+            serves = f"serves {case.models[0][:200]!r}, and " if case.models else ""
+            return "failing", f"{serves}has no model in common with the other servers", False
         if case.refusal and now - case.generated > SILENT_S:
             return *case.refusal, False  # One that is shutting down may yet finish its generations.
         if silent_s > SILENT_S:

@@ -13,7 +13,7 @@ from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Answer, Server, Unfinished, Unreached
 from rollbook.protocol.waiting import beside, every
 from rollbook.protocol.workers.engine_monitor import Sign
-from rollbook.wire.engine_answer import first_model
+from rollbook.wire.engine_answer import model_names
 from rollbook.wire.engine_extras import UNLABELLED
 from rollbook.wire.engine_failures import Setback
 from rollbook.wire.parsing.jsontext import dumps
@@ -23,6 +23,7 @@ QUESTION_S = 2.0
 VERSION_S = 1.0
 PROGRESS_S = 25.0
 """Both engines give up on their own check after 20 s."""
+_FORMER_NAMES = 64
 _VERSION_LENGTH = 200
 _COUNT_EVERY_S = 1.0
 _TOKENS = re.compile(rb"^(?:vllm:(?:generation|prompt)|sglang:realtime)_tokens_total\b.*", re.MULTILINE)
@@ -58,7 +59,7 @@ class EngineProbe:
     def __init__(self, server: Server, *, token_in: bool) -> None:
         self._server = server
         self._token_in = token_in
-        self._model: str | None = None
+        self.models: tuple[str, ...] = ()
         self._ranks: dict[bytes, list[bytes]] = {}
         self._hung_ranks: set[bytes] = set()
 
@@ -69,14 +70,17 @@ class EngineProbe:
         except TimeoutError:
             return False
         except Unreached as error:
+            self.models = ()  # Another server may come up there.
             return "unreachable", f"cannot be reached ({error})"
         except (Unfinished, ApiError):
             return "failing", "does not finish its answers"
         if status >= 500 and status != 501:  # As from a proxy with nothing behind it.
+            self.models = ()
             return "failing", f"answers {status}"
         if status == 401:
             return "failing", "answers 401, so its API key is missing or wrong"
-        self._model = first_model(listing) or self._model
+        # SGLang names its model after each folder that it loads weights from.
+        self.models = (*dict.fromkeys((*model_names(listing), *self.models[:_FORMER_NAMES])),)
         return True
 
     async def paused(self) -> bool | None:
@@ -170,7 +174,7 @@ class EngineProbe:
         return Sign.PROGRESS if status < 500 else Sign.PAUSED if status == 503 else Sign.NONE
 
     def _smallest_request(self) -> tuple[bytes, dict[str, Any]]:
-        request: dict[str, Any] = {"model": self._model} if self._model else {}
+        request: dict[str, Any] = {"model": self.models[0]} if self.models else {}
         request |= {"max_tokens": 1, "user": "rollbook-health"}
         if self._token_in:  # The server may have no chat template.
             return b"/completions", request | {"prompt": [0]}

@@ -8,6 +8,7 @@ from rollbook.config import is_http, model_servers, public_url
 from rollbook.core.cluster import engines
 from rollbook.core.cluster.run import Change, Run
 from rollbook.core.errors import ApiError
+from rollbook.engines.vetting import objection
 from rollbook.protocol.control import announcements
 from rollbook.protocol.control import status as reports
 from rollbook.server.control_api import forms
@@ -31,14 +32,19 @@ async def change(request: Request) -> dict[str, Any]:
     if config.engine.api_key and any(public != url for public, url in given.items()):
         raise ApiError(400, "invalid_request", "The cluster has an API key, so its URLs take no password.")
 
-    def decide(run: Run, _: object) -> Change | None:
-        # Listings hide passwords, so a list that was read and edited must not lose them.
+    def with_logins(run: Run) -> list[str]:
+        """Listings hide passwords, so a list that was read and edited must not lose them."""
         before = (*config.upstreams, *(run.engines.urls if run.engines else ()))
         logins = {public_url(url).rstrip("/"): url.rstrip("/") for url in before}
-        urls = [logins.get(url, url) for url in given.values()]
+        return [logins.get(url, url) for url in given.values()]
+
+    if why := await objection(with_logins(request.view.run), config.engine):
+        raise ApiError(400, "invalid_request", why)
+
+    def decide(run: Run, _: object) -> Change | None:
         # Another host may have read a later file than this one has.
         configured = run.engines.configured if run.engines else engines.digest(config.upstreams)
-        return engines.set_engines(run, urls, configured, body.request_id)
+        return engines.set_engines(run, with_logins(run), configured, body.request_id)
 
     await request.worker.enrolled()
     await request.view.update(decide, timeline=body.timeline)
