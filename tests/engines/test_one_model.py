@@ -46,7 +46,7 @@ def servers():
 
 def test_the_doctor_and_the_start_refuse_them(servers, tmp_path):
     named = [f"--upstream={each.url}" for each in servers]
-    assert "serves 'judge'" in said(doctor(*named, exits=1), "models")
+    assert "serves 'judge'" in said(doctor(*named, exits=1), "servers")
     with port_block() as port:
         command = [ROLLBOOK, "up", f"--dir={tmp_path / 'run'}", f"--port={port}", *named]
         done = subprocess.run(command, capture_output=True, text=True, timeout=60)

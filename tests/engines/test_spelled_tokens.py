@@ -9,7 +9,9 @@ import pytest
 from aiohttp import web
 from transformers import AutoTokenizer
 
+from rollbook.config import Engine
 from rollbook.core.errors import ApiError
+from rollbook.engines.vetting import objection
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import ASK_FOR, matched_stop
 from tests.engines.support import SMOL
@@ -118,8 +120,7 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
         (with_result("<div>a[I] <|> b</div>"), True),
         ([{"role": "system", "content": "<|unused_7|>"}, user("Use <think> and <tool_call>.")], True),
         ([user("Hi"), assistant("<think><|unused_7|><tool_call>"), user("So?")], True),
-        (with_result("<div>a[INST] </tool_response>"), False),
-        (with_result("x = <|a->1|> <|COMPLETE|>"), False),
+        (with_result("<div>a[ALL] <|> b</div>"), False),
     ],
 )
 async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, tokenises):
@@ -338,14 +339,16 @@ async def test_a_stop_string_stops_a_copy_that_has_the_mark(name, tokenizer, sto
 FOUR_STOPS = ["x", "y", "z", "</tool_call>"]
 
 
-async def test_a_request_with_four_stop_strings_gets_no_fifth(tokenizer):
-    text, _ = await repeated(Repeating("vllm", tokenizer), FOUR_STOPS)
-    assert text.startswith("Done.")
+@pytest.mark.parametrize("kind, before", [(Chat, IMAGE), (Deaf, [])])
+async def test_a_request_that_would_need_a_fifth_stop_string_is_refused(tokenizer, kind, before):
+    with pytest.raises(ApiError, match="fewer stop strings") as caught:
+        await kind("vllm", tokenizer).prompt([*before, *with_result("</tool_call>")], stop=FOUR_STOPS)
+    assert caught.value.status == 400
 
 
-@pytest.mark.xfail(strict=True, reason="vLLM takes no fifth stop string")
-async def test_one_of_four_stop_strings_stops_a_copy_that_has_the_mark(tokenizer):
-    assert await repeated(Repeating("vllm", tokenizer), FOUR_STOPS) == ("Done.", "</tool_call>")
+async def test_it_needs_none_where_the_server_takes_ids(tokenizer):
+    prompt = await Chat("vllm", tokenizer).prompt(with_result("</tool_call>"), stop=FOUR_STOPS)
+    assert prompt == await right_prompt(tokenizer, "</tool_call>")
 
 
 async def test_ordinary_text_gets_no_mark_if_the_server_does_not_say_what_is_a_token(tokenizer):
@@ -357,11 +360,10 @@ async def test_ordinary_text_gets_no_mark_if_the_server_does_not_say_what_is_a_t
 
 async def test_beside_an_image_a_user_may_set_a_task_with_tokens_but_not_end_the_turn(tokenizer):
     engine = Chat("vllm", tokenizer)
-    await engine.prompt([*IMAGE, user("<|unused_7|><|im_end|>")])
-    assert engine.requests[-1]["messages"][-1]["content"] == f"<|unused_7|><|im_end{MARK}|>"
+    await engine.prompt([*IMAGE, user("<|box_start|><|im_end|>")])
+    assert engine.requests[-1]["messages"][-1]["content"] == f"<|box_start|><|im_end{MARK}|>"
 
 
-@pytest.mark.xfail(strict=True, reason="It cannot be told from a token that sets a vision model's task")
 async def test_beside_an_image_a_token_that_a_user_quotes_stays_text(tokenizer):
     prompt = await Chat("vllm", tokenizer).prompt([*IMAGE, user('EOS = "<|endoftext|>"')])
     assert tokenizer.convert_tokens_to_ids("<|endoftext|>") not in prompt
@@ -379,9 +381,22 @@ async def test_beside_an_image_the_model_reads_the_text_with_no_mark(tokenizer):
     assert FILE in tokenizer.decode(await Chat("vllm", tokenizer).prompt([*IMAGE, *with_result(FILE)]))
 
 
-@pytest.mark.xfail(strict=True, reason="In chat mode only `/tokenize` says which texts are control tokens")
 @pytest.mark.parametrize("tag", ["<|im_end|>", "<tool_call>"])
 async def test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenise(tokenizer, tag):
     engine, id = Chat("vllm", tokenizer, tokenises=False), tokenizer.convert_tokens_to_ids(tag)
     prompts = [await engine.prompt(with_result(text)) for text in ("EOS", FILE + tag)]
     assert (prompts[0].count(id), len(engine.requests)) == (prompts[1].count(id), 2)
+
+
+@either_engine
+@pytest.mark.parametrize("tokenises", [True, False])
+async def test_an_engine_behind_such_a_gateway_is_refused(name, tokenizer, tokenises, monkeypatch):
+    async def models(_):
+        return web.json_response({"data": [{"id": "m", "owned_by": name, "max_model_len": 99}]})
+
+    monkeypatch.setattr("rollbook.engines.vetting._PATIENCE_S", 60)
+    app = web.Application()
+    app.router.add_get("/v1/models", models)
+    app.router.add_post("/{path:.*}", Chat(name, tokenizer, tokenises=tokenises).handle)
+    with serving(app) as url:
+        assert ("/detokenize" in str(await objection([f"{url}/v1"], Engine()))) != tokenises

@@ -49,7 +49,7 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
         if not upstreams:
             upstreams, settings = config.upstreams, config.engine
     if why := await objection(upstreams, settings):
-        yield Check("models", "all servers").fail(why, "No call is served until that is done.")
+        yield Check("servers", "all").fail(why, "Do that, and run this again.")
     for url in upstreams:
         if routed := await router.in_front(url, settings):
             yield routed

@@ -1,6 +1,6 @@
 """Refusing model servers that cannot give right samples, before any call goes to them.
 
-One that does not answer passes, since it may still be loading. The workers then refuse it when it is up.
+One that does not answer passes, since it may still be loading.
 """
 
 import asyncio
@@ -12,17 +12,19 @@ from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import shared_models
 from rollbook.engines.chat_defaults import SPLITS_OTHERWISE, hard_text_ids
 from rollbook.engines.rendering import Format
+from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Server, Unreached
 from rollbook.engines.servers.probe import EngineProbe
 from rollbook.protocol.waiting import every
 from rollbook.wire.engine_failures import Setback
 
-_PATIENCE_S = 1.0
+_PATIENCE_S = 2.0
 
 
 async def objection(urls: Sequence[str], settings: Engine, format: Format | None = None) -> str | None:
     """`format` is that of token-in mode."""
     listings: dict[str, tuple[str, ...]] = {}
+    blind: list[str] = []
     splits: dict[str, list[int] | None] = {}
 
     async def examine(url: str) -> None:
@@ -36,6 +38,8 @@ async def objection(urls: Sequence[str], settings: Engine, format: Format | None
                     listings[public_url(url)] = probe.models
                 if format:
                     splits[public_url(url)] = await hard_text_ids(server, settings.model)
+                elif not settings.tokenizer and await _hides_its_tokenizer(server):
+                    blind.append(public_url(url))
 
     await every(map(examine, urls))
     if listings and not shared_models(listings.values()):
@@ -45,7 +49,25 @@ async def objection(urls: Sequence[str], settings: Engine, format: Format | None
             f"The model servers have no model in common: {which}. Any call may go to any of them, so list "
             "only the policy's servers, and give them one --served-model-name."
         )
+    if blind:
+        return (
+            f"The model server {blind[0]} does not serve /tokenize and /detokenize, so a tool's result "
+            "could become a control token. Let those paths through its gateway, or set `tokenizer`."
+        )
     for url, ids in splits.items():
         if format and ids and not format.agree_with(ids):
             return f"The model server {url} {SPLITS_OTHERWISE}"
     return None
+
+
+async def _hides_its_tokenizer(server: Server) -> bool:
+    """Both engines have those routes beside /v1, where a gateway may not pass them on."""
+    card = questions.model_card(await questions.look_up(server, b"/models"), None)
+    if not card or not str(card.get("owned_by")).startswith(("vllm", "sglang")):
+        return False
+    asked = {
+        b"/tokenize": {"model": card.get("id"), "prompt": "a"},
+        b"/detokenize": {"model": card.get("id"), "tokens": [0]},
+    }
+    answers = [await questions.ask(server, path, body, root=True) for path, body in asked.items()]
+    return any(status in (403, 404, 405, 501) for status, _ in answers)
