@@ -89,8 +89,7 @@ def test_a_looping_rollouts_samples_share_what_is_left_out(start_scene):
         for agent, questions, repeats in (loop, 60, 2), (plain, 2, 1):
             for number in range(questions):
                 agent.messages = [{"role": "user", "content": f"Question {number}"}]
-                for _ in range(repeats):
-                    agent.delivered()
+                agent.ack([agent.delivered().id for _ in range(repeats)][-1])
             agent.tell("finish", metadata={"questions": questions}).ok()
         book = Rollbook(scene.cluster.workers, scene.cluster.token)
         followed = [sample for ended in book.follow(wait=False) for sample in ended.samples]

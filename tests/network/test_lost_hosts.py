@@ -81,7 +81,8 @@ def test_agents_with_the_client_outlive_a_host_that_loses_power_and_leave_no_dou
             pass
         assert {call.id for call in fleet.book.checkpoint_calls("after")} == got
         spans = [span for sample in fleet.book.all_samples() for span in sample.spans]
-        assert {span.call for span in spans if span.proof != "socket"} == got
+        lasts = {each.last_call for each in fleet.book.checkpoint_rollouts("after")}
+        assert {span.call for span in spans} == got - lasts  # A receipt is no proof for training.
 
 
 def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_frozen(tmp_path):
