@@ -11,7 +11,9 @@ import sys
 import tempfile
 from pathlib import Path
 
+from rollbook.drill.matrix.disks import shim_environment
 from tests.independent.checks import judge
+from tests.independent.checks_lives import judge_lives
 from tests.independent.checks_rolls import judge_rolls
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
@@ -19,6 +21,8 @@ from tests.independent.cluster import Cluster
 from tests.independent.engine import Fleet
 from tests.independent.forgeries import try_forgeries
 from tests.independent.forgeries_rolls import try_forgeries_of_rolls
+from tests.independent.habits import AnyModel
+from tests.independent.lives import Lives
 from tests.independent.model import Model
 from tests.independent.probe import Bench
 from tests.independent.rolls import Rolls
@@ -68,6 +72,26 @@ def rolls(options, folder):
         finally:
             cluster.stop()
         (folder / "record.json").write_text(record := json.dumps(run.record | {"pieces": dict(fleet.pieces)}))
+    return json.loads(record)
+
+
+def lives(options, folder):
+    network = private_network() if options.cuts else contextlib.nullcontext()
+    with network, port_block() as port, AnyModel(port + 999) as model:
+        size = options.hosts, options.workers
+        cluster = Cluster(options.rollbook, folder, port, options.control, model.url, *size)
+        (folder / "archive").mkdir()
+        cluster.command += ["--archive", folder / "archive"]
+        cluster.hurried, cluster.env = options.hurried, shim_environment(cluster.dir, segment_kib=128)
+        run = Lives(cluster, options.seed, options.agents, options.cuts)
+        try:
+            cluster.start()
+            run.play(options.duration, options.faults)
+        finally:
+            cluster.stop()
+            model.shutdown()
+        record = json.dumps(run.record | {"generations": dict(model.generations)})
+    (folder / "record.json").write_text(record)
     return json.loads(record)
 
 
@@ -135,6 +159,19 @@ def describe_rolls(record):
         print(f"{name}: {dict(collections.Counter(words))}")
 
 
+def describe_lives(record):
+    print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines", "endings")))
+    spans = (span for e in record["endings"] for sample in e.get("samples") or () for span in sample["spans"])
+    tallies = {
+        "rewinds": (told["state"] for r in record["rewinds"] for told in r["answer"]["rollouts"]),
+        "proofs": (span["proof"] for span in spans if span["trained"]),
+        "errors": (a["code"] for a in record["attempts"] if a["code"]),
+    }
+    for name, words in tallies.items():
+        print(f"{name}: {dict(collections.Counter(words))}")
+    print(f"bytes lost in each power cut: {[f['lost_bytes'] for f in record['faults'] if 'lost_bytes' in f]}")
+
+
 def report(verdicts):
     for name, (cases, violations) in verdicts.items():
         word = "BROKEN" if violations else "kept" if cases else "untried"
@@ -171,11 +208,12 @@ def main(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
         "--only",
-        choices=["faults", "api", "stories", "churn", "rolls"],
-        help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts",
+        choices=["faults", "api", "stories", "churn", "rolls", "lives"],
+        help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts; "
+        "lives: amid rewinds, old agents and power cuts",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
-    parser.add_argument("--rounds", type=int, default=8, help="checkpoints that the stories go through")
+    parser.add_argument("--rounds", type=int, default=9, help="checkpoints that the stories go through")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a saved record.json again")
     options = parser.parse_args(arguments)
     folder, verdicts = None, {}
@@ -185,9 +223,12 @@ def main(arguments=None):
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
         verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
         verdicts |= stories(options, folder) if options.only in (None, "stories") else {}
-        play = rolls if options.only == "rolls" else under_faults
+        play = {"rolls": rolls, "lives": lives}.get(options.only, under_faults)
         record = play(options, folder) if options.only not in ("api", "stories") else None
-    if record and "pieces" in record:
+    if record and "rewinds" in record:
+        describe_lives(record)
+        verdicts = judge_lives(record)
+    elif record and "pieces" in record:
         describe_rolls(record)
         verdicts = judge_rolls(record)
         verdicts["the checker notices planted violations"] = try_forgeries_of_rolls(record, verdicts)

@@ -69,7 +69,7 @@ class Agent(threading.Thread):
         elif self.random.random() < 0.7:
             headers["x-stainless-retry-count"] = self.tries
         self.tries += 1
-        url, prefix = self.random.choice(self.cluster.urls), f"/t/{self.world.timeline}"
+        url, prefix = self.random.choice(self.cluster.urls), f"/t/{self.world.numbered}"
         turns = self.world.padded(request["turns"])
         body = request_body(request["dialect"], turns, stream=self.random.random() < 0.3)
         exchange = self.cluster.call(request["rollout"], body, request["dialect"], headers, url, prefix)
@@ -162,6 +162,7 @@ class Agent(threading.Thread):
 
     def end(self, rollout, verb, **body):
         ending = {"rollout": rollout, "verb": verb, "timeline": self.world.timeline, "began": time.time()}
+        ending["last_call"] = body.get("last_call")
         self.record["endings"].append(ending)
         self.world.ack_received(rollout)
         ending["status"] = self.cluster.post(f"rollouts/{rollout}/{verb}", **body).status

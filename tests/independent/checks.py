@@ -74,16 +74,6 @@ class History:
         shown = quoted.union(self.acks, self.got[timeline])
         return set(self.named[source]["unconfirmed"]) & self.read & shown if source else set()
 
-    def quoted_before(self, name):
-        """The replies quoted before that checkpoint closed. A restore keeps the quote, if not its call."""
-        if not name:
-            return set()
-        c = self.named[name]
-        t = self.timelines[c["timeline"] - 1]
-        sent = (a for a in self.attempts if a["timeline"] == c["timeline"] and a["began"] < c["p1"])
-        linked = {row["parent"]["id"] for row in t["rows"]}  # A request that never arrived quotes nothing.
-        return self.quoted_before(t["from"]) | ({self.requests[a["tag"]]["parent"] for a in sent} & linked)
-
     def deleted(self, timeline, moment, by="ended"):
         """The rollouts whose deletion had been answered by then, or with `by="began"` asked for."""
         own = (d for d in self.deletions if d["timeline"] == timeline and d.get(by, moment) < moment)
@@ -293,11 +283,13 @@ def fates(h):
 
 @check("3 continuous: a restore shows the checkpoint and nothing else")
 def restored(h):
-    earlier = set()
+    earlier, numbers = set(), {None, 1}
     for t in h.timelines:
         inherited = h.inherited(t["number"])
         if t["from"]:
-            yield t["answer"].get("timeline") == t["number"], t["answer"]
+            number = t["answer"].get("timeline")
+            yield number not in numbers and (t["loaded"] or number == t["left"] + 1), t["answer"]
+            numbers.add(number)
             want = {call: "owed" if r["kind"] == "held" else "delivered" for call, r in inherited.items()}
             have = {row["id"]: row["fate"] for row in t["first_rows"]}
             yield want == have, (t["number"], t["from"], sorted(want.items() ^ have.items())[:4])
@@ -450,8 +442,7 @@ def samples(h):
         whole = {call: row["prompt_token_ids"] + row["token_ids"] for call, row in rows.items()}
         above = {call: row["parent"]["id"] for call, row in rows.items() if row["parent"]["id"] in rows}
         extends = {c: p for c, p in above.items() if rows[c]["prompt_token_ids"][: len(whole[p])] == whole[p]}
-        trained, equal, quoted = defaultdict(int), defaultdict(list), {r["parent"]["id"] for r in t["rows"]}
-        quoted |= h.quoted_before(t["from"])
+        trained = Counter()
         for sample in t["samples"]:
             calls = sample["calls"]
             if not set(calls) <= rows.keys() or sample["token_ids"] != whole[calls[-1]]:
@@ -467,66 +458,47 @@ def samples(h):
             yield [extends.get(call) for call in calls] == [None, *calls[:-1]], ("not a whole run", calls)
         inner = {call for sample in t["samples"] for call in sample["calls"][:-1]}
         yield from ((s["calls"][-1] not in inner, ("not longest", s["calls"])) for s in t["samples"])
-        for call, row in rows.items():
-            equal[h.tag(row)].append(call)
-        proven = {*h.acks, *quoted}
-        excused = may_be_left_out(h, t, rows, above, proven)
-        for tag, calls in equal.items():
-            yield any(trained[call] or call in excused for call in calls), ("none is trained on", calls)
-            for call in calls:
-                if len(calls) == 1 or call in above.values():
-                    fine = trained[call] == 1 or (call in excused and not trained[call])
-                    yield fine, (f"trained on {trained[call]} times", brief(rows[call]))
-                elif (
-                    call not in proven
-                    and not h.requests[tag]["twin"]
-                    and any(trained[other] for other in set(calls) & set(above.values()))
-                ):
-                    yield not trained[call], ("a superseded call is trained on", t["number"], call, calls)
+        yield from ((times == 1, (f"trained on {times} times", call)) for call, times in trained.items())
 
 
-def may_be_left_out(h, t, rows, above, proven):
-    """The calls that the record gives grounds to call `unproven` or `left_behind`.
-
-    Races blur the order of events here. `checks_seen` applies the same rules exactly.
-    """
-    inherited, latest, heard = h.inherited(t["number"]), defaultdict(float), {}
-    asked = [h.requests[a["tag"]] for a in h.attempts if a["timeline"] > 1]
-    tags, parents = {r["tag"] for r in asked}, {(r["rollout"], r["parent"]) for r in asked}
-    continued = {row["parent"]["id"] for row in t["rows"] if row["id"] not in inherited}
-    for call in rows.keys() & (set(above.values()) | {s["calls"][-1] for s in t["samples"]} & continued):
-        latest[rows[call]["rollout"]] = max(latest[rows[call]["rollout"]], h.generation(rows[call])["start"])
-    for receipt in h.receipts:
-        heard[receipt["id"]] = receipt["at"]
-
-    def line(call):
-        return [call, *line(above[call])] if call in above else [call]
-
-    used = {each for call in rows.keys() & continued for each in line(call)}
-    found = set()
-    for call, row in rows.items():
-        last = heard.get(call, float("inf")) > latest[row["rollout"]] - 1
-        if call not in above.values() and call not in continued and last and row["rollout"] in t["ended"]:
-            found.add(call)
-        if call in inherited and call not in used:
-            repeated = any(h.tag(rows[each]) in tags for each in line(call))
-            passed = call not in above.values() and (row["rollout"], row["parent"]["id"]) in parents
-            found |= {call} if repeated or passed else set()
-    return found
+def trained_in(t):
+    return {call for sample in t["samples"] for call in sample["calls"]}
 
 
-@check("6 seen: under faults, an ended rollout trains on no reply that its agent's process lacks")
+@check("6 seen: under faults, a rollout trains on no reply that its agent's process lacks")
 def seen(h):
     for t in (t for t in h.closed if "samples" in t):
         rows, read = {row["id"]: row for row in t["rows"]}, set(t["read"])
-        texts = {rows[call]["reply"]["content"] for call in read & rows.keys()}
-        quoted = {row["parent"]["id"] for row in t["rows"]}
-        # Nothing tells an unread reply from an equal request's that was read and then never quoted.
-        unknowable = {h.tag(rows[call]) for call in read & rows.keys() - quoted - set(h.acks)}
-        for sample in (sample for sample in t["samples"] if sample["state"] != "live"):
-            for row in (rows[call] for call in sample["calls"]):
-                fine = row["reply"]["content"] in texts or h.tag(row) in unknowable
-                yield fine, (t["number"], brief(row), h.by_tag[h.tag(row)])
+        had = {(h.tag(rows[call]), rows[call]["reply"]["content"]) for call in read & rows.keys()}
+        for row in (rows[call] for call in trained_in(t)):
+            # A twin has the very same prompt and reply.
+            yield (
+                (h.tag(row), row["reply"]["content"]) in had,
+                (t["number"], brief(row), h.by_tag[h.tag(row)]),
+            )
+
+
+@check(
+    "6 seen: under faults, each reply that was named or quoted in its timeline is trained on, with its line"
+)
+def proven(h):
+    for t in (t for t in h.closed if "samples" in t):
+        above, trained = {row["id"]: row["parent"]["id"] for row in t["rows"]}, trained_in(t)
+        old = {row["id"] for earlier in h.closed[: t["number"] - 1] for row in earlier["rows"]}
+        ended = {e["rollout"]: e for e in h.endings if e["timeline"] == t["number"]}
+        wanted = [
+            e["last_call"] for e in ended.values() if e.get("status") == 200 and e["last_call"] in above
+        ]
+        # A last call from an earlier life says nothing of whose this life's requests are.
+        own = (
+            r
+            for r in t["rows"]
+            if r["id"] not in old and ended.get(r["rollout"], {}).get("last_call") not in old
+        )
+        for call in {*wanted, *(row["parent"]["id"] for row in own)}:
+            while call:
+                yield call in trained, (t["number"], call)
+                call = above.get(call)
 
 
 LAG_S = 5

@@ -2,7 +2,7 @@
 
 import copy
 
-CHECKS, PROOFS = {}, ("acked", "quoted", "socket")
+CHECKS, PROOFS = {}, ("acked", "quoted", "echoed")
 
 
 def check(name):
@@ -77,7 +77,7 @@ def train_on(reason):
         known = view["read"] + view["excused"] if "read" in view else view["verdicts"]
         return [call for call, why in view["verdicts"].items() if why == reason and call not in known]
 
-    return lambda record: spoil(record, unread, lambda v: v["trained"].append((unread(v)[0], "socket")))
+    return lambda record: spoil(record, unread, lambda v: v["trained"].append((unread(v)[0], "quoted")))
 
 
 def relabel(old, new):
@@ -112,11 +112,9 @@ def omit_a_rollout_with_no_call(record):
     record["lists"] = [["forged", "forged", [], wanted]]
 
 
-FORGERIES = [(no_phantom, train_on(reason)) for reason in ("left_behind", "superseded", "unproven")]
-FORGERIES += [
-    (by_the_rules, relabel(old, "socket")) for old in ("acked", "quoted", "left_behind", "unproven")
-]
-FORGERIES += [(by_the_rules, relabel("superseded", "unproven")), (by_the_rules, relabel("socket", "quoted"))]
+FORGERIES = [(no_phantom, train_on(reason)) for reason in ("superseded", "unproven")]
+FORGERIES += [(by_the_rules, relabel(old, "socket")) for old in (*PROOFS, "unproven")]
+FORGERIES += [(by_the_rules, relabel("superseded", "unproven"))]
 FORGERIES += [(nothing_lost, drop_a_used_call), (nothing_lost, train_twice)]
 FORGERIES += [(rows, guess_an_unconfirmed_call_in), (lists, omit_a_rollout_with_no_call)]
 

@@ -5,6 +5,7 @@ import hmac
 import json
 import os
 import random
+import secrets
 import shutil
 import signal
 import ssl
@@ -48,11 +49,11 @@ class Cluster:
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
         self.command += ["--upstream", upstream] + ["--tls"] * tls
         self.size, self.hosts, self.up = (hosts, workers), [], None
-        self.draining, self.wrapper, self.hurried = [], [], False
+        self.draining, self.wrapper, self.hurried, self.env = [], [], False, {}
 
     def spawn(self, command):
         env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
-        env |= {"PYTHONPATH": str(Path(__file__).with_name("hurried"))} if self.hurried else {}
+        env |= {"PYTHONPATH": str(Path(__file__).with_name("hurried"))} if self.hurried else self.env
         with (self.folder / "output.log").open("a") as log:
             return subprocess.Popen(
                 map(str, command), stdout=log, stderr=log, env=env, start_new_session=True
@@ -150,12 +151,19 @@ class Cluster:
                 total += file.stat().st_size
         return total
 
-    def key(self, rollout):
-        return hmac.new(self.token.encode(), rollout.encode(), "sha256").hexdigest()
+    def new_head(self):
+        """What a new key says of itself, for the first life in this timeline."""
+        now = self.get("timeline").json
+        return f"rb1.{now['cluster']}.{now['timeline']}.1.{secrets.token_hex(8)}"
 
-    def call(self, rollout, body, dialect="chat", headers=None, url=None, prefix=""):
+    def key(self, rollout, head=None):
+        signed = f"{head}/{rollout}" if head else rollout
+        signature = hmac.new(self.token.encode(), signed.encode(), "sha256").hexdigest()
+        return f"{head}.{signature}" if head else signature
+
+    def call(self, rollout, body, dialect="chat", headers=None, url=None, prefix="", head=None):
         path = f"{prefix}/r/{rollout}/v1/{PATHS[dialect]}"
-        return Exchange(url or random.choice(self.urls), "POST", path, self.key(rollout), body, headers)
+        return Exchange(url or random.choice(self.urls), "POST", path, self.key(rollout, head), body, headers)
 
     def ask(self, method, path, body=None, listing=False):
         """Repeat a control request on any worker until it has a definite answer."""

@@ -98,6 +98,10 @@ class Handler(model.Handler):
                 f"min_tokens must be less than or equal to max_tokens={limit}, got {request['min_tokens']}."
             )
             self.answer(400, {"error": {"message": message, "code": 400}})
+        elif self.path == "/tokenize":
+            self.answer(400, {})
+        elif self.path == "/v1/responses":
+            self.answer(200, {"presence_penalty": 0.0, "frequency_penalty": 0.0})
         elif self.path == "/detokenize":
             self.answer(200, {"prompt": text_from(request["tokens"])})
         elif self.path == "/v1/chat/completions":

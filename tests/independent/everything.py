@@ -1,5 +1,9 @@
-"""python -m tests.independent.everything [SEED]: the whole check, two parts to each core. It needs etcd."""
+"""python -m tests.independent.everything [SEED] [--records]: the whole check, two parts to each core.
 
+It needs etcd. `--records` runs only the parts that record clients under faults, one to each core.
+"""
+
+import argparse
 import os
 import subprocess
 import sys
@@ -10,6 +14,7 @@ from tests.network.rig import why_not
 
 CHURN = ["--only", "churn", "--duration", "150", "--workers", "1"]
 ROLLS = ["--only", "rolls", "--duration", "150", "--agents", "32"]
+LIVES = ["--only", "lives", "--duration", "150", "--agents", "48"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
     ("sqlite", 1, "engines"),
@@ -27,6 +32,8 @@ PARTS = [
     ["--only", "faults", "--duration", "150", "--control", "etcd", "--tls"],
     [*ROLLS, "--control", "etcd", "--workers", "4", *["--cuts"] * (not why_not())],
     [*ROLLS, "--control", "sqlite", "--workers", "1", "--hurried"],
+    [*LIVES, "--control", "etcd", *["--cuts"] * (not why_not())],
+    [*LIVES, "--control", "sqlite", "--workers", "1", "--hurried"],
     ["--only", "stories", "--stories", "120", "--workers", "1", "--control", "etcd"],
     ["--only", "stories", "--stories", "120", "--workers", "1", "--hurried"],
     *(
@@ -46,15 +53,22 @@ def run(arguments):
     return done.returncode
 
 
-def main(seed=1):
-    parts = [["tests.independent", "--seed", str(int(seed) + n), *part] for n, part in enumerate(PARTS)]
-    parts.append(["pytest", "-q", "tests/independent", "-k", "older"])
-    with ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool:
-        failed = sum(map(bool, pool.map(run, parts)))
-    failed += bool(run(["tests.independent", *CROWDS]))
-    print(f"{failed} of {len(parts) + 1} parts failed")
-    return bool(failed)
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int, nargs="?", default=1)
+    parser.add_argument("--records", action="store_true")
+    options, cores = parser.parse_args(), len(os.sched_getaffinity(0))
+    parts = [["tests.independent", "--seed", str(options.seed + n), *part] for n, part in enumerate(PARTS)]
+    if options.records:
+        waves = [[part for part in parts if "api" not in part]]
+    else:
+        older = ["pytest", "-q", "tests/independent", "-k", "older or release"]
+        waves = [[*parts, older], [["tests.independent", *CROWDS]]]
+    with ThreadPoolExecutor(cores if options.records else 2 * cores) as pool:
+        failed = [bool(status) for wave in waves for status in pool.map(run, wave)]
+    print(f"{sum(failed)} of {len(failed)} parts failed")
+    return any(failed)
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    sys.exit(main())

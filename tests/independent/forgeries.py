@@ -118,7 +118,7 @@ def doubt_a_reply_that_was_acknowledged(h):
     c["unconfirmed"].append(row["id"])
 
 
-@forges("6 seen")
+@forges("6 seen: under faults, a rollout")
 def train_on_an_unread_reply(h):
     def unread(t, row):
         alone = len(h.made[h.tag(row)]) == 1 and row["fate"] == "delivered"
@@ -128,7 +128,7 @@ def train_on_an_unread_reply(h):
     t["samples"].append({"state": "finished", "calls": [row["id"]]})
 
 
-@forges("samples")
+@forges("6 seen: under faults, each")
 def leave_out_a_finished_rollout(h):
     t = h.closed[0]
     done = next(
@@ -185,21 +185,14 @@ def train_on_a_prompt(h):
     sample["loss_mask"] = [1, *sample["loss_mask"][1:]]
 
 
-@forges("samples")
-def train_on_a_superseded_call(h):
-    def superseded(t):
-        rows = [row for row in t["rows"] if row["fate"] == "delivered"]
-        parents = {row["parent"]["id"] for row in rows}
-        continued = {h.tag(row) for row in rows if row["id"] in parents}
-        used = {*h.acks, *h.quoted_before(t["from"]), *(row["parent"]["id"] for row in t["rows"])}
-        roots = (row for row in rows if not row["parent"]["id"] and row["id"] not in used)
-        return (row for row in roots if h.tag(row) in continued and not h.requests[h.tag(row)]["twin"])
+@forges("6 seen: under faults, a rollout")
+def train_on_an_unread_reply_to_a_request_that_was_made_again(h):
+    def unread(t, row):
+        again = row["reply"] and len(h.made[h.tag(row)]) > 1 and not h.requests[h.tag(row)]["twin"]
+        return again and row["id"] not in t.get("read", [row["id"]])
 
-    t, row = next((t, row) for t in h.closed if "samples" in t for row in superseded(t))
-    prompt = [0] * len(row["prompt_token_ids"])
-    sample = {"calls": [row["id"]], "token_ids": row["prompt_token_ids"] + row["token_ids"]}
-    sample |= {"loss_mask": prompt + [1] * len(row["token_ids"]), "logprobs": prompt + row["logprobs"]}
-    t["samples"].append(sample)
+    t, row = pick(h.closed, unread)
+    t["samples"].append({"state": "finished", "calls": [row["id"]]})
 
 
 @forges("weights")

@@ -3,7 +3,7 @@
 The last user turn steers it: its first word tags the request, and `wait=S`, `hold`, `twin`, `drift`,
 `abort-once`, `tool`, `big` and `status=N` do what they say. `step` holds each generation by itself, under
 its text. Equal requests get different replies unless they say `twin`.
-The first logprob numbers the generation.
+The first logprob numbers the generation, and `rare` makes the others low.
 """
 
 import base64
@@ -83,7 +83,7 @@ class Model(ThreadingHTTPServer):
         prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]
         prompt += tokens_of("<assistant>")
         tokens = tokens_of(text) + ([2**32 - 1] if "drift" in options else [])
-        logprobs = [-number / 1024] + [-0.1 * i for i in range(1, len(tokens))]
+        logprobs = [-number / 1024] + [(-9 if "rare" in options else -0.1) * i for i in range(1, len(tokens))]
         made = {"tag": tag, "start": start, "end": None, "text": text, "aborted": aborted}
         made |= {"prompt_token_ids": prompt, "token_ids": tokens, "logprobs": logprobs}
         self.generations[str(number)] = made

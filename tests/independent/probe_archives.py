@@ -94,7 +94,7 @@ def move(b):
     everywhere("load", {"from": str(archive)})
     b.equal([row["id"] for row in b.rows("calls")], [own], "the ledger between load and restore")
     answers = [b.post("checkpoints/move/restore", from_timeline=1).json for _ in range(2)]
-    b.equal(answers, [{"timeline": timeline}] * 2, "restore, repeated")
+    b.equal((answers[0], answers[0]["timeline"] > timeline), (answers[1], True), "restore, repeated")
     for path, rows in seen(b).items():
         b.equal(rows ^ before[path], set(), f"{path}, against a restore in the first cluster")
 

@@ -35,7 +35,7 @@ def samples(b):
     live, cancelled, deleted, empty, odd = (*(b.fresh() for _ in range(4)), "A.b_c:d-batch")
     spare, _ = b.say(live, ["again"])
     for name in (live, cancelled, deleted, odd):
-        b.say(name, ["again"])
+        b.post(f"rollouts/{name}/ack", call=b.say(name, ["again"])[0])
     for name in (cancelled, deleted, empty):
         b.post(f"rollouts/{name}/cancel")
     b.equal(b.cluster.ask("DELETE", f"/v1/rollouts/{deleted}").status, 200, "a deletion")
@@ -70,7 +70,8 @@ def samples(b):
 def tokens(b):
     names = [b.fresh() for _ in range(5)]
     for name in names:
-        b.say(name, [f"{name} padded" + " w" * 400_000])
+        call, _ = b.say(name, [f"{name} padded" + " w" * 400_000])
+        b.post(f"rollouts/{name}/ack", call=call)
     found, covered = batch(b, names)
     b.equal([each["rollout"] for each in covered], names[:3], "the rollouts covered")
     b.equal(found + batch(b, names[3:])[0] == alone(b, names), True, "the two requests together")

@@ -216,7 +216,7 @@ def training(b):
         return sorted(span["call"] for s in samples for span in s["spans"] if s["loss_mask"][span["start"]])
 
     twins = [b.say("t", ["t"])[0] for _ in range(3)]
-    b.equal(masked("t"), twins[-1:], "unquoted repeats")
+    b.equal(masked("t"), [], "unquoted repeats")
     name = b.checkpoint()
     frozen = b.rows(f"checkpoints/{name}/samples")
     for call in twins[:2]:
@@ -225,9 +225,9 @@ def training(b):
     b.post("rollouts/t/finish", metadata={"reward": 1})
     b.equal(b.rows(f"checkpoints/{name}/samples") == frozen, True, "a checkpoint's samples stay")
     for value in METADATA:
-        b.say(r := b.fresh(), ["meta"])
-        if b.post(f"rollouts/{r}/finish", metadata=value).status == 200:
-            b.post(f"rollouts/{r}/finish", metadata="second")
+        call, _ = b.say(r := b.fresh(), ["meta"])
+        if b.post(f"rollouts/{r}/finish", last_call=call, metadata=value).status == 200:
+            b.equal(b.post(f"rollouts/{r}/finish", metadata="second").code, "already_ended", "other metadata")
             b.equal(repr(b.rows(f"rollouts/{r}/samples")[0]["metadata"]), repr(value), "a sample's metadata")
     endings = [e["rollout"] for e in b.rows("endings")]
     b.equal((endings.count("t"), len(endings)), (1, len(set(endings))), "each ending once")
@@ -235,7 +235,7 @@ def training(b):
         b.equal(b.post("weights", version=version, request_id=request).json, {"version": want}, "weights")
         b.equal(b.row("w", b.say("w", ["w"])[0])["weight_version"], want, "a row's version")
     b.step(name, "restore")
-    b.equal((b.get("weights").json, masked("t")), ({"version": None}, twins[-1:]), "after a restore")
+    b.equal((b.get("weights").json, masked("t")), ({"version": None}, []), "after a restore")
     b.equal(b.get("endings?cursor=x").code, "invalid_cursor", "a bad cursor")
 
 

@@ -38,8 +38,12 @@ def requests(b):
         answer = b.cluster.call(r := b.fresh(), body, headers=headers).done()
         b.equal((answer.status, answer.code, len(b.fates(r))), (status, code, int(status == 200)), what)
     for metadata, status in [(nested(127), 200), (nested(128), 400), ("z" * MIB, 413)]:
-        b.say(r := b.fresh(), ["limit"])
-        b.equal(b.post(f"rollouts/{r}/finish", metadata=metadata).status, status, f"{metadata!r:.9}")
+        call, _ = b.say(r := b.fresh(), ["limit"])
+        b.equal(
+            b.post(f"rollouts/{r}/finish", last_call=call, metadata=metadata).status,
+            status,
+            f"{metadata!r:.9}",
+        )
         b.equal(len(b.rows(f"rollouts/{r}/samples")), 1, "its samples")
 
 

@@ -60,8 +60,9 @@ def slow_uploads(b):
             b.equal(spare.done().reply, (call, text), f"{what}, once the retry is delivered")
         else:
             b.equal(verdict(spare), OVERTAKEN, f"{what}, once the retry is delivered")
-        b.equal(trained(b, r), [call], f"{what}: the samples")
         child, _ = b.say(r, [*turns, text, "on"], dialect=dialect)
+        b.post(f"rollouts/{r}/ack", call=child)
+        b.equal(trained(b, r), [call, child], f"{what}: the samples")
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, once it has a child, after a replay")
         b.checkpoint()
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, an epoch later")
@@ -89,13 +90,14 @@ def second_sample(b):
         b.settled(r, call)
         b.equal(verdict(counted()), OVERTAKEN, "count 0, once the retry is delivered")
         spare, _ = late().done().reply
-        b.equal(trained(b, r), [call], "the higher count is trained on")
+        b.equal(trained(b, r), [], "a count proves nothing")
         b.equal({call, spare} <= ids(b, b.checkpoint()).keys() and call != spare, True, "two rows")
         child, _ = b.say(r, [*turns, text, "on"])
         parent = b.row(r, child)["parent"]
         b.equal(parent["id"] or parent["reason"], "ambiguous" if options else call, "the next link")
-        if not options:
-            b.equal([s["calls"] for s in b.rows(f"rollouts/{r}/samples")], [[call, child]], "the samples")
+        b.post(f"rollouts/{r}/finish", last_call=child)
+        want = [child] if options else [call, child]
+        b.equal([s["calls"] for s in b.rows(f"rollouts/{r}/samples")], [want], "the samples")
 
 
 @probe("overtaking: counts, through a loop that reuses a key, a restart and a restore")

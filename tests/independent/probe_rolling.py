@@ -55,7 +55,7 @@ def lapse(b):
     b.equal(b.get(f"checkpoints/{roll.name}").json["reason"], "roll_limit", "why")
 
 
-@probe("rolling: a reply that a snapshot lacks is left behind, though it was quoted before the release")
+@probe("rolling: a reply that a snapshot lacks is left out, though it was quoted before the release")
 def quoted_in_the_hold(b):
     """The reply was unread in the agent's kernel. The manual's order is thaw, then release."""
     for kind in ("pause", "roll"):
@@ -119,17 +119,30 @@ def send_receipt(b, rollout, receipt):
     b.equal(answer.status, 204, "a receipt")
 
 
-@probe("receipts: prove a reply only in their own rollout and timeline, and until it ends")
+def doubted(b, rollout):
+    """The receipt of a reply that its client has read, though the worker never heard its kernel say so."""
+    for _ in range(20):
+        exchange = b.generating(rollout, tag := b.fresh(), headers={"Rollbook-Receipts": "none"})
+        exchange.hang_up_rudely()
+        b.model.released[tag].set()
+        call, _ = exchange.done().reply
+        b.get(f"rollouts/{rollout}/samples")
+        if b.row(rollout, call)["fate"] != "delivered":
+            return call, exchange.headers["rollbook-receipt"]
+    raise AssertionError("no reset overtook its acknowledgement")
+
+
+@probe("receipts: settle a call only in their own rollout and timeline, until it ends, and prove nothing")
 def receipts(b):
-    (call, receipt), other = receipted(b, rollout := b.fresh(), [b.fresh()]), b.fresh()
-    others, late = receipted(b, other, [b.fresh()])
+    (call, receipt), other = doubted(b, rollout := b.fresh()), b.fresh()
+    others, late = doubted(b, other)
     send_receipt(b, other, receipt)
-    b.equal(trained(b, rollout) | trained(b, other), {call: "socket", others: "socket"}, "another's receipt")
+    b.equal({b.row(rollout, call)["fate"], b.row(other, others)["fate"]}, {"abandoned"}, "another's receipt")
     send_receipt(b, rollout, receipt)
-    b.equal(trained(b, rollout), {call: "acked"}, "its own")
+    b.equal((b.row(rollout, call)["fate"], trained(b, rollout)), ("delivered", {}), "its own")
     b.post(f"rollouts/{other}/cancel")
     send_receipt(b, other, late)
-    b.equal(trained(b, other), {}, "a receipt after the ending")
+    b.equal(b.row(other, others)["fate"], "abandoned", "a receipt after the ending")
 
     exchange = b.generating(owing := b.fresh(), tag := b.fresh(), headers={"Rollbook-Receipts": "none"})
     roll = Roll(b)
@@ -142,7 +155,7 @@ def receipts(b):
     b.post(f"checkpoints/{roll.commit()}/restore")
     send_receipt(b, rollout, receipt)
     send_receipt(b, owing, stale)
-    b.equal(trained(b, rollout), {call: "socket"}, "a receipt from before the restore")
+    b.equal(trained(b, rollout), {}, "a receipt from before the restore")
     b.equal(b.fates(owing), ["owed"], "an owed reply, after the old agent's receipt")
     b.equal(receipted(b, owing, [f"{tag} hold "], RETRY)[0], exchange.reply[0], "its replay")
 
@@ -184,6 +197,6 @@ def failover(b):
         for rollout, agent in agents.items():
             calls, longest = agent.result()
             b.equal(longest <= 15.4, True, f"a call of {longest:.1f} s after {number.name}")
-            b.post(f"rollouts/{rollout}/cancel")
+            b.post(f"rollouts/{rollout}/cancel", last_call=calls[-1])
             proofs = dict.fromkeys(calls, "quoted") | {calls[-1]: "acked"}
             b.equal(trained(b, rollout), proofs, f"samples after {number.name}")

@@ -20,8 +20,8 @@ def go_back(b):
     return name
 
 
-def finish(b, rollout, last_call):
-    b.equal(b.post(f"rollouts/{rollout}/finish", last_call=last_call).status, 200, "finish")
+def finish(b, rollout, last_call, **word):
+    b.equal(b.post(f"rollouts/{rollout}/finish", last_call=last_call, **word).status, 200, "finish")
     return sorted(trained(b, rollout))
 
 
@@ -38,7 +38,7 @@ def clocked(turns):
 def episode(b, rollout, shape, length):
     turns, calls = [], []
     for _ in range(length):
-        call, text = b.say(rollout, shape(turns := [*turns, b.fresh()]))
+        call, text = b.say(rollout, shape(turns := [*turns, f"{b.fresh()} rare"]))
         turns.append(text)
         calls.append(call)
     return turns, calls
@@ -49,7 +49,7 @@ def rewriting(b):
     for shape in (list, pruned, clocked):
         for frozen in (False, True):
             turns, read = episode(b, r := b.fresh(), shape, 6)
-            unread = [b.say(r, shape([*turns, b.fresh()]))[0]] * frozen
+            unread = [b.say(r, shape([*turns, f"{b.fresh()} rare"]))[0]] if frozen else []
             go_back(b)
             read.append(b.say(r, shape([*turns, b.fresh()]))[0])
             found = finish(b, r, read[-1])
@@ -59,17 +59,34 @@ def rewriting(b):
             b.equal(set(found) & set(unread), set(), f"{shape.__name__}: an unread reply is trained on")
 
 
-@probe("seen: a restored agent that compacts or prunes at once is left with a span that says `socket`")
-def another_parent(b):
-    for how, shape in [("compacts", lambda turns: turns[-1:]), ("prunes", pruned)]:
+@probe("seen: a memory image that compacts at once keeps its earlier thread only with `one_agent`")
+def compaction(b):
+    for one_agent in (False, True):
         turns, read = episode(b, r := b.fresh(), list, 2)
-        unread, _ = b.say(r, [*turns, b.fresh()])
+        b.say(r, [*turns, "unread rare"])
         go_back(b)
-        read.append(b.say(r, shape([*turns, b.fresh()]))[0])
-        finish(b, r, read[-1])
-        spans = [span for sample in b.rows(f"rollouts/{r}/samples") for span in sample["spans"]]
-        proven = {span["call"] for span in spans if span["trained"] and span["proof"] != "socket"}
-        b.equal((proven, unread in proven), (set(read), False), f"it {how}: the proven spans")
+        last, _ = b.say(r, [b.fresh()])
+        b.equal(finish(b, r, last, one_agent=one_agent), sorted([*read * one_agent, last]), f"{one_agent=}")
+
+
+@probe("seen: `unproven=train` adds no superseded reply, none after the last call, and none after a restore")
+def at_own_risk(b):
+    def risked(rollout):
+        samples = b.rows(f"rollouts/{rollout}/samples?unproven=train")
+        return {span["call"]: span["proof"] for s in samples for span in s["spans"] if span["trained"]}
+
+    prefix = f"/t/{b.get('timeline').json['timeline']}"
+    title, _ = b.say(r := b.fresh(), ["title"], prefix=prefix)
+    _, (first, text) = (b.say(r, [r], prefix=prefix) for _ in range(2))
+    last, _ = b.say(r, [r, text, "on"], prefix=prefix)
+    unread, _ = b.say(r, ["unread"], prefix=prefix)
+    b.equal(risked(r), dict.fromkeys([title, last, unread], "socket") | {first: "quoted"}, "live")
+    name = b.checkpoint()
+    finish(b, r, last)
+    b.equal(risked(r), {title: "socket", first: "quoted", last: "acked"}, "finished")
+    b.step(name, "restore")
+    finish(b, r, last)
+    b.equal(risked(r), {first: "quoted", last: "acked"}, "restored")
 
 
 @probe("seen: an older snapshot's agent repeats a request that had two replies")
@@ -127,11 +144,11 @@ def kept_doubts(b):
     for r, call in doubts.items():
         b.equal((listed(b, name, "unconfirmed", r), b.fates(r), trained(b, r)), ([call], [], []), r)
     child, _ = b.say("k-quote", [*turns["k-quote"], text, "on"])
-    b.equal(trained(b, "k-quote"), [doubts["k-quote"], child], "quoted")
+    b.equal(finish(b, "k-quote", child), sorted([doubts["k-quote"], child]), "quoted")
     b.post("rollouts/k-ack/ack", call=doubts["k-ack"])
     b.equal(trained(b, "k-ack"), [doubts["k-ack"]], "acked")
     again, _ = b.say("k-repeat", turns["k-repeat"])
-    b.equal((again != doubts["k-repeat"], trained(b, "k-repeat")), (True, [again]), "an equal request")
+    b.equal((again != doubts["k-repeat"], finish(b, "k-repeat", again)), (True, [again]), "an equal request")
     for verb in ("abandon", "cancel"):
         b.post(f"rollouts/k-{verb}/{verb}")
     name = b.checkpoint()
@@ -183,6 +200,7 @@ def idle(b):
     generating.close()
     b.step("i", "restore")
     read.append(b.say("i-behind", [*turns, "again"])[0])
+    b.post("rollouts/i-behind/ack", call=read[-1])
     b.send("i-new", ["i-new status=400"]).done()
     want = dict.fromkeys(["i-owed", "i-callless", "i-failed", "i-unconfirmed", "i-new"]) | {
         "i-behind": read[-1]

@@ -1,5 +1,6 @@
 """Requests and agents from before a restore or a deletion, however late they come."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,8 +26,8 @@ def about(rollout, call):
 
 
 def untouched(b, rollout, what):
-    (sample,) = b.rows(f"rollouts/{rollout}/samples")
-    b.equal((sample["state"], sample["spans"][0]["proof"]), ("live", "socket"), what)
+    (end,) = map(json.loads, b.get(f"rollouts/{rollout}/samples").body.splitlines())
+    b.equal((end["state"], [each["reason"] for each in end["left_out"]]), ("live", ["unproven"]), what)
 
 
 @probe("stale: every request about a rollout takes `timeline`")

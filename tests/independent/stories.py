@@ -11,7 +11,7 @@ import time
 from dataclasses import dataclass, field
 
 from tests.independent.cluster import Stuck, until
-from tests.independent.evidence import ROOT, UNRESOLVED, Evidence
+from tests.independent.evidence import RARE, ROOT, UNRESOLVED, Evidence
 from tests.independent.wire import PATHS, request_body
 
 OUTCOMES = {"read": 10, "unread": 4, "lost": 1, "lost, reset": 1, "read, vanished": 1, "read, reset": 2}
@@ -31,6 +31,8 @@ class Process:
     key: str | None = None
     excused: set = field(default_factory=set)
     earlier: list = field(default_factory=list)
+    head: str | None = None  # Of its API key, unless that is bare.
+    alone: bool = True  # Whether `one_agent` is true of it.
     origin: str | None = None  # Which kind of snapshot it has just been restored from.
 
 
@@ -48,7 +50,13 @@ class Story:
         self.telling, self.cluster, self.model, self.name = telling, telling.cluster, telling.model, name
         self.random, self.numbers = random.Random(f"{telling.seed}/{name}"), itertools.count()
         self.style = self.random.choice(["counts", "counts", "keys", "bare"])
-        self.process, self.evidence, self.steps, self.unread = Process(), Evidence(), [], None
+        self.process, self.evidence, self.steps, self.unread = (
+            Process(),
+            Evidence((telling.timeline, 1)),
+            [],
+            None,
+        )
+        self.process.head = self.cluster.new_head() if self.random.random() < 0.8 else None
         self.spoilt = False
         self.orphan = (
             None  # The try that it left in a pause, and the earliest that its generation may expire.
@@ -66,15 +74,22 @@ class Story:
         self.spoilt |= not fine  # What follows from a first difference says nothing more.
 
     def tell(self, verb, **body):
-        answer = self.cluster.post(f"rollouts/{self.name}/{verb}", timeline=self.telling.timeline, **body)
-        self.note(verb, body)
-        self.expect(verb, answer.json, answer.status == 200)
+        timeline, life = self.evidence.life
+        answer = self.cluster.post(f"rollouts/{self.name}/{verb}", timeline=timeline, life=life, **body)
+        self.note(verb, body, answer.status)
+        self.expect(verb, answer.json, answer.status == 200 or answer.code == "latest_unknown")
+        return answer.json
+
+    def agent(self):
+        """The random part of its key, if that was made for this life."""
+        *_, timeline, life, part = (self.process.head or "1.1.bare").split(".")
+        return part if (int(timeline), int(life)) == self.evidence.life else None
 
     def rows(self):
         return self.cluster.rows(f"rollouts/{self.name}/calls")
 
     def compose(self, turns):
-        return (*turns, f"{self.name}q{next(self.numbers)} step")
+        return (*turns, f"{self.name}q{next(self.numbers)} step {self.random.choice([RARE, 'likely'])}")
 
     def new_key(self):
         return f"k{next(self.numbers)}" if self.style == "keys" else None
@@ -89,9 +104,8 @@ class Story:
         dialect, tag = self.random.choice(list(PATHS)), request[-1].split()[0]
         body = request_body(dialect, request, stream=self.random.random() < 0.3)
         seen, marks = len(self.model.seen(tag)), (request, parent, count, key)
-        attempt = Try(
-            self.cluster.call(self.name, body, dialect, headers), marks, self.evidence.arrive(*marks)
-        )
+        exchange = self.cluster.call(self.name, body, dialect, headers, head=self.process.head)
+        attempt = Try(exchange, marks, self.evidence.arrive(*marks, self.agent()))
         attempt.tag, attempt.seen = tag, seen
         return attempt
 
@@ -142,7 +156,7 @@ class Story:
         else:
             self.note("replay", reply[0], attempt.tag, *attempt.marks[1:])
             self.expect(f"one of {attempt.allowed}", reply[0], reply[0] in attempt.allowed)
-            self.evidence.replay(reply[0], *attempt.marks[2:])
+            self.evidence.replay(reply[0], *attempt.marks)
         self.settle()
         return reply
 
@@ -170,9 +184,7 @@ class Story:
 
     def decide(self):
         """What to ask next: as a rule, the history and a tool's output."""
-        p, how = self.process, self.draw({"on": 20, "compact": 1, "prune": 1})
-        if p.asking and p.turns and how == "compact":  # Nothing in a summary tells.
-            p.excused |= {call.id for call in self.evidence.calls.values() if call.request == p.asking}
+        p, how = self.process, self.draw({"on": 14, "compact": 2, "prune": 3})
         if p.turns and how == "compact":
             p.turns, p.parent = (), ROOT
         elif p.turns and how == "prune":
@@ -247,19 +259,26 @@ class Story:
     def end(self):
         p = self.process
         verb, named = self.random.choice([("finish", True)] * 4 + [("cancel", True), ("cancel", False)])
-        last = p.last if named else None
-        if not last:
-            verb = "cancel" if p.asking else verb
-        self.tell(verb, **({"last_call": last} if last else {}))
-        self.evidence.end("finished" if verb == "finish" else "cancelled", last)
+        if not (named and p.last) and p.asking:
+            verb = "cancel"
+        word = {"last_call": p.last if named else None, "one_agent": p.alone and self.random.random() < 0.5}
+        known = [call for call in p.read if call in self.evidence.calls]
+        word["used"] = [call for call in known if self.random.random() < 0.1]
+        if named and not p.asking and self.random.random() < 0.4:
+            if "error" not in (told := self.tell(verb, **word | {"last_call": "latest"})):
+                word["last_call"] = [None, *self.evidence.calls][-1]
+            else:
+                told = self.tell(verb, **word)
+        else:
+            told = self.tell(verb, **word)
+        self.evidence.end("finished" if verb == "finish" else "cancelled", **word)
+        self.expect("its replies", told, told.get("replies") == len(self.evidence.having("delivered")))
 
     def go_on(self):
         """After a request that it got no reply to."""
         p = self.process
-        reached = any(call.request == p.asking for call in self.evidence.having("delivered"))
         choices = {"retries": 3, "starts again": 3, "wakes": 3 * bool(self.unread)}
-        # With no restore in between, asking something else after an unread reply looks like a tree search.
-        choices["reruns its tool"] = 6 * (p.origin == "in the pause" or not reached) * (p.origin != "older")
+        choices["reruns its tool"] = 6
         choices["ends"] = 0.7 * (p.origin != "older")
         choices["is abandoned"] = 0.5
         self.note(choice := self.draw(choices))
@@ -322,8 +341,7 @@ class Story:
             self.decide()
             self.open = self.send(*self.own())
             until(lambda: any(row["fate"] == "open" for row in self.rows()), "a queued call")
-            if not self.evidence.diverges(self.process.asking, self.process.key):
-                self.kept.unanswered.add((self.process.asking, self.process.key))
+            self.kept.unanswered.add((self.process.asking, self.process.key))
         elif self.posture in ("held", "left", "not taken"):
             self.release(self.open)
         self.snapshot = copy.deepcopy(self.process)
@@ -351,21 +369,22 @@ class Story:
             if self.random.random() < 0.7:
                 self.read(*self.unread)
 
-    def come_back(self, kept, held, snapshot, without):
-        self.evidence, p, self.unread = kept.restore(held), copy.deepcopy(snapshot), None
+    def come_back(self, life, kept, held, snapshot, without, head):
+        """With no new key's `head`, it is a memory image."""
+        self.evidence, p, self.unread = kept.restore(held, life), copy.deepcopy(snapshot), None
         p.origin, self.orphan = p.origin or "in the pause", None
         if without and self.evidence.state == "live":
             self.evidence.end("cancelled")
+            p.alone = False
         elif p.earlier and self.evidence.state == "live" and self.random.random() < 0.15:
             older = self.random.choice(p.earlier)
             if self.evidence.calls.get(older.parent, None) or older.parent in (ROOT, UNRESOLVED):
-                # Only what comes after the request that it repeats can be noticed, and acks still stand.
-                lines = [self.evidence.line(call) for call in self.evidence.calls.values()]
-                p.excused |= {x[0].id for x in lines if all(call.request != older.asking for call in x)}
-                p.excused |= {call.id for x in lines if x[0].acked for call in x}
-                older.excused, older.origin, p = p.excused, "older", older
-        self.process = p
-        self.note("restored from a snapshot", p.origin, "without" * without)
+                # The trainer's acks still stand, though they are no longer true.
+                untrue = [call for call in kept.calls.values() if call.acked and call.id not in older.read]
+                older.excused = p.excused | kept.led_to(untrue).keys()
+                older.alone, older.origin, p = False, "older", older
+        self.process, p.head = p, head or p.head
+        self.note("restored from a snapshot", p.origin, "without" * without, p.head, life)
 
     def view(self, where, evidence, rows, samples, left_out, **more):
         trained = [(x["call"], x["proof"]) for s in samples for x in s["spans"] if s["loss_mask"][x["start"]]]
@@ -389,10 +408,6 @@ class Story:
         self.expect(evidence.state, end["state"], end["state"] == evidence.state)
         if evidence.state != "live" and p.origin != "older":
             acked = (call for call in evidence.calls.values() if call.acked)
-            # Nothing tells an unread reply from an equal request's that was read and then never proven.
-            proven = {call.id for call in evidence.calls.values() if call.proven}
-            blurred = {request for call, request in p.read.items() if call not in proven}
-            excused = p.excused | {call.id for call in evidence.calls.values() if call.request in blurred}
-            more = {"read": sorted(p.read), "excused": sorted(excused)}
+            more = {"read": sorted(p.read), "excused": sorted(p.excused)}
             more["used"] = sorted({above.id for call in acked for above in evidence.line(call)})
         return self.view("the run", evidence, self.rows(), answer.lines, end["left_out"], **more)

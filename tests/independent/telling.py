@@ -1,4 +1,4 @@
-"""Tells many stories side by side, through checkpoints, restores, crashes and moves to a new cluster."""
+"""Tells many stories side by side, through checkpoints, restores, rewinds, crashes and new clusters."""
 
 import itertools
 import json
@@ -12,7 +12,7 @@ from tests.independent.evidence import Evidence
 from tests.independent.stories import Process, Story
 from tests.independent.wire import request_body
 
-EVENTS = ["restore", "restore", "move", "restore", "crash", "restore", "empty disk", "nothing"]
+EVENTS = ["restore", "rewind", "move", "rewind", "crash", "restore", "empty disk", "restore", "nothing"]
 
 
 class Telling:
@@ -121,6 +121,8 @@ class Telling:
         elif event == "restore":
             self.stale += [(s, s.process) for s in self.stories if s.process.parent in s.evidence.calls]
             self.restore(self.random.choice([name, name, *list(self.saved)[-3:]]))
+        elif event == "rewind":
+            self.rewind(name)
         for old in list(self.saved)[:-3]:
             cluster.ask("DELETE", f"/v1/checkpoints/{old}")
             del self.saved[old]
@@ -146,12 +148,33 @@ class Telling:
         self.timeline = self.step(name, "restore")["timeline"]
         for story in self.stories:
             story.note("restore of", name)
-            story.come_back(*self.saved[name].get(story.name, (Evidence(), [], Process(), False)))
+            head = self.cluster.new_head() if self.random.random() < 0.5 else None
+            saved = self.saved[name].get(story.name, (Evidence(), [], Process(), False))
+            story.come_back((self.timeline, 1), *saved, head)
+
+    def rewind(self, name):
+        epoch = self.cluster.get(f"checkpoints/{name}").json["epoch"]
+        for story in (s for s in self.stories if not s.spoilt and self.random.random() < 0.7):
+            life, old_keys = story.evidence.life[1], self.random.choice(["refuse", "serve"])
+            body = {"timeline": self.timeline, "epoch": epoch, "request_id": name, "old_keys": old_keys}
+            (told,) = self.step(name, "rewind", rollouts=[{"rollout": story.name, "life": life}], **body)[
+                "rollouts"
+            ]
+            kept, _, _, without = saved = self.saved[name][story.name]
+            want = "no_snapshot" if without else "rewound" if kept.begun else "restarted"
+            want = want if story.evidence.state == "live" else "ended"
+            story.expect(want, told, told["state"] == want)
+            if told.get("key"):
+                story.note("rewind to", name, old_keys)
+                self.stale += [(story, story.process)] * (story.process.parent in story.evidence.calls)
+                head = told["key"].rpartition(".")[0] if old_keys == "refuse" else None
+                story.come_back((self.timeline, life + 1), *saved, head)
+                story.evidence.begun = True
 
     def haunt(self):
         """Agents that nobody stopped go on from replies that a restore discarded."""
         for story, ghost in self.random.sample(self.stale, min(len(self.stale), 2 * self.width)):
             if ghost.parent not in story.evidence.calls and not story.spoilt:
                 body = request_body("chat", [*ghost.turns, "ghost"])
-                answer = self.cluster.call(story.name, body).done()
+                answer = self.cluster.call(story.name, body, head=ghost.head).done()
                 story.expect(f"410 after {ghost.parent}", answer.body[:200].decode(), answer.status == 410)

@@ -24,8 +24,15 @@ def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(
         assert any(promise in line for line in kept), output
 
 
-def test_samples_train_on_what_each_process_read_through_a_restore(capsys):
-    status = main(["--only", "stories", "--workers", "1", "--stories", "24", "--rounds", "1"])
+def test_samples_train_on_what_each_process_read_through_a_restore_and_a_rewind(capsys):
+    status = main(["--only", "stories", "--workers", "1", "--stories", "24", "--rounds", "2"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    assert "untried" not in output
+
+
+def test_only_what_the_rewarded_agent_used_is_trained_on_through_rewinds_and_a_power_cut(capsys):
+    status = main(["--only", "lives", "--duration", "0", "--workers", "1", "--agents", "32"])
     output = capsys.readouterr().out
     assert status == 0, output
     assert "untried" not in output

@@ -26,6 +26,7 @@ class Run:
         self.record = {"requests": {}, **{name: [] for name in LISTS.split()}}
         self.record["timelines"].append({"number": 1, "from": None})
         self.timeline, self.over, self.fault, self.pace = 1, False, None, pace
+        self.numbered = 1  # The record counts timelines, but after a load the cluster's numbers jump.
         self.agents = [Agent(self, number) for number in range(agents)]
 
     def keep_disks(self):
@@ -233,16 +234,17 @@ class Run:
         source = self.random.choice(self.committed()[-1:] * 3 + self.committed()[-6:])
         with self.halted(self.agents):
             self.close_timeline()
-            self.go_back(source, self.timeline)
+            self.go_back(source, self.numbered)
 
     def go_back(self, source, leaving):
         self.reach("in restore")
         began = time.time()
         answer = self.cluster.post(f"checkpoints/{source['name']}/restore", from_timeline=leaving)
         self.reach("after restore")
-        self.timeline += 1
+        self.timeline, self.numbered = self.timeline + 1, answer.json.get("timeline")
         self.record["weights"].append((began, time.time(), source["final"].get("weight_version")))
-        note = {"number": self.timeline, "from": source["name"], "answer": answer.json}
+        note = {"number": self.timeline, "from": source["name"], "answer": answer.json, "left": leaving}
+        note["loaded"] = any(source["name"] in move["names"] for move in self.record["moves"])
         note |= {"first_rows": self.cluster.rows("calls" + FULL)}
         note["pending"] = [
             agent.rewind(self.timeline - 1, source["timeline"], source["c0"]) for agent in self.agents
@@ -266,7 +268,7 @@ class Run:
         cluster, archive = self.cluster, str(self.cluster.folder / "archive")
         self.insist()
         kept = [self.committed()[-1], self.random.choice(self.committed()[:-1])]
-        note = {"before": [self.contents(c["name"]) for c in kept]}
+        note = {"before": [self.contents(c["name"]) for c in kept], "names": [c["name"] for c in kept]}
         note["save"] = self.transfer("save", kept, {"to": archive})
         if phase == "in save":
             self.fault.join()

@@ -1,4 +1,4 @@
-"""Makes a short history pass through snapshots and the index. Nothing else in this check reaches inside."""
+"""Makes a short history pass through snapshots and the index."""
 
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import janitor
