@@ -32,14 +32,14 @@ async def rewind(
         raise commands.IN_PAUSE.error()
     latest = latest_attempt(run, reading.stored, name)
     attempt = latest if latest and latest.epoch == epoch else None
-    base, premature = _base(run, attempt) if attempt else None, not attempt and epoch >= run.epoch
+    base, is_open = _base(run, attempt) if attempt else None, bool(attempt and attempt.is_open)
     found: dict[str, RewindOutcome] = {}
 
     async def ask(shard: int, left: list[str]) -> None:
         """A shard takes only as many at once as its calls will not notice."""
         while left:
             batch = {id: lives[id] for id in left[:PAGE_ROLLOUTS]}
-            command = commands.Rewind(base, request_id, batch, refuse_old_keys, premature)
+            command = commands.Rewind(base, request_id, batch, refuse_old_keys, is_open)
             answer = await shards.ask(shard, command, shards.timeline)
             assert isinstance(answer, commands.Rewinds)
             found.update((each.rollout, each) for each in answer.outcomes)
