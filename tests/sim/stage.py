@@ -81,8 +81,9 @@ class Stage:
 
     def delivery(self, exchange):
         """The tick from which the ledger dates its reply."""
-        book = Fold(bytes(self.cluster.drives[self.leader].files[0].data)).book
-        return book.branch(exchange.prompt.rollout).calls[exchange.call].delivery
+        fold = Fold(bytes(self.cluster.drives[self.leader].files[0].data))
+        (rollout,) = (each for each in fold.rollouts() if each.id == exchange.prompt.rollout)
+        return rollout.branches[exchange.timeline].calls[exchange.call].delivery
 
     def program(self, name):
         return self.cluster.lives[name].program

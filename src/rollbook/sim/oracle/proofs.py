@@ -6,6 +6,7 @@ moment, so there are proofs that the ledger must have had, and more that it may 
 
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 
 from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
@@ -89,9 +90,16 @@ class Proofs:
         while due:
             if (call := due.pop()) not in proven:
                 proven.add(call)
-                counted = self._calls[call].exchange, *self._same_agents_requests(call)
+                counted = self._own_request(call), *self._same_agents_requests(call)
                 due += {call for each in counted for call in self._proven_by(each)}
         return proven
+
+    def _own_request(self, call: str) -> Exchange:
+        """An equal request that names a twin as its parent may have been replayed the call."""
+        made = self._calls[call].exchange
+        others = (each for life in self.lives for each in life.timely if each.call in ("", call))
+        named = {each.prompt.named for each in others if each.prompt.digest == made.prompt.digest}
+        return made if len(named) < 2 else replace(made, prompt=made.prompt._replace(named=None))
 
     def ending(self) -> Word | None:
         """The word that surely ended it."""
