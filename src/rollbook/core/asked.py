@@ -30,6 +30,8 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Here and below, its call's parent is left out, and so is any call that the others lead to."""
     marked: tuple[str, ...] = ()
     echoed: tuple[str, ...] = ()
+    replay: bool = False
+    """It did not make its call. A call from an earlier release has only such requests."""
 
     @property
     def life_name(self) -> LifeName:
@@ -42,7 +44,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     @property
     def undated(self) -> "Asked":
         """Equal for two requests of which the later adds nothing."""
-        return replace(self, epoch=0, tick=0)
+        return replace(self, epoch=0, tick=0, replay=False)
 
     @property
     def certain(self) -> tuple[str, ...]:

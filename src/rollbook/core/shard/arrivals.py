@@ -86,7 +86,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     fingerprint, replays = request.fingerprint, repeat and repeat.action is Action.REPLAY
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
-    asked = senders.asked(entry.book, request, epoch, shown)
+    asked = senders.asked(entry.book, request, epoch, shown, replay=bool(replays))
     senders.note_key(entry, request)
     if repeat and replays:
         key = request.key or b""  # Or else the client with the old key could end this request.

@@ -39,12 +39,12 @@ def note_key(entry: Entry, request: CallRequest) -> None:
         entry.add(facts.Rekeyed(request.rollout))
 
 
-def asked(book: Book, request: CallRequest, epoch: int, shown: Shown) -> Asked:
+def asked(book: Book, request: CallRequest, epoch: int, shown: Shown, *, replay: bool) -> Asked:
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
     key = None if _is_first_life(book, request.rollout) else sys.intern(name)
     return Asked(
-        epoch, shard.ticks, shard.timeline, branch.life, _is_sole(book, branch, request), key, *shown
+        epoch, shard.ticks, shard.timeline, branch.life, _is_sole(book, branch, request), key, *shown, replay
     )
 
 
