@@ -7,7 +7,6 @@ import openai
 import pytest
 
 from rollbook import Rollbook
-from tests.engines.support import samples
 from tests.habits.parrot import assistant, user
 from tests.support.cluster import running_cluster
 
@@ -79,7 +78,8 @@ def keep_first_of_two_draws(agent, ask, stream, say):
 
 
 def proofs(agent):
-    return {span["call"]: span["proof"] for sample in samples(agent) for span in sample.spans}
+    samples = Rollbook.from_dir(agent.cluster.dir).samples(agent.rollout)
+    return {span.call: span.proof for sample in samples for span in sample.spans}
 
 
 def proven_by(proof, used):
