@@ -216,13 +216,18 @@ class Roll:
             await asyncio.sleep(self._moment_s())
         self._without += rollouts
 
+    def _is_in_its_held_life(self, rollout: str) -> bool:
+        hold = self._roll.seen.holds[rollout][-1]
+        known = self._requests.lives.get((hold.timeline, rollout), 1)
+        return known == hold.life and rollout not in self._fleet.rewinding
+
     async def _take(self, rollouts: list[str]) -> tuple[list[Image], list[str]]:
         """Also returns the rollouts that could have no snapshot."""
         world = self._world
         await asyncio.sleep(self._moment_s())
         thaw = self._fleet.freeze(rollouts if world.tends("freezes", 0.6) else [])
         taken = self._fleet.snapshot(), list(self._fleet.rewinding)
-        self._fleet.drop_connections(rollouts)
+        self._fleet.drop_connections(list(filter(self._is_in_its_held_life, rollouts)))
         late = world.tends("late_snapshots", 0.15)
         await asyncio.sleep(
             min(1.5 * timing.HOLD_LAPSE, 2 * world.shape.duration_s) if late else self._moment_s()
