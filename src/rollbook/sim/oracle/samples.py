@@ -142,7 +142,7 @@ def _check_risked(
     """With `unproven=train`. It counts only where no restore or rewind has been, and has two exceptions."""
     made = {call: evidence.history.calls[call].exchange for call in found.parents}
     closed, (_, *earlier) = proofs.closed(), proofs.lives
-    touched = any(each.stale or each.life > 1 for each in made.values()) or any(
+    touched = any(each.life > 1 for each in made.values()) or any(
         life.sure and not evidence.ended(life.moment, rollout).may for life in earlier
     )
     sends = [each for call in proven for each in evidence.sends[call] if each.ready_at < NEVER]

@@ -8,7 +8,7 @@ from rollbook.sim.world import World
 
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:
-    """With `count_known_bugs`, those that the README lists show in the counts and do not end the run."""
+    """With `count_known_bugs`, two of the manual's assumptions may break and only show in the counts."""
     history, shape, known_bugs = world.history, world.shape, list[Violation]()
     try:
         lives.place(history, world.logs)
@@ -19,8 +19,9 @@ def judge(world: World, *, count_known_bugs: bool = False) -> None:
             evidence = Evidence(view, shape.clock_skew, calm=shape.weather == "calm", shards=shape.shards)
             _check(evidence, world.counts)
             known_bugs += evidence.known_bugs
-        if known_bugs and not count_known_bugs:
-            raise known_bugs[0]
+        for bug in known_bugs:
+            if not (count_known_bugs and bug.check in ("anothers_retry", "equal_parent")):
+                raise bug
         world.counts.update({f"known_bug.{each.check}": 1 for each in known_bugs})
     except Violation as violation:
         world.fail(violation.check, str(violation))
