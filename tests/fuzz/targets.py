@@ -129,7 +129,11 @@ def peer_bytes(data):
 
     def feed(trusted, step):
         seen, transport = [], Mock(**{"is_closing.return_value": True})
-        end = rpc._Incoming(partial(rpc._proof, "token", "h0/k"), lambda *m: seen.append(repr(decode(m[2]))))
+        end = rpc._Incoming(
+            partial(rpc._proof, "token", "h0/k"),
+            bool,
+            lambda *m: seen.append(repr(decode(m[2]))),
+        )
         end.transport, end._trusted = transport, trusted
         for at in range(0, len(data), step):
             if not transport.abort.call_count:
