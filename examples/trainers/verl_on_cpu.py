@@ -48,9 +48,14 @@ class Cpu(PlatformCUDA):
         return nullcontext()
 
 
+def init_one_worker(world_size, timeout, init=torch.distributed.init_process_group, **_):
+    """verl would name the CPU's backend twice, and listen on a port that it picked and let go long before."""
+    assert world_size == 1, "This example has one worker."
+    init("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1, timeout=timeout)
+
+
 set_platform(Cpu())
-init_process_group = torch.distributed.init_process_group  # verl would name the CPU's backend twice.
-torch.distributed.init_process_group = lambda backend, **options: init_process_group("gloo", **options)
+torch.distributed.init_process_group = init_one_worker
 
 from verl.workers.rollout.base import _ROLLOUT_REGISTRY, BaseRollout  # noqa: E402
 from verl.workers.rollout.replica import RolloutReplica, RolloutReplicaRegistry  # noqa: E402
