@@ -119,30 +119,17 @@ def send_receipt(b, rollout, receipt):
     b.equal(answer.status, 204, "a receipt")
 
 
-def doubted(b, rollout):
-    """The receipt of a reply that its client has read, though the worker never heard its kernel say so."""
-    for _ in range(20):
-        exchange = b.generating(rollout, tag := b.fresh(), headers={"Rollbook-Receipts": "none"})
-        exchange.hang_up_rudely()
-        b.model.released[tag].set()
-        call, _ = exchange.done().reply
-        b.get(f"rollouts/{rollout}/samples")
-        if b.row(rollout, call)["fate"] != "delivered":
-            return call, exchange.headers["rollbook-receipt"]
-    raise AssertionError("no reset overtook its acknowledgement")
-
-
-@probe("receipts: settle a call only in their own rollout and timeline, until it ends, and prove nothing")
+@probe("receipts: end a reply's replays only in their own rollout and timeline, and prove nothing")
 def receipts(b):
-    (call, receipt), other = doubted(b, rollout := b.fresh()), b.fresh()
-    others, late = doubted(b, other)
+    def replayed(count):
+        return receipted(b, rollout, turns, {"x-stainless-retry-count": count})[0] == call
+
+    (call, receipt), other = receipted(b, rollout := b.fresh(), turns := [b.fresh()]), b.fresh()
+    receipted(b, other, [b.fresh()])
     send_receipt(b, other, receipt)
-    b.equal({b.row(rollout, call)["fate"], b.row(other, others)["fate"]}, {"abandoned"}, "another's receipt")
+    b.equal(replayed(1), True, "after another rollout has sent its receipt")
     send_receipt(b, rollout, receipt)
-    b.equal((b.row(rollout, call)["fate"], trained(b, rollout)), ("delivered", {}), "its own")
-    b.post(f"rollouts/{other}/cancel")
-    send_receipt(b, other, late)
-    b.equal(b.row(other, others)["fate"], "abandoned", "a receipt after the ending")
+    b.equal(trained(b, rollout), {}, "the samples after its own")
 
     exchange = b.generating(owing := b.fresh(), tag := b.fresh(), headers={"Rollbook-Receipts": "none"})
     roll = Roll(b)
@@ -152,10 +139,12 @@ def receipts(b):
     b.equal({roll.release(held) for held in holds}, {"cut"}, "the releases")
     stale = exchange.done().headers["rollbook-receipt"]
     send_receipt(b, owing, stale)
-    b.post(f"checkpoints/{roll.commit()}/restore")
+    name = roll.commit()
+    b.equal(replayed(2), False, "after its own receipt")
+    b.post(f"checkpoints/{name}/restore")
     send_receipt(b, rollout, receipt)
     send_receipt(b, owing, stale)
-    b.equal(trained(b, rollout), {}, "a receipt from before the restore")
+    b.equal(replayed(1), True, "a receipt from before the restore")
     b.equal(b.fates(owing), ["owed"], "an owed reply, after the old agent's receipt")
     b.equal(receipted(b, owing, [f"{tag} hold "], RETRY)[0], exchange.reply[0], "its replay")
 

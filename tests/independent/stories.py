@@ -242,7 +242,8 @@ class Story:
             self.take(self.start(request, parent, 0, None))
         else:
             headers = {"x-stainless-retry-count": 0}
-            late = self.cluster.call(self.name, request_body("chat", request), "chat", headers).done()
+            body = request_body("chat", request)
+            late = self.cluster.call(self.name, body, "chat", headers, head=self.process.head).done()
             self.expect("503 overtaken", late.code, late.code == "overtaken")
         self.read(*reply)
 
