@@ -255,13 +255,20 @@ def replayed(h):
 
 @check("3 and 4: each continuation is verified, and names the call that its agent continued")
 def links(h):
+    """But for a prompt of ids, if one of the ledger's calls with another prompt has the same parent."""
+    children = grouped(h.requests.values(), lambda request: request["parent"])
     for timeline, rows in h.rows.items():
         for row in (row for row in rows.values() if row["logprobs"]):
             request, parent = h.requests[h.parts(row)[0]["tag"]], row["parent"]
+            by_ids = request["dialect"] in ("completions", "generate")
             if request["parent"]:
-                fine = (parent["link"], parent["id"]) == ("verified", request["parent"])
+                forked = by_ids and len({each["tag"] for each in children[request["parent"]]}) > 1
+                forked = forked and any(
+                    r is not row and r["parent"]["id"] == request["parent"] for r in rows.values()
+                )
+                allowed = [("verified", request["parent"]), *[("unresolved", None)] * forked]
+                fine = (parent["link"], parent["id"]) in allowed
             else:
-                by_ids = request["dialect"] in ("completions", "generate")
                 fine = parent["id"] is None and (parent["link"] == "root" or by_ids)
             yield fine, (timeline, brief(row), request["parent"], request["dialect"])
 
