@@ -257,7 +257,7 @@ def lose_the_rows_in_a_rewind(h):
 
 @forgery
 def bring_back_a_discarded_call(h):
-    h.closed[-1]["rows"] += [{"id": call} for call in h.got]
+    h.closed[-1]["rows"] += [{"id": call, "fate": "delivered"} for call in h.got]
 
 
 @check("rewind and resume answer as their tables say, and a repeat gets the same answer")

@@ -12,8 +12,8 @@ from rollbook.drill.matrix.disks import Disk
 from tests.independent.cluster import Stuck, send_signal, until
 from tests.independent.faults import KINDS, Fault
 from tests.independent.mortal import Memory, Mortal
-from tests.independent.rolls import CutOff, is_open
-from tests.independent.trainer import FULL, Run
+from tests.independent.rolls import CutOff
+from tests.independent.trainer import Run
 
 LISTS = "attempts checkpoints timelines faults endings rewinds stalls stuck"
 PHASES = ["in rewind", "in rewind", "after rewind", "before rewind", "in commit", "in resume", "after resume"]
@@ -113,7 +113,6 @@ class Lives(Run):
         self.reach(phase)
         self.fault.join()
         self.cluster.await_health()
-        self.progress()
         self.insist()
         self.rewind()
 
@@ -182,6 +181,10 @@ class Lives(Run):
         self.usable.append((note, snapshots))
         return True
 
+    def contents(self, name):
+        lists = {"calls": "?include=reply", "samples": "?state=live", "rollouts": "", "unconfirmed": ""}
+        return {key: self.cluster.rows(f"checkpoints/{name}/{key}{query}") for key, query in lists.items()}
+
     def list_again(self):
         for note, _ in self.usable:
             note["later"] = self.contents(note["name"])
@@ -230,7 +233,7 @@ class Lives(Run):
     def close_timeline(self):
         note, began = self.record["timelines"][-1], time.time()
         note |= {"read_at": began, "samples": self.cluster.rows("samples")}
-        note["rows"] = [row for row in self.cluster.rows("calls" + FULL) if row["reply"] or not is_open(row)]
+        note["rows"] = self.cluster.rows("calls?include=reply")
 
     def resume(self, preempted=False):
         draw, cluster, (source, snapshots) = self.random, self.cluster, self.usable[-1]

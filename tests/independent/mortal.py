@@ -144,7 +144,7 @@ class Mortal(threading.Thread):
         reply = self.insist(asking, key)
         if reply and move == "draws twice":
             reply = draw.choice([reply, self.insist(asking, secrets.token_hex(8))])
-        if self.halt.wait(2 * draw.random() * (move == "reads late")) or not reply or draw.random() < 0.02:
+        if self.halt.wait(2 * draw.random() * (move == "reads late")) or not reply or draw.random() < 0.01:
             return False
         if move == "misses it":
             self.memory = replace(m, asking=None)
@@ -155,7 +155,9 @@ class Mortal(threading.Thread):
             else []
         )
         m = replace(m, history=(*m.history, (asking, reply)), used=(*m.used, reply["id"]), asking=None)
-        self.memory = replace(m, shown=(*m.shown, *shown), done=draw.random() < len(m.used) / 200)
+        self.memory = replace(
+            m, shown=(*m.shown, *shown), done=self.world.over or draw.random() < len(m.used) / 400
+        )
         return True
 
     def end(self):

@@ -44,7 +44,7 @@ def requests(b):
             status,
             f"{metadata!r:.9}",
         )
-        b.equal(len(b.rows(f"rollouts/{r}/samples")), 1, "its samples")
+        b.equal(len(b.rows(f"rollouts/{r}/samples")), int(status == 200), "its samples")
 
 
 @probe("a rollout with 512 open calls")
