@@ -123,7 +123,7 @@ def test_a_memory_image_loses_no_reply_through_a_restore_and_a_rewind(sandbox, a
     replies = [
         {"calls": [shell("ls")]},
         *own_tools(agent, "")[-1:],
-        {"calls": [shell("touch waiting; cat gate")]},
+        {"calls": [shell("touch waiting; timeout 300 cat gate")]},  # A tool outlives a killed agent.
         {"calls": [shell("pwd")]},
         {"text": DONE, "calls": submit},
     ]
