@@ -9,6 +9,7 @@ python benchmarks/ruler.py --write           makes them the budget
 import argparse
 import json
 import os
+import platform
 import re
 import shutil
 import socket
@@ -29,9 +30,12 @@ from rig.model import Model
 
 from rollbook.drill.cluster import free_ports
 
-BUDGET, TOLERANCE = checkouts.BENCHMARKS / "ruler-budget.json", 1.05
+BUDGET = checkouts.BENCHMARKS / "ruler-budget.json"
+TOLERANCE, ON_ANOTHER_BUILD = 1.05, 1.15
+"""A build of Python speeds up a call and the yardstick by different amounts. See journal/ruler.md."""
 ROLLOUTS, CYCLE_S, BOOT_S, WARM_TURNS, TURNS = 16, 0.2, 4, 3, 5
 CALLS = ROLLOUTS * TURNS
+LIMIT_S = 1200
 FIXED = {
     "PYTHONHASHSEED": "0",
     "OPENBLAS_NUM_THREADS": "1",
@@ -45,7 +49,7 @@ class Clock:
 
     def __init__(self, channel, pid):
         self._channel, self._pid, self.now = channel, pid, START
-        self.events = Events(lambda: self.now)
+        self.events, self._deadline = Events(lambda: self.now), time.monotonic() + LIMIT_S
 
     def _is_asleep(self):
         """A thread may wake one that was looked at before it, but not without using the CPU."""
@@ -56,12 +60,15 @@ class Clock:
             return not any(state in b"RD" for state in states) and time.clock_gettime_ns(cpu) == before
         return False
 
+    def _has_time(self):
+        return time.monotonic() < self._deadline or sys.exit("The measured process never comes to rest.")
+
     def run(self, until):
         while self.now < until:
             if not (asked := self._channel.recv(MOMENT.size)):
                 sys.exit("The measured process has ended.")
             [wanted] = MOMENT.unpack(asked)
-            while wanted == self.now and not self._is_asleep():
+            while self._has_time() and wanted == self.now and not self._is_asleep():
                 os.sched_yield()
             if not self.events.turn():
                 self.now = max(self.now, min(wanted, self.events.next_due, until))
@@ -162,12 +169,14 @@ def yardstick(checkout):
 def judge(costs, options):
     """Costs are in yardsticks, so that one budget serves every build of Python and every CPU."""
     budget = json.loads(BUDGET.read_text())
+    build = f"Python {platform.python_version()}, {platform.python_compiler()}, {platform.machine()}"
     if options.write:
-        budget |= {kind: round(cost, 3) for kind, cost in costs.items()}
+        budget |= {kind: round(cost, 3) for kind, cost in costs.items()} | {"build": build}
         BUDGET.write_text(json.dumps(budget, indent=2) + "\n")
     for kind, cost in costs.items():
         print(f"{kind}: {cost:.3f} yardsticks, {cost / budget[kind] - 1:+.1%} against its budget")
-    if options.check and any(cost > TOLERANCE * budget[kind] for kind, cost in costs.items()):
+    tolerance = TOLERANCE if build == budget["build"] else ON_ANOTHER_BUILD
+    if options.check and any(cost > tolerance * budget[kind] for kind, cost in costs.items()):
         sys.exit("A call is over its budget. Find the cost with --profile, or use --write and say why.")
 
 

@@ -117,6 +117,8 @@ def main(folder, traced):
     random.seed(0)
     time.monotonic, time.time, time.thread_time = lambda: clock, lambda: 1.8e9 + clock, float
     sys.setswitchinterval(60)
+    # Python 3.13's own spins if the last piece is empty, and this clock would then stand still.
+    asyncio.selector_events._SelectorSocketTransport.writelines = asyncio.WriteTransport.writelines
     if traced:
         threading.settrace(trace)
         sys.settrace(trace)

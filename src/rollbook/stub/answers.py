@@ -105,14 +105,17 @@ class Engine:
 
 def _entries(request: Request, sampled: Sampled) -> msgspec.Raw:
     if request.return_tokens_as_token_ids:
-        text = entries(sampled.pieces, sampled.logprobs, sampled.token_ids)
+        text = entries(sampled.spellings(), sampled.logprobs, sampled.token_ids)
     else:
-        text = sampled.entries or entries(sampled.pieces, sampled.logprobs)
+        text = sampled.entries or entries(sampled.spellings(), sampled.logprobs)
     return msgspec.Raw(b"[%b]" % text[:-1])
 
 
 def _text(request: Request, sampled: Sampled) -> dict[str, Any]:
-    logprobs = {"token_logprobs": sampled.logprobs, "tokens": [piece.decode() for piece in sampled.pieces]}
+    logprobs = {
+        "token_logprobs": sampled.logprobs,
+        "tokens": [piece.decode() for piece in sampled.spellings()],
+    }
     return {
         "text": sampled.text,
         "logprobs": None if request.logprobs is None else logprobs,

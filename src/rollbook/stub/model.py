@@ -137,7 +137,9 @@ class Model:
         read = prompt if isinstance(prompt, bytes) else prompt.text
         digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else read).hexdigest()
         rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
-        latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
+        timing, latency_s = rng.getrandbits(64), steering.latency_s
+        if latency_s is None:
+            latency_s = self.latency_s.draw(random.Random(timing))
         if draw is None:
             varies = self.vary if steering.vary is None else steering.vary
             draw = " ".join(random.SystemRandom().choices(WORDS, k=_DRAW_WORDS * varies))
@@ -145,9 +147,9 @@ class Model:
             rng.seed(f"{rng.getrandbits(64)}/{draw}")
 
         message = self._compose(request, steering, rng, draw)
-        generated = template.render_body(message) + END
         finish_reason = "tool_calls" if message.tool_calls else "stop"
         limit = request.max_completion_tokens or request.max_tokens
+        generated = b"" if request.outline and not limit else template.render_body(message) + END
         if limit and len(generated) > limit * TOKEN_BYTES:
             text = template.truncate(str(message.content or ""), limit)
             message, finish_reason = Message("assistant", text), "length"
@@ -163,7 +165,7 @@ class Model:
             finish_reason=steering.finish_reason or finish_reason,
             token_ids=template.encode(generated),
             logprobs=logprobs,
-            latency_s=latency_s if steering.latency_s is None else steering.latency_s,
+            latency_s=latency_s,
             prompt=prompt,
             rendered_reply=generated,
             entries=entries,

@@ -64,7 +64,11 @@ class Rests:
         ids = whole.token_ids[part]
         text = self._vocabulary.decode(ids)
         return whole._replace(
-            token_ids=ids, logprobs=whole.logprobs[part], pieces=whole.pieces[part], text=text, entries=b""
+            token_ids=ids,
+            logprobs=whole.logprobs[part],
+            pieces=whole.spellings()[part],
+            text=text,
+            entries=b"",
         )
 
 

@@ -61,10 +61,13 @@ def encode(rendered: bytes) -> list[int]:
     return msgspec.json.decode(encode_as_json(rendered), type=list[int])
 
 
+def rendering(token_ids: Sequence[int]) -> bytes:
+    return bytes.fromhex("".join(f"{token:08}" for token in token_ids)).translate(_FROM_DIGITS)
+
+
 def decode(token_ids: Sequence[int]) -> str:
     """The text of these tokens, with the template's markers."""
-    rendered = bytes.fromhex("".join(f"{token:08}" for token in token_ids)).translate(_FROM_DIGITS)
-    return rendered.replace(_PAD, b"").decode("unicode_escape", errors="replace")
+    return rendering(token_ids).replace(_PAD, b"").decode("unicode_escape", errors="replace")
 
 
 def pieces(rendered: bytes) -> list[bytes]:

@@ -19,10 +19,14 @@ class Sampled(NamedTuple):
     token_ids: list[int]
     logprobs: list[float]
     pieces: list[bytes]
+    """Empty if there are `entries`, which is all that most answers need. See `spellings`."""
     text: str
     message: dict[str, Any]
     finish_reason: str
     entries: bytes = b""
+
+    def spellings(self) -> list[bytes]:
+        return template.pieces(template.rendering(self.token_ids)) if self.entries else self.pieces
 
     def prompt_ids(self) -> list[int]:
         if isinstance(self.prompt, Outline):
@@ -55,7 +59,7 @@ class Toy:
             count,
             tokens,
             generation.logprobs,
-            template.pieces(generation.rendered_reply),
+            [] if generation.entries else template.pieces(generation.rendered_reply),
             "" if chat else self.decode(tokens),
             generation.message,
             generation.finish_reason,
