@@ -31,7 +31,7 @@ class _Extent(NamedTuple):
         return 0 < self.start < self.end
 
     def goes_on_from(self, match: "_Extent") -> bool:
-        is_child = match.call.id in self.call.after and not self.call.discarded
+        is_child = match.call.id in self.call.after and not (self.call.discarded or self.call.owed)
         return not self.end and (is_child or match.end <= self.start)
 
 

@@ -38,7 +38,8 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
 
 def _reply(call: Call, discarded: bool) -> SentReply:
     assert call.mark
-    return SentReply(call.id, call.mark, call.basis, call.parent.link == "root", discarded, call.sources)
+    root, owed = call.parent.link == "root", call.beyond_restored_client
+    return SentReply(call.id, call.mark, call.basis, root, discarded, call.sources, owed)
 
 
 class _Search:
