@@ -63,7 +63,7 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     assert any("restored after it was deleted" in str(failure) for failure in failures)
 
 
-def stale_after_two_restores(early, late, outcomes):
+def stale_after_two_restores(early, late, outcomes, shown_by="quote"):
     """`b` is restored, then `c`. The checkpoints in `early` are deleted before the second restore."""
 
     async def script(stage):
@@ -85,6 +85,8 @@ def stale_after_two_restores(early, late, outcomes):
         await go_back("c")
         await delete(late)
         prompt = stage.fleet.next_prompt(discarded)
+        if shown_by == "mark":
+            prompt = prompt._replace(quote=None, parent=None, marks=(discarded.call,))
         stale = stage.fleet.send(prompt, 3, stage.workers[0], marked=False, pinned=False)
         await stale.over
         await stage.requests.calls(None)
@@ -94,9 +96,10 @@ def stale_after_two_restores(early, late, outcomes):
 
 
 @pytest.mark.parametrize(("early", "late"), [("", ""), ("a", ""), ("b", "a"), ("", "abc"), ("ab", "")])
-def test_a_discarded_call_is_remembered_whichever_checkpoints_are_deleted(early, late):
+@pytest.mark.parametrize("shown_by", ["quote", "mark"])
+def test_a_discarded_call_is_remembered_whichever_checkpoints_are_deleted(early, late, shown_by):
     outcomes = []
-    assert perform(stale_after_two_restores(early, late, outcomes), 1, churns=True) is None
+    assert perform(stale_after_two_restores(early, late, outcomes, shown_by), 1, churns=True) is None
     assert outcomes == ["discarded_history"]
 
 

@@ -34,7 +34,7 @@ def shown(book: Book, request: CallRequest, link: Link) -> Shown | Refused:
         name, last = left.marks.popitem()
         present = [call for call in branch.marked(name) if call.maybe_received]
         discarded = book.discarded(rollout, mark=name)
-        if discarded and not present:
+        if not present and (discarded or book.echoes(rollout, name.encode())):
             return DISCARDED_HISTORY
         if len(present) == 1 and not discarded:  # Among many thousands of calls, two may share a name.
             if present[0].beyond_restored_client:

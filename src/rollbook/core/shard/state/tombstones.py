@@ -14,6 +14,7 @@ from msgspec import msgpack
 from rollbook.core import facts
 from rollbook.core.call import Call
 from rollbook.core.facts import Grave, SavedRollout
+from rollbook.core.request import mark_name
 from rollbook.core.shard.state.rollout import Branch, Rollout
 
 _ECHO_BYTES = 4
@@ -22,7 +23,7 @@ UNNUMBERED = -1
 
 
 def echo(name: bytes) -> bytes:
-    """Stands for a reply, by the end of its hash chain or by its call's id."""
+    """Stands for a reply, by the end of its hash chain or by its mark. Earlier releases used its id."""
     return blake2b(name, digest_size=_ECHO_BYTES).digest()
 
 
@@ -41,7 +42,7 @@ def echoes_of(calls: Iterable[Call]) -> set[bytes]:
         if call.mark and call.maybe_received:
             # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
             chains = call.mark.chains[call.added_nothing :]
-            echoes |= {*map(echo, chains), echo(call.id.encode())}
+            echoes |= {*map(echo, chains), echo(mark_name(call.id).encode())}
             if call.mark.tokens:
                 echoes.add(echo(call.mark.tokens))
             if call.mark.size:
