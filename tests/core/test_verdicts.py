@@ -363,3 +363,12 @@ def test_a_reply_with_no_mark_is_the_parent_though_a_marked_earlier_turn_had_its
     run.settle("b", TAKEN)
     run.call("c", after="b", marks=(ToolMark("a"),))
     assert run.trained() == {"a", "b"}
+
+
+@pytest.mark.parametrize("old", [True, False])
+def test_an_old_key_shows_a_restore_to_have_touched_a_rollout_that_had_never_called(run, old):
+    before = key(run, "old")
+    run.round_trip()
+    run.call("a", sender=before if old else key(run, "new"))
+    run.declare(ending="finished")
+    assert at_the_users_risk(run) == (set() if old else {"a"})

@@ -42,7 +42,8 @@ def note_key(entry: Entry, request: CallRequest) -> None:
 def asked(book: Book, request: CallRequest, epoch: int, shown: Shown, *, replay: bool) -> Asked:
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
-    key = None if _is_first_life(book, request.rollout) else sys.intern(name)
+    had_a_life = name and request.sender and not _is_present(book, branch, request.sender)
+    key = None if not had_a_life and _is_first_life(book, request.rollout) else sys.intern(name)
     return Asked(
         epoch, shard.ticks, shard.timeline, branch.life, _is_sole(book, branch, request), key, *shown, replay
     )
