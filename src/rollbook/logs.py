@@ -96,7 +96,8 @@ class Unblocking(logging.Handler):
 
 def secrets_of(config: Config) -> list[str]:
     passwords = [urlsplit(url).password or "" for url in (*config.upstreams, *config.etcd)]
-    found = [config.token, config.engine.api_key or "", *passwords, *map(unquote, passwords)]
+    keys = config.engine.api_key or "", config.engine.admin_api_key or ""
+    found = [config.token, *keys, *passwords, *map(unquote, passwords)]
     return [secret for secret in found if len(secret) >= _SHORTEST_SECRET]
 
 

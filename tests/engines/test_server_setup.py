@@ -6,6 +6,8 @@ import json
 import pytest
 from aiohttp import web
 
+from rollbook.config import Engine
+from rollbook.engines.vetting import objection
 from rollbook.wire import rows
 from tests.engines.test_continuation import (
     END,
@@ -145,3 +147,40 @@ async def test_a_server_that_is_silent_about_its_grammars_costs_no_reply(monkeyp
     async with asking(engine.serve()) as upstreams:
         assert await tool_grammar_in_span(upstreams, tools=TOOLS) == "unknown"
         engine.silent_on = None
+
+
+@pytest.mark.parametrize("route, path", [("chat", "/v1/chat/completions"), ("ids", "/v1/completions")])
+async def test_sglang_is_told_to_drop_just_the_generation_whose_client_left(route, path):
+    engine, began, stopped = Reciter("sglang", WORK), asyncio.Queue(), asyncio.Queue()
+    tell = asyncio.get_running_loop().call_soon_threadsafe
+
+    async def endless(request):
+        assert request.headers["Authorization"] == "Bearer usual"
+        tell(began.put_nowait, (await request.json())["rid"])
+        await asyncio.Future()
+
+    async def abort(request):
+        tell(stopped.put_nowait, (request.headers["Authorization"], await request.json()))
+        return web.Response()
+
+    engine.routes = {path: endless, "/abort_request": abort}
+    async with asking(engine.serve(), api_key="usual", admin_api_key="admin") as upstreams:
+        calls = []
+        for _ in range(2):
+            calls.append((asyncio.create_task(ask(upstreams, route, {})), await began.get()))
+        assert not calls[1][1].startswith(calls[0][1])
+        for call, name in calls:
+            call.cancel()
+            assert await stopped.get() == ("Bearer admin", {"rid": name})
+
+
+@pytest.mark.parametrize("frontend", ["python", "rust"])
+async def test_sglangs_rust_server_is_refused(frontend):
+    async def about(_):
+        return web.json_response({"frontend": frontend, "data": [{"owned_by": "sglang", "max_model_len": 9}]})
+
+    engine = Reciter("sglang", WORK)
+    engine.routes = {"/v1/models": about, "/server_info": about}
+    with engine.serve() as url:
+        why = await objection([f"{url}/v1"], Engine(tokenizer="any"), patience_s=60)
+    assert ("SGLANG_RUST_SERVER" in str(why)) == (frontend == "rust")

@@ -4,6 +4,7 @@ import json
 import re
 from functools import partial
 from itertools import count
+from unittest.mock import ANY
 
 import pytest
 from aiohttp import web
@@ -126,7 +127,7 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
 async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, tokenises):
     engine = Chat("vllm", tokenizer, tokenises=tokenises)
     await engine.prompt(messages)
-    assert engine.requests == [{"model": "m", "messages": messages, "tools": TOOLS} | ASK_FOR]
+    assert engine.requests == [{"model": "m", "messages": messages, "tools": TOOLS, "rid": ANY} | ASK_FOR]
 
 
 async def right_prompt(tokenizer, text=FILE):
@@ -390,13 +391,12 @@ async def test_a_control_token_stays_text_behind_a_gateway_that_does_not_tokenis
 
 @either_engine
 @pytest.mark.parametrize("tokenises", [True, False])
-async def test_an_engine_behind_such_a_gateway_is_refused(name, tokenizer, tokenises, monkeypatch):
+async def test_an_engine_behind_such_a_gateway_is_refused(name, tokenizer, tokenises):
     async def models(_):
         return web.json_response({"data": [{"id": "m", "owned_by": name, "max_model_len": 99}]})
 
-    monkeypatch.setattr("rollbook.engines.vetting._PATIENCE_S", 60)
     app = web.Application()
     app.router.add_get("/v1/models", models)
     app.router.add_post("/{path:.*}", Chat(name, tokenizer, tokenises=tokenises).handle)
     with serving(app) as url:
-        assert ("/detokenize" in str(await objection([f"{url}/v1"], Engine()))) != tokenises
+        assert ("/detokenize" in str(await objection([f"{url}/v1"], Engine(), patience_s=60))) != tokenises

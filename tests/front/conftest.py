@@ -12,6 +12,7 @@ from aiohttp import web
 from rollbook.adapters.net.client_socket import listen
 from rollbook.core.commands import Replies
 from rollbook.core.errors import ApiError
+from rollbook.core.worker.drawing import Drawing
 from rollbook.engines.upstream import Upstreams
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
@@ -75,7 +76,7 @@ class Worker:
         if self.replay:
             caller.recall(self.replay)
         else:
-            self.drafts.append(await caller.generate(f"call-{len(self.requests)}", None))
+            self.drafts.append(await caller.generate(f"call-{len(self.requests)}", None, Drawing()))
         self.caller = caller
         await self.gate.wait()
         if self.late_error:

@@ -63,8 +63,9 @@ def init(
     from rollbook.host.init import initialize
 
     hosts = [_host(entry) for listed in host or () for entry in entries(listed)]
-    key = os.environ.get("ROLLBOOK_UPSTREAM_KEY")
-    engine = ({"api_key": key} if key and upstream else {}) | pins.settings(model, sampling)
+    variables = {"api_key": "ROLLBOOK_UPSTREAM_KEY", "admin_api_key": "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
+    keys = {name: key for name in variables if upstream and (key := os.environ.get(variables[name]))}
+    engine = keys | pins.settings(model, sampling)
     given = {
         "hosts": hosts or None,
         "upstreams": upstream or None,

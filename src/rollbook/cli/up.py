@@ -132,6 +132,7 @@ def up(
         raise typer.BadParameter(str(error), param_hint="--stub-args") from error
     given = {
         "api_key": os.environ.get("ROLLBOOK_UPSTREAM_KEY"),
+        "admin_api_key": os.environ.get("ROLLBOOK_UPSTREAM_ADMIN_KEY"),
         "tokenizer": os.path.abspath(tokenizer)
         if tokenizer and paths.is_directory(Path(tokenizer))
         else tokenizer,

@@ -17,14 +17,18 @@ from rollbook.engines.servers.engine_http import Server, Unreached
 from rollbook.engines.servers.probe import EngineProbe
 from rollbook.protocol.waiting import every
 from rollbook.wire.engine_failures import Setback
+from rollbook.wire.parsing.fields import Json
 
-_PATIENCE_S = 2.0
+_ABOUT_TOKENS: list[tuple[bytes, Json]] = [(b"/tokenize", {"prompt": "a"}), (b"/detokenize", {"tokens": [0]})]
+_NO_ROUTE = (403, 404, 405, 501)
 
 
-async def objection(urls: Sequence[str], settings: Engine, format: Format | None = None) -> str | None:
+async def objection(
+    urls: Sequence[str], settings: Engine, format: Format | None = None, *, patience_s: float = 2.0
+) -> str | None:
     """`format` is that of token-in mode."""
     listings: dict[str, tuple[str, ...]] = {}
-    blind: list[str] = []
+    flaws: list[str] = []
     splits: dict[str, list[int] | None] = {}
 
     async def examine(url: str) -> None:
@@ -32,14 +36,14 @@ async def objection(urls: Sequence[str], settings: Engine, format: Format | None
             closing(Server(url, settings.api_key)) as server,
             suppress(ApiError, Setback, Unreached, TimeoutError),
         ):
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout(patience_s):
                 probe = EngineProbe(server, token_in=bool(format))
                 if len(urls) > 1 and await probe.ping() is True and probe.models:
                     listings[public_url(url)] = probe.models
                 if format:
                     splits[public_url(url)] = await hard_text_ids(server, settings.model)
-                elif not settings.tokenizer and await _hides_its_tokenizer(server):
-                    blind.append(public_url(url))
+                if flaw := await _flaw(server, token_in=bool(settings.tokenizer)):
+                    flaws.append(f"The model server {public_url(url)} {flaw}")
 
     await every(map(examine, urls))
     if listings and not shared_models(listings.values()):
@@ -49,25 +53,26 @@ async def objection(urls: Sequence[str], settings: Engine, format: Format | None
             f"The model servers have no model in common: {which}. Any call may go to any of them, so list "
             "only the policy's servers, and give them one --served-model-name."
         )
-    if blind:
-        return (
-            f"The model server {blind[0]} does not serve /tokenize and /detokenize, so a tool's result "
-            "could become a control token. Let those paths through its gateway, or set `tokenizer`."
-        )
     for url, ids in splits.items():
         if format and ids and not format.agree_with(ids):
             return f"The model server {url} {SPLITS_OTHERWISE}"
-    return None
+    return min(flaws, default=None)
 
 
-async def _hides_its_tokenizer(server: Server) -> bool:
-    """Both engines have those routes beside /v1, where a gateway may not pass them on."""
+async def _flaw(server: Server, *, token_in: bool) -> str | None:
     card = questions.model_card(await questions.look_up(server, b"/models"), None)
     if not card or not str(card.get("owned_by")).startswith(("vllm", "sglang")):
-        return False
-    asked = {
-        b"/tokenize": {"model": card.get("id"), "prompt": "a"},
-        b"/detokenize": {"model": card.get("id"), "tokens": [0]},
-    }
-    answers = [await questions.ask(server, path, body, root=True) for path, body in asked.items()]
-    return any(status in (403, 404, 405, 501) for status, _ in answers)
+        return None
+    for path, body in () if token_in else _ABOUT_TOKENS:
+        if (await questions.ask(server, path, body | {"model": card.get("id")}, root=True))[0] in _NO_ROUTE:
+            return (
+                "does not serve /tokenize and /detokenize, so a tool's result could become a control token. "
+                "Let those paths through its gateway, or set `tokenizer`."
+            )
+    match card["owned_by"] == "sglang" and await questions.look_up(server, b"/server_info", root=True):
+        case {"frontend": "rust"}:
+            return (
+                "is SGLang's Rust server, which gives no token ids in chat mode and ignores the cache salt. "
+                "Unset SGLANG_RUST_SERVER."
+            )
+    return None
