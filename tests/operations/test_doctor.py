@@ -178,6 +178,27 @@ def test_engines(harm, exits, expected):
         assert expected in said(doctor("--upstream", f"{url}/v1/", exits=exits), "engine")
 
 
+@pytest.mark.parametrize(
+    "lacks, exits, expected",
+    [(None, 0, "[ok]"), ("ids", 1, "--enable-prompt-token-ids"), ("derender", 0, "--enable-scale-out")],
+)
+def test_the_options_that_vllm_needs(lacks, exits, expected):
+    @web.middleware
+    async def as_vllm(request, handler):
+        if request.path.endswith(f"/{lacks}"):
+            return web.Response(status=501)
+        body = await request.read()
+        answer = json.loads((await handler(request)).body)
+        if body and lacks != "ids":
+            answer |= json.loads(body).get("kv_transfer_params", {})
+        return web.json_response(answer | {"kv_transfer_params": None, "system_fingerprint": "vllm-0.36.0"})
+
+    app = make_app(Model())
+    app.middlewares.append(as_vllm)
+    with serving(app) as url:
+        assert expected in said(doctor("--upstream", url, exits=exits), "engine")
+
+
 def test_a_router_is_noticed_and_its_servers_are_named():
     async def workers(request):
         kinds = {"http://gpu0:8000": "regular", "http://gpu1:8000": "prefill"}

@@ -11,10 +11,12 @@ from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.resume import reply_parsers
 from rollbook.engines.servers.engine_http import Server, Unreached
-from rollbook.engines.servers.questions import ends_a_reply
+from rollbook.engines.servers.questions import GREETING, ends_a_reply, generated
+from rollbook.engines.servers.setup import Setup
 from rollbook.engines.token_in import TokenIn
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.engines.workarounds.hidden_endings import HiddenEndings, cannot_tell
+from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialects.dialect import engine_error
 from rollbook.wire.engine_answer import ASK_FOR, Generation, model_names
@@ -85,15 +87,22 @@ async def _converse(check: Check, engine: Upstreams, model: str, url: str, setti
     reply = {key: value for key, value in reply.items() if value} | {"content": reply.get("content") or ""}
     second, _ = await ask(question, reply, {"role": "user", "content": "Again."}, basis=basis)
     if settings.tokenizer:  # The worker builds the next prompt from these very tokens.
-        return await _compare(check, engine, model, question, first, found)
+        finding = await _compare(check, engine, model, question, first, found)
+        return await _about_aborts(check, url, settings, model, first, finding)
     await _check_endings(url, settings, model, first)
-    found += await _about_aborts(url, settings, model, first)
+    if first.is_vllms and not await _takes_ids(url, settings, model, before):
+        return check.fail(
+            f"{found} But its chat endpoint ignores a prompt of ids, so text that spells a control token "
+            "would reach the model with a zero-width space in it.",
+            "Start vLLM with --enable-prompt-token-ids and no VLLM_USE_RUST_FRONTEND, or set `tokenizer`.",
+        )
     if loads(b"[%b]" % second.prompt[:-1])[: len(before)] != before:
         return check.warn(
             f"{found} But the next turn's prompt did not start with them, so samples will be split.",
             "Set `tokenizer` under [engine], which turns token-in mode on.",
         )
-    return check.ok(f"{found} The next turn's prompt starts with them.")
+    finding = check.ok(f"{found} The next turn's prompt starts with them.")
+    return await _about_aborts(check, url, settings, model, first, finding)
 
 
 async def _check_endings(url: str, settings: Engine, model: str, made: Generation) -> None:
@@ -104,13 +113,34 @@ async def _check_endings(url: str, settings: Engine, model: str, made: Generatio
             raise cannot_tell()
 
 
-async def _about_aborts(url: str, settings: Engine, model: str, made: Generation) -> str:
-    if not str(made.completion.get("system_fingerprint")).startswith("vllm-") or not made.token_ids:
-        return ""
-    with closing(Server(url, settings.api_key)) as server, suppress(Setback):
-        if await reply_parsers.vllms(server, {"model": model}, made):
-            return ""
-    return " Without --enable-scale-out, an aborted reply with tools or reasoning starts again."
+async def _takes_ids(url: str, settings: Engine, model: str, ids: list[int]) -> bool:
+    body = {"model": model, "messages": GREETING, "max_tokens": 1, **ASK_FOR}
+    with closing(Server(url, settings.api_key)) as server:
+        made = await generated(server, body | {"kv_transfer_params": {"prompt_token_ids": ids}})
+    return bool(made and rows.prompt_ids(made.prompt) == ids)
+
+
+async def _about_aborts(
+    check: Check, url: str, settings: Engine, model: str, made: Generation, otherwise: Finding
+) -> Finding:
+    if otherwise.level != "ok" or not made.is_vllms or not made.token_ids:
+        return otherwise
+    with closing(Server(url, settings.api_key)) as server, closing(Setup()) as setup:
+        parses = bool(settings.tokenizer)
+        with suppress(Setback):
+            parses = parses or bool(await reply_parsers.vllms(server, {"model": model}, made))
+        penalties = await setup.vllms_penalties(server, model)
+    if not parses or penalties is None:
+        return check.warn(
+            f"{otherwise.found} But a reply that a weight update aborts may have to start again.",
+            "Start vLLM with --enable-scale-out and without VLLM_USE_RUST_FRONTEND, or pause in `keep` mode.",
+        )
+    if penalties["presence_penalty"] and "presence_penalty" not in settings.sampling.given():
+        return check.warn(
+            f"{otherwise.found} But it has a default presence_penalty, so aborted replies go on slowly.",
+            "Pause it in `keep` mode, or pin presence_penalty=0.",
+        )
+    return otherwise
 
 
 async def _compare(

@@ -48,7 +48,7 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
             yield finding
         if not upstreams:
             upstreams, settings = config.upstreams, config.engine
-    if why := await objection(upstreams, settings):
+    if why := await objection(upstreams, settings, patience_s=router.PATIENCE_S):
         yield Check("servers", "all").fail(why, "Do that, and run this again.")
     for url in upstreams:
         if routed := await router.in_front(url, settings):
