@@ -1,4 +1,24 @@
 # A cheap stub and cheap agents
 
-On 16 hosts the stub took 5.9 ms of CPU a call, a third of all that the hosts spent, so timed runs partly timed the stub.
-Most of that was reading and rendering the prompt. In timed runs, 99 agents of 100 now send an outline of their messages, from which the stub and the checks both compute the tokens.
+**The aim was under 1 ms of CPU a call for the drill's stub and agents together. They take 2.1 ms, so it is missed.** They took 6.3 to 8.4 before, in earlier runs that were not side by side with these.
+
+On 16 hosts the stub took 5.9 ms a call, a third of the hosts' CPU, so timed runs partly timed the stub. Most of that was reading the prompt and writing its ids.
+In timed runs, 99 agents of 100 now send an outline of their messages. The stub and the checks both compute the tokens from it, so every row is still checked, and samples of both kinds.
+The price is that damage to a request's messages on the way to the model shows only for the hundredth agent. Drills with faults send no outlines.
+
+All of these are at 250 KB, on a busy machine. The first two are from `benchmarks/plain_proxy.py cost`.
+
+| ms a call | Stub | Agents |
+| --- | --- | --- |
+| One process of each, 324 calls/s | 1.29 | 0.79 |
+| The same at 644 calls/s | 1.35 | 0.72 |
+| `drill scale` with 900 rollouts, 121 calls/s | 2.11 | 1.33 |
+
+## What is left
+
+The profiles are flat. The kernel has a quarter of each process, or 0.5 ms in all, and the interpreter half. The largest function in each is its write to the socket, at 18% and 12%.
+
+We then stopped rendering and splitting an outlined reply. In a hot loop, making an answer went from 0.106 to 0.069 ms. Under load the gain was lost in the noise.
+
+The [rigs'](../docs/contributing/rigs.md) load shows the floor: 0.85 to 0.88 ms at 217 calls/s, and about 0.45 saturated at 128 KB. It has no HTTP library, has the kernel drop each request unread, and records only times.
+So 1 ms would take a second stub and a second client on bare sockets, with little room for the record that the checks need. We kept one of each, and use the bare load where only times matter.
