@@ -1,0 +1,42 @@
+"""The cycle collector's threshold around pauses and restores."""
+
+import asyncio
+import gc
+from types import SimpleNamespace
+
+import pytest
+
+from rollbook.server import collector
+
+OWN = (2000, 5, 100)
+
+
+@pytest.fixture
+def show(monkeypatch):
+    monkeypatch.setattr(collector, "AFTER_PAUSE_S", 0)
+    monkeypatch.setattr(collector, "AFTER_RESTORE_S", 0)
+    before, view = gc.get_threshold(), SimpleNamespace()
+    gc.set_threshold(*OWN)
+    watcher = collector.Collector(view)
+
+    def show(timeline, pause=False):
+        view.run = SimpleNamespace(timeline=timeline, pause=pause)
+        watcher.observe()
+        return gc.get_threshold()[0]
+
+    yield show
+    gc.set_threshold(*before)
+
+
+async def test_a_process_gets_its_own_threshold_back_after_the_last_of_several_pauses(show):
+    assert show(1, pause=True) == show(1) == show(1, pause=True) == collector.IN_A_CROWD
+    await asyncio.sleep(0.01)
+    assert gc.get_threshold()[0] == show(1) == collector.IN_A_CROWD
+    await asyncio.sleep(0.01)
+    assert gc.get_threshold() == OWN
+
+
+async def test_a_restore_raises_the_threshold_for_a_while_and_starting_in_a_later_timeline_does_not(show):
+    assert (show(5), show(6)) == (OWN[0], collector.IN_A_CROWD)
+    await asyncio.sleep(0.01)
+    assert gc.get_threshold() == OWN
