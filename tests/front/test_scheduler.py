@@ -198,6 +198,25 @@ async def test_at_a_reopening_the_queue_and_the_held_replies_go_before_anything_
     assert new.done()
 
 
+@pytest.mark.parametrize("called_off", [True, False])
+async def test_a_hush_keeps_all_but_the_queue_back_until_it_is_called_off_or_runs_out(called_off):
+    moment, done = 1.0, []
+    shared = Scheduler(lambda: moment)
+    shared.when_free(partial(done.append, "at once"))
+    shared.hush(0.2)
+    shared.when_free(partial(done.append, "chore"))
+    shared.reopen([], [partial(done.append, "queued")])
+    new = asyncio.gather(shared.for_reply(), shared.for_request(retry=False))
+    await pass_turns(10)
+    assert done == ["at once", "queued"] and not new.done()
+    if called_off:
+        shared.hush(0)
+    else:
+        moment += 0.2
+    await asyncio.wait_for(new, 10)
+    assert done[2:] == ["chore"]
+
+
 @pytest.mark.parametrize(("every_s", "waits_s"), [(0.01, scheduler.REOPENING_S), (0.2, scheduler.LULL_S)])
 async def test_a_slow_reopening_keeps_new_requests_waiting_for_a_limited_time(every_s, waits_s):
     moment, held = 0.0, [asyncio.get_running_loop().create_future() for _ in range(500)]
