@@ -1,17 +1,23 @@
 import asyncio
 import signal
 from contextlib import aclosing
+from random import Random
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec import msgpack
 
 from rollbook.adapters.control_store import etcd
 from rollbook.adapters.control_store.control import open_control
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import encode
+from rollbook.core.cluster.run import Run, set_weights
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import beside
 from tests.control.support import read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
 from tests.support.waiting import PATIENCE_S
@@ -118,3 +124,49 @@ async def test_waits_share_their_watches_and_each_sees_only_later_changes(cluste
             await asyncio.wait_for(woken, 30)
             watches |= set(store._watches.values())
         assert len(watches) <= len(HOSTS)
+
+
+async def test_a_wait_gives_what_was_written_unless_that_is_deleted_or_damaged(cluster, monkeypatch):
+    monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
+    async with open_control(cluster.config) as store, asyncio.timeout(PATIENCE_S):
+        first = await store.swap({}, {"live/old": b"0"})
+        second = await store.swap({}, {"live/a": b"1", "live/b": b"", "other": b"2"})
+        written = {"live/a": (b"1", second), "live/b": (b"", second)}
+        assert await store.wait("live/", first) == (second, written)
+        third = await store.swap({}, {"live/a": None, "live/b": b"3"})
+        assert await store.wait("live/", second) is None
+        fourth = await store.swap({}, {"live/b": b"4"})
+        assert await store.wait("live/", third) == (fourth, {"live/b": (b"4", fourth)})
+        damaged = {"key": encode("rollbook/data/live/b"), "value": encode(b"\xc1\xc1 wrong")}
+        await cluster.ask("h0", "kv/put", damaged)
+        assert await store.wait("live/", fourth) is None
+
+
+async def test_the_leader_is_preferred_unless_it_has_shown_damage(cluster):
+    leader = cluster.urls[await cluster.leader()]
+    async with open_control(cluster.config) as store:
+        store._urls.sort(key=leader.__eq__)
+        await store.prefer_leader()
+        assert store.urls[0] == leader
+        store.shun()
+        await store.prefer_leader()
+        assert store.urls[0] != leader
+
+
+async def test_a_view_takes_the_run_from_its_watch_and_reads_for_anything_else(cluster, monkeypatch):
+    monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
+    async with open_control(cluster.config) as store, asyncio.timeout(PATIENCE_S):
+        writer, view = View(store, Random()), View(store, Random())
+        await writer.found(Run("c", ("h0",), 1))
+        view.refresh = AsyncMock(wraps=view.refresh)
+        with beside(view.follow()):
+            await view.changed.until(lambda: view.run.serial)
+            await writer.update(lambda run, _: set_weights(run, "v2", None))
+            await view.changed.until(lambda: view.run.weight_version)
+            assert view.refresh.call_count == 1
+            await writer.place(0, writer.placements[0], writer.placements[0])
+            await view.changed.until(lambda: view.placements == writer.placements)
+            await store.swap({}, {"live/run": msgpack.encode(Run("another", ("h0",), 1, serial=9))})
+            while not view.problem:
+                await asyncio.sleep(0.01)
+            assert view.run.cluster == "c" and "another cluster's" in view.problem

@@ -1,6 +1,7 @@
 """Opens the control store that the configuration names."""
 
 import asyncio
+import random
 from collections.abc import AsyncIterator, Iterable
 from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
@@ -18,6 +19,8 @@ from rollbook.protocol.view import View
 
 _SEARCH_S = 2.0
 _LOOK_S = 1.0
+_LEADER_S = 10.0
+_TURN_S = 0.1
 _MOST_MISSES = 3
 """Looks in a row at which another member is in a quorum, and this host's is not."""
 
@@ -57,6 +60,17 @@ async def follow_members(config: Config, store: EtcdStore, view: View) -> NoRetu
                 others = [url for url in urls(config.sites() | view.run.sites) if url not in store.urls]
                 if found := await peers.those_in_quorum(others):
                     store.use(found)
+
+
+async def stay_connected(store: EtcdStore, view: View, worker: str) -> NoReturn:
+    """Any worker may get the next checkpoint. Together they ask at most about ten times a second."""
+    await view.changed.until(lambda: worker in view.run.roster)
+    await asyncio.sleep(_LOOK_S)
+    await asyncio.sleep(random.random() * len(view.run.roster) * _TURN_S)
+    while True:
+        if not view.problem:
+            await store.prefer_leader()
+        await asyncio.sleep(max(_LEADER_S, len(view.run.roster) * _TURN_S))
 
 
 async def watch_own_member(config: Config, process: Process) -> NoReturn:

@@ -7,8 +7,9 @@ import random
 import time
 from base64 import b64decode
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from ssl import SSLContext
 
 from rollbook.adapters.control_store import checksums
@@ -32,6 +33,8 @@ LINGER_S = 30.0
 FRESH_S = 0.1
 """A member that answered this recently is taken to work."""
 
+_Changes = AsyncIterator[tuple[float, list[Json]]]
+
 
 class Unopened(ControlUnavailable):
     """etcd works, and has never held anything of ours."""
@@ -40,18 +43,21 @@ class Unopened(ControlUnavailable):
 class _Watch:
     """Its connection may die in silence, so it is replaced now and then, and whenever its member is slow."""
 
-    def __init__(self, changes: AsyncIterator[float], after: int, announce: Callable[[], None]) -> None:
+    def __init__(self, changes: _Changes, after: int, announce: Callable[[], None]) -> None:
         self.after = after
         self.revision: float = 0
         """Of the latest change that it has seen."""
+        self.written: dict[str, Json] = {}
+        """The latest change to each key."""
         self.task = asyncio.create_task(self._follow(changes, announce))
         self.task.add_done_callback(lambda _: announce())
 
-    async def _follow(self, changes: AsyncIterator[float], announce: Callable[[], None]) -> None:
+    async def _follow(self, changes: _Changes, announce: Callable[[], None]) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(WATCH_LIMIT_S * random.uniform(0.7, 1)):
-                async for revision in changes:
+                async for revision, written in changes:
                     self.revision = revision
+                    self.written |= {item["key"]: item for item in written}
                     announce()
 
 
@@ -87,6 +93,10 @@ class EtcdStore:
         self._news = asyncio.Event()
         self._attempts: set[asyncio.Future[Json]] = set()
         self._latencies = deque([0.0], maxlen=3)
+        self._readying: asyncio.Task[None] | None = None
+        self._swaps = 0
+        self._unsound: set[str] = set()
+        """The members that have shown damage or lost a write. None of them is preferred for leading."""
 
     @property
     def urls(self) -> list[str]:
@@ -106,7 +116,31 @@ class EtcdStore:
             watch.task.cancel()
         for attempt in self._attempts:
             attempt.cancel()
+        if self._readying:
+            self._readying.cancel()
         await self._gateway.aclose()
+
+    async def prefer_leader(self) -> None:
+        """A follower passes each request on to the leader, which costs a round trip. This also connects."""
+        for url in [url for url in self._urls if url not in self._unsound]:
+            with suppress(ControlUnavailable, TimeoutError):
+                async with asyncio.timeout(self._limit_s):
+                    await self._check_format()
+                    if not await self._gateway.leads(url):
+                        continue
+                if url != self._urls[0] and not self._swaps:  # `_cut_short` would give those up.
+                    self._urls.sort(key=url.__ne__)
+                    self._answered_at = -math.inf
+                return
+
+    def get_ready(self) -> None:
+        async def probe() -> None:
+            with suppress(ControlUnavailable):
+                await self._ask_any(self._gateway.probe)
+            self._readying = None
+
+        if not self._readying and time.monotonic() > self._answered_at + FRESH_S / 2:
+            self._readying = asyncio.create_task(probe())
 
     async def read(self, *prefixes: str) -> Snapshot:
         return await self._read([key_range(self._data + prefix) for prefix in prefixes])
@@ -121,25 +155,27 @@ class EtcdStore:
 
         async def ask(url: str) -> Json:
             answer = await self._transact(url, [], requests)
+            found = (response["response_range"].get("kvs", []) for response in answer.get("responses", []))
             try:
-                return answer | {"items": self._items(answer)}
+                return answer | {"items": self._items(chain.from_iterable(found))}
             except ControlDamaged as error:
+                self._unsound.add(url)
                 logger.warning("Passing over etcd at %s. %s", public_url(url), error)
                 raise
 
         answer = await self._ask_any(ask)
         return Snapshot(int(answer["header"]["revision"]), answer["items"])
 
-    def _items(self, answer: Json) -> dict[str, Versioned]:
+    def _items(self, found: Iterable[Json]) -> dict[str, Versioned]:
         items = {}
-        for response in answer.get("responses", []):
-            for item in response["response_range"].get("kvs", []):
-                key = b64decode(item["key"]).decode(errors="replace").removeprefix(self._data)
-                value = checksums.unwrap(key, b64decode(item.get("value", "")))
-                items[key] = Versioned(value, int(item.get("mod_revision", 0)))
+        for item in found:
+            key = b64decode(item["key"]).decode(errors="replace").removeprefix(self._data)
+            value = checksums.unwrap(key, b64decode(item.get("value", "")))
+            items[key] = Versioned(value, int(item.get("mod_revision", 0)))
         return items
 
     def shun(self) -> None:
+        self._unsound.add(self._urls[0])
         self._urls.append(self._urls.pop(0))
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
@@ -150,17 +186,23 @@ class EtcdStore:
             for key, data in put.items()
         ]
         # A swap can be sent only once, so first find a member that works at this moment.
+        if self._readying and time.monotonic() > self._answered_at + FRESH_S:
+            await asyncio.wait([self._readying], timeout=FIRST_HEDGE_S)
         if time.monotonic() > self._answered_at + FRESH_S:
             await self._ask_any(self._gateway.probe)
         url, began = self._urls[0], time.monotonic()
+        self._swaps += 1
         try:
             async with asyncio.timeout(self._limit_s) as limit:
                 with beside(self._cut_short(url, self._term, limit)):
                     answer = await self._transact(url, compare, writes)
         except TimeoutError as error:
             self._urls.sort(key=lambda each: each == url)  # It may answer every request that is smaller.
+            self._unsound.add(url)
             waited = f"no answer in {time.monotonic() - began:.2g} s"
             raise ControlUnavailable(f"etcd at {public_url(url)}: {waited}") from error
+        finally:
+            self._swaps -= 1
         if url == self._urls[0]:
             self._answered_at = time.monotonic()
         return int(answer["header"]["revision"]) if answer.get("succeeded") else None
@@ -177,7 +219,7 @@ class EtcdStore:
         if not limit.expired():
             limit.reschedule(0)
 
-    async def wait(self, prefix: str, after: int) -> None:
+    async def wait(self, prefix: str, after: int) -> Snapshot | None:
         """Watches two members, since a frozen one looks the same as a quiet store."""
         watches = [self._watch(url, prefix, after) for url in self._urls[:2]]
         with suppress(TimeoutError):
@@ -186,8 +228,17 @@ class EtcdStore:
                 while not any(watch.revision > after for watch in watches):
                     if all(watch.task.done() for watch in watches):
                         await asyncio.sleep(RETRY_PAUSE_S)
-                        return
+                        return None
                     await self._news.wait()
+        return self._seen(max(watches, key=lambda watch: watch.revision), after)
+
+    def _seen(self, watch: _Watch, after: int) -> Snapshot | None:
+        """A read has to make sense of a deletion, or of damage."""
+        written = [item for item in watch.written.values() if int(item["mod_revision"]) > after]
+        if after < watch.revision < math.inf and all("value" in item for item in written):
+            with suppress(ControlDamaged):
+                return Snapshot(int(watch.revision), self._items(written))
+        return None
 
     def _watch(self, url: str, prefix: str, after: int) -> "_Watch":
         """A watch serves many waits, since each new one costs a TLS handshake while a failover goes on."""

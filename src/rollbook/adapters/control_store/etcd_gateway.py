@@ -15,6 +15,9 @@ from rollbook.protocol.ports import ControlFull, ControlUnavailable
 
 Json = dict[str, Any]
 
+IDLE_S = 600.0
+"""How long an unused connection is kept, so that a checkpoint does not begin with a TLS handshake."""
+
 _FULL = (
     "etcd has reached its quota, and takes no writes until its alarm is cleared. If rollbook runs etcd, the "
     "hosts see to that, and their logs say how it goes. Otherwise run `etcdctl compact REVISION`, "
@@ -36,7 +39,7 @@ class Gateway:
 
     def __init__(self, tls: SSLContext | None = None) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=tls or True),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls or True, keepalive_timeout=IDLE_S),
             timeout=aiohttp.ClientTimeout(),
             # A member with no leader then fails at once, and ends its watches, instead of staying silent.
             headers={"Grpc-Metadata-hasleader": "true"},
@@ -63,8 +66,13 @@ class Gateway:
         """Succeeds only on a voting member that is in touch with a quorum."""
         return await self.post(url, "kv/range", {"key": encode("\0")})
 
-    async def changes(self, url: str, prefix: str, after: int) -> AsyncIterator[float]:
-        """The revision of each change, until the watch breaks. Infinity if `after` is compacted."""
+    async def leads(self, url: str) -> bool:
+        """By the member's own word. It asks no other."""
+        status = await self.post(url, "maintenance/status", {})
+        return "leader" in status and status["leader"] == status.get("header", {}).get("member_id")
+
+    async def changes(self, url: str, prefix: str, after: int) -> AsyncIterator[tuple[float, list[Json]]]:
+        """A revision and what was written up to it, until the watch breaks. Infinity if that is compacted."""
         request = {"create_request": key_range(prefix) | {"start_revision": after + 1}}
         with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with self._session.post(f"{url}/v3/watch", json=request) as response:
@@ -74,8 +82,8 @@ class Gateway:
                     for line in filter(None, lines):
                         result = msgspec.json.decode(line, type=Json).get("result", {"canceled": True})
                         if events := result.get("events"):
-                            yield int(events[-1]["kv"]["mod_revision"])
+                            yield int(events[-1]["kv"]["mod_revision"]), [event["kv"] for event in events]
                         elif result.get("compact_revision"):
-                            yield math.inf
+                            yield math.inf, []
                         if result.get("canceled") or result.get("compact_revision"):
                             return

@@ -83,6 +83,9 @@ class SqliteStore:
     def shun(self) -> None:
         pass
 
+    def get_ready(self) -> None:
+        pass
+
     async def wait(self, prefix: str, after: int) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(min(WAIT_LIMIT_S, self._limit_s / 2)):
