@@ -142,9 +142,9 @@ def _check_risked(
     """With `unproven=train`. It counts only where no restore or rewind has been, and has two exceptions."""
     made = {call: evidence.history.calls[call].exchange for call in found.parents}
     closed, (_, *earlier) = proofs.closed(), proofs.lives
-    touched = any(each.life > 1 for each in made.values()) or any(
-        life.sure and not evidence.ended(life.moment, rollout).may for life in earlier
-    )
+    has_old_key = any(each.stale and each.credential and each.credential.name for each in made.values())
+    touched = has_old_key or any(each.life > 1 for each in made.values())
+    touched |= any(life.sure and not evidence.ended(life.moment, rollout).may for life in earlier)
     sends = [each for call in proven for each in evidence.sends[call] if each.ready_at < NEVER]
     for call in risked:
         superseded = any(made[each].prompt.digest == made[call].prompt.digest for each in proven)
