@@ -1,0 +1,32 @@
+"""From when a proof counts, and what a replay adds to one."""
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.core.call import CUT, TAKEN, UNSENT
+from tests.core.shard import proofs
+
+
+def test_a_late_ack_dates_from_the_send_that_it_proves(run):
+    run.call("read", outcome=CUT)
+    run.call("unread")
+    run.declare(ending="finished", ack="read")
+    assert [step.id for step in run.steps(train_unproven=True) if not step.left_out] == ["read"]
+
+
+def test_a_request_from_before_the_pause_counts_though_one_from_the_pause_overtook_it(run):
+    run.call("a")
+    run.call("b")
+    run.arrive("in the pause", after="a", epoch=run.epoch + 1)
+    run.arrive("before it", after="b")
+    assert proofs(run, run.seal()) == {"a": "unproven", "b": "quoted"}
+
+
+@pytest.mark.parametrize("outcome", [TAKEN, UNSENT])
+def test_a_replay_proves_nothing_even_if_a_socket_took_it(run, outcome):
+    run.call("unseen", "q")
+    run.round_trip()
+    assert isinstance(run.call("again", "q", outcome=outcome), commands.Replay)
+    run.call("last")
+    run.declare(ending="finished", ack="last", one_agent=True)
+    assert proofs(run) == {"unseen": "unproven", "last": "acked"}
