@@ -366,6 +366,9 @@ def doubted(h):
 def waits(h):
     for a in h.attempts:
         reached = [g["start"] for g in h.made[a["tag"]] if g["start"] > a["began"]]
+        own = [g for g in h.made[a["tag"]] if g["text"] == a["text"]]
+        if len(own) == 1 and own[0]["start"] < a["began"] < own[0]["end"]:  # It adopted this generation.
+            reached.append(own[0]["end"])
         end = min([*reached, a["at"] if a["status"] else a.get("silent", a["ended"])])
         frozen = [f for f in h.faults if f["kind"].startswith("freeze") and a["url"] in f["urls"]]
         start = max(

@@ -42,6 +42,5 @@ def test_a_restored_loop_of_ids_links_to_its_last_call_though_a_discarded_one_we
     assert linked["discarded"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An owed child makes the link unresolved")
 def test_a_restored_loop_of_ids_links_to_its_last_call_though_an_owed_one_went_on_from_it(linked):
     assert linked["owed"]
