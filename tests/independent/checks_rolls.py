@@ -253,23 +253,32 @@ def replayed(h):
                 )
 
 
-@check("3 and 4: each continuation is verified, and names the call that its agent continued")
+def is_fork(h, timeline, request):
+    """Another prompt had gone on from its parent, in a call that was not merely owed."""
+    owed = {call for call, r in h.inherited(timeline).items() if r["kind"] == "held"}
+    return any(
+        other["parent"]["id"] == request["parent"]
+        and any(piece["tag"] != request["tag"] for piece in h.parts(other))
+        and (call not in owed or (timeline, call) in h.got)
+        for call, other in h.rows[timeline].items()
+    )
+
+
+@check("3 and 4: each continuation but a fork of ids is verified, and names the call that it continued")
 def links(h):
-    """But for a prompt of ids, if one of the ledger's calls with another prompt has the same parent."""
-    children = grouped(h.requests.values(), lambda request: request["parent"])
+    first = {}
     for timeline, rows in h.rows.items():
         for row in (row for row in rows.values() if row["logprobs"]):
             request, parent = h.requests[h.parts(row)[0]["tag"]], row["parent"]
             by_ids = request["dialect"] in ("completions", "generate")
-            if request["parent"]:
-                forked = by_ids and len({each["tag"] for each in children[request["parent"]]}) > 1
-                forked = forked and any(
-                    r is not row and r["parent"]["id"] == request["parent"] for r in rows.values()
-                )
-                allowed = [("verified", request["parent"]), *[("unresolved", None)] * forked]
-                fine = (parent["link"], parent["id"]) in allowed
-            else:
+            if first.setdefault(row["id"], parent) is not parent:
+                fine = parent == first[row["id"]]
+            elif not request["parent"]:
                 fine = parent["id"] is None and (parent["link"] == "root" or by_ids)
+            elif by_ids and parent["link"] == "unresolved":
+                fine = parent["id"] is None and is_fork(h, timeline, request)
+            else:
+                fine = (parent["link"], parent["id"]) == ("verified", request["parent"])
             yield fine, (timeline, brief(row), request["parent"], request["dialect"])
 
 

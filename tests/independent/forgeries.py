@@ -1,6 +1,7 @@
 """Shows that each check can fail, by planting one violation at a time in a copy of a real record."""
 
 from collections import Counter
+from itertools import islice
 
 from tests.independent import checks_churn  # noqa: F401
 from tests.independent.checks import CHECKS, History
@@ -395,6 +396,7 @@ def try_each(forgeries, checks, history, record, verdicts, prefix=""):
             continue
         if cases:
             tried += 1
-            if sum(not held for held, _ in checks[name](history(forged))) <= len(violations):
+            found = (why for held, why in checks[name](history(forged)) if not held)
+            if not list(islice(found, len(violations), len(violations) + 1)):
                 unnoticed.append(forge.__name__)
     return tried, unnoticed
