@@ -13,13 +13,14 @@ WRITER = """
 import asyncio, os, sys
 from pathlib import Path
 from rollbook.adapters.storage.disk import Directory
+from tests.support.writing import write
 
 async def main():
     path, fault = Path(sys.argv[-2]), sys.argv[-1]
     file, _ = await Directory(path / "h0/ledger").open(0)
-    await file.write(0, b"synced", segment=True)
+    await write(file, 0, b"synced", segment=True)
     (path / "disks/h0/fault").write_text(fault)
-    writing = asyncio.ensure_future(file.write(6, b"unsynced" * 4, segment=False))
+    writing = asyncio.ensure_future(write(file, 6, b"unsynced" * 4, segment=False))
     if fault != "inf":
         await writing
     while await file.size() == 6:

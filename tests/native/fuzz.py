@@ -6,6 +6,7 @@
 The flag `-U__SSE2__` builds what other processors than x86-64 run.
 """
 
+import asyncio
 import os
 import random
 import subprocess
@@ -43,13 +44,14 @@ def sanitized(mode, amount, flags):
 
 
 def inside(mode, amount, folder):
-    from tests.native import reference
+    from tests.native import reference, writes
 
     assert reference.native.__file__.startswith(folder)
     rng = random.Random(1)
     if mode == "seeded":
         for _ in range(int(amount)):
             reference.compare(case(rng))
+        asyncio.run(writes.compare(rng, int(amount)))
         return
     import atheris
 

@@ -10,7 +10,7 @@ from itertools import pairwise, product
 import _rollbook_native as native
 import pytest
 
-from tests.native import fuzz, reference
+from tests.native import fuzz, reference, writes
 from tests.native.inputs import BROKEN, NUMBERS, SOUND, SURROGATES, case
 from tests.support.tools import missing
 
@@ -47,6 +47,16 @@ def test_a_column_has_each_objects_value_as_it_was_written():
 def test_integers_of_every_length_come_back_as_they_were():
     text = b"".join(each + b"," for each in NUMBERS)
     assert native.spelled(native.packed(text, 0)) == text
+
+
+async def test_writes_are_whole_and_in_order_on_a_disk_that_is_short_interrupted_or_failing():
+    await writes.compare(random.Random(3), 500)
+
+
+@pytest.mark.parametrize(("offset", "split"), [(-1, 0), (0, -1), (0, 3), (2**63 - 1, 0)])
+def test_a_write_outside_its_bytes_is_refused(offset, split):
+    with pytest.raises(ValueError, match="out of range"):
+        native.hand_in(-1, 1, -1, offset, b"ab", split)
 
 
 @pytest.mark.parametrize("flags", [[], ["-U__SSE2__"]], ids=["as-built", "portable"])

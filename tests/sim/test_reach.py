@@ -130,7 +130,7 @@ BLIND = Plant(Reach._note, "if agreed and", "if False and")
 UNDONE = [
     *((fault, role, BLIND, "in time") for fault, role in FAULTS if fault not in ("cannot_dial", "large_out")),
     *((fault, "k", BLIND, "The status") for fault in ("cannot_dial", "large_out")),
-    ("undialable", "k", Plant(Quorum._stream, "bool(self._process.reach.problem)", "False"), "in time"),
+    ("undialable", "k", Plant(Quorum._tick, "bool(self._process.reach.problem)", "False"), "in time"),
     ("cannot_dial", "k", Plant(Keeper._surveyed, "not self._process.reach.problem", "True"), "still leads"),
     ("cannot_dial", "k", Plant(Watchdog._watch, '"cut off" in signs', "False"), "in time"),
     ("large_out", "k", Plant(Keeper._surveyed, "bytes(FULL_PACKET_BYTES)", 'b""'), "in time"),
@@ -282,7 +282,7 @@ def test_a_copy_that_is_removed_does_not_depose_its_leader():
     run = partial(perform, a_copy_is_removed_while_it_syncs, hosts=4)
     for seed in range(1, 6):
         assert run(seed) is None, f"seed {seed}"
-    assert any("deposed" in str(run(seed, Plant(Quorum._tell, " and stays:", ":"))) for seed in range(1, 21))
+    assert any("deposed" in str(run(seed, Plant(Quorum.heed, " and stays:", ":"))) for seed in range(1, 21))
 
 
 async def nobody_stands_aside(stage, seconds, names=None):

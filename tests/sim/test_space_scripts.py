@@ -14,6 +14,7 @@ from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, log, membership, quorum, reading
 from rollbook.protocol.keepers.disk_budget import Filling, Workroom
+from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
@@ -308,7 +309,7 @@ async def a_host_that_is_given_a_lost_copy_stays_healthy(stage):
         await asyncio.sleep(0.05)
 
 
-@script(Plant(Quorum._stream, "2 * (end - read_at)", "0"), "never caught up", **NARROW)
+@script(Plant(Feed._read, "2 * (end - self._read_at)", "0"), "never caught up", **NARROW)
 async def a_new_copy_catches_up_under_any_traffic_that_the_others_keep_up_with(stage):
     async def call():
         while True:

@@ -598,7 +598,7 @@ async def an_id_with_no_call_is_remembered_for_so_many_rollouts(stage):
     assert not await remembered()
 
 
-@script(Plant(Quorum._count, ".end for host in counted])[-needed]", ".end for host in counted])[-1]"), "lost")
+@script(Plant(Quorum.count, "_END, copies))[-needed]", "_END, copies))[-1]"), "lost")
 async def an_arrival_outlives_its_leader(stage):
     await some_calls(stage, 1)
     leader = keeper_name(stage.leader)

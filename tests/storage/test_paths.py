@@ -14,6 +14,7 @@ from rollbook.adapters.storage.space import bytes_under
 from rollbook.config import Config, Host
 from rollbook.host.etcd_member import has_data
 from rollbook.host.etcd_seats import Seats
+from tests.support.writing import write
 
 SOURCE = Path(rollbook.__file__).parent
 HIDING_ERRORS = {
@@ -81,7 +82,7 @@ def test_a_disk_that_cannot_be_read_is_not_blank(tmp_path, ask):
 
 async def test_a_read_that_stops_at_a_bad_block_is_not_the_end_of_the_log(tmp_path, monkeypatch):
     segments, pread = Segments(tmp_path / "shard-0000"), os.pread
-    await segments.write(0, bytes(10_000), segment=True)
+    await write(segments, 0, bytes(10_000), segment=True)
     assert len(await segments.read(0, 20_000)) == 10_000
 
     def up_to_the_bad_block(fd, length, offset):

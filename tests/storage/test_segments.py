@@ -27,6 +27,7 @@ from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.waiting import Crew
 from tests.independent.older import unpack
+from tests.support.writing import replacing_pwrite, write
 
 ONE_FILE = Path(__file__).with_name("one_file")
 LISTINGS = json.loads((ONE_FILE / "listings.json").read_text())
@@ -445,20 +446,22 @@ async def test_a_snapshot_that_is_cut_short_gives_way_to_the_log_before_it(tmp_p
 
 async def test_a_write_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
     file, _ = await Directory(tmp_path).open(0)
-    await file.write(0, b"sound", segment=True)
+    await write(file, 0, b"sound", segment=True)
     freed = threading.Event()
     monkeypatch.setattr(disk, "STALL_S", 0)
-    monkeypatch.setattr(disk, "_put", lambda *_: freed.wait())
     try:
-        with pytest.raises(OSError, match="has not finished a read or a write"):
-            await file.write(5, b"stuck", segment=False)
+        with (
+            replacing_pwrite(lambda *_: freed.wait()),
+            pytest.raises(OSError, match="has not finished a read or a write"),
+        ):
+            await write(file, 5, b"stuck", segment=False)
     finally:
         freed.set()
 
 
 async def test_a_read_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
     file, _ = await Directory(tmp_path).open(0)
-    await file.write(0, b"sound", segment=True)
+    await write(file, 0, b"sound", segment=True)
     freed = threading.Event()
     monkeypatch.setattr(disk, "STALL_S", 0)
     monkeypatch.setattr(disk, "_get", lambda *_: freed.wait(10))

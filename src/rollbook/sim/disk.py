@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from rollbook.core.shard.state.shelf import Changes
 from rollbook.core.shard.storage import frames
-from rollbook.protocol.waiting import resolve
+from rollbook.protocol.waiting import resolve, running_loop
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
 
@@ -242,6 +242,22 @@ class OpenFile:
             self._drive.check_agreement(self._shard, self._file, self._file.segments[1])
             self._drive.dropped.append(bytes(self._file.data[self._file.first : self._file.segments[1]]))
             await self._mount.perform(1, self._file.drop_first)
+
+    def append(
+        self,
+        start: int,
+        data: bytes,
+        split: int,
+        then: Callable[[BaseException | None], object],
+        *,
+        segment: bool,
+    ) -> None:
+        async def in_turn() -> None:
+            if split:
+                await self.write(start, data[:split], segment=segment)
+            await self.write(start + split, data[split:], segment=segment and not split)
+
+        running_loop().create_task(in_turn()).add_done_callback(lambda done: then(done.exception()))
 
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")

@@ -16,9 +16,10 @@ from typing import Any, TypeVar
 from rollbook import paths
 from rollbook.adapters.storage.index import Database, remove_index, uncache
 from rollbook.adapters.storage.thread_pool import Threads
+from rollbook.adapters.storage.writer import File, Then, writer_of
 from rollbook.core.shard.state.shelf import Changes
 from rollbook.durable import BAD_BLOCK, sync_directory
-from rollbook.protocol.waiting import fail
+from rollbook.protocol.waiting import fail, running_loop
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -39,23 +40,39 @@ class _Watch:
 
     def __init__(self) -> None:
         self._seconds = 0
+        self._counting = False
         self._due: dict[asyncio.Future[Any], int] = {}
+        self._write = self._write_due = 0
+        """The latest, as the writer knows it. A log has one at a time."""
 
     def run(self, work: Callable[..., T], *args: object) -> asyncio.Future[T]:
         done = _in_thread(work, *args)
-        if not self._due:
-            done.get_loop().call_later(1, self._count)
-        self._due[done] = self._seconds + STALL_S
+        self._due[done] = self._deadline()
         return done
+
+    def write(self, file: File, offset: int, data: bytes, split: int, then: Then) -> None:
+        self._write = writer_of(running_loop()).write(file, offset, data, split, then)
+        self._write_due = self._deadline()
+
+    def _deadline(self) -> int:
+        if not self._counting:
+            self._counting = True
+            running_loop().call_later(1, self._count)
+        return self._seconds + STALL_S
 
     def _count(self) -> None:
         self._seconds += 1
+        stalled = OSError(f"The disk has not finished a read or a write in {STALL_S} s.")
         self._due = {done: due for done, due in self._due.items() if not done.done()}
         for done, due in self._due.items():
             if due < self._seconds:
-                fail(done, OSError(f"The disk has not finished a read or a write in {STALL_S} s."))
-        if self._due:
-            asyncio.get_running_loop().call_later(1, self._count)
+                fail(done, stalled)
+        writer = writer_of(running_loop())
+        if (writing := self._write in writer.unfinished) and self._write_due < self._seconds:
+            writer.give_up(self._write, stalled)
+        self._counting = writing or bool(self._due)
+        if self._counting:
+            running_loop().call_later(1, self._count)
 
 
 def _put(fd: int, offset: int, data: bytes) -> None:
@@ -95,7 +112,7 @@ def _overwrite(fd: int, offset: int, data: bytes, bad: Callable[[int], None]) ->
 class _Open:
     """A segment that is open for writing, until nothing refers to it.
 
-    Its writes sync themselves, since a thread must win the interpreter's lock back after each system call.
+    Its writes sync themselves.
     """
 
     def __init__(self, path: Path) -> None:
@@ -112,7 +129,8 @@ class Segments:
 
     def __init__(self, stem: Path) -> None:
         self._stem = stem
-        self._unless_stalled = _Watch().run
+        self._watch = _Watch()
+        self._unless_stalled = self._watch.run
         self._starts = self._listed()
         self._last = _Open(self._path(self._starts[-1])) if self._starts else None
         self.unreadable_to = 0
@@ -170,12 +188,23 @@ class Segments:
         with suppress(FileNotFoundError):
             await _in_thread(uncache, self._path(self._holder(position)))
 
-    async def write(self, start: int, data: bytes, *, segment: bool) -> None:
+    def append(self, start: int, data: bytes, split: int, then: Then, *, segment: bool) -> None:
         if segment:
-            self._last = await self._unless_stalled(_Open, self._path(start))
+            opening = self._unless_stalled(_Open, self._path(start))
+            opening.add_done_callback(partial(self._opened, start, data, split, then))
+        else:
+            assert self._last
+            self._watch.write(self._last, start - self._starts[-1], data, split, then)
+
+    def _opened(
+        self, start: int, data: bytes, split: int, then: Then, opening: asyncio.Future[_Open]
+    ) -> None:
+        try:
+            self._last = opening.result()
             self._starts.append(start)
-        assert self._last
-        await self._unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
+            self.append(start, data, split, then, segment=False)
+        except Exception as error:
+            then(error)
 
     async def mend(self, start: int, data: bytes) -> None:
         """The copy that `data` came from may have had in one file what this one has in several."""

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 
 from rollbook.protocol.messages import NotLeader, Reply
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import Deferred, now, running_loop
 
 
 class Beat:
@@ -21,7 +21,7 @@ class Beat:
         self._push = push
         self._due = math.inf
         self._timer: asyncio.TimerHandle | None = None
-        self._waiters: deque[tuple[int, asyncio.Future[Reply], Reply]] = deque()
+        self._waiters: deque[tuple[int, Deferred[Reply], Reply]] = deque()
 
     @property
     def awaited(self) -> bool:
@@ -43,7 +43,7 @@ class Beat:
             self._fire()
         else:
             self._cancel()
-            self._due, self._timer = due, asyncio.get_running_loop().call_at(due, self._fire)
+            self._due, self._timer = due, running_loop().call_at(due, self._fire)
 
     def _fire(self) -> None:
         self.last = now()
@@ -59,25 +59,24 @@ class Beat:
             self._timer.cancel()
         self._due, self._timer = math.inf, None
 
-    def hold(self, reply: Reply, end: int, due: float) -> asyncio.Future[Reply]:
+    def hold(self, reply: Reply, end: int, due: float) -> Deferred[Reply]:
         """Gives `reply` once the log has the guarantee up to `end`, or else `NotLeader`."""
-        waiter = asyncio.get_running_loop().create_future()
+        waiter: Deferred[Reply] = Deferred()
         self._waiters.append((end, waiter, reply))
         self.push_by(due)
         return waiter
 
     def reach(self, end: int) -> bool:
         """Returns whether anyone was waiting for that."""
-        waiters, waiting = self._waiters, len(self._waiters)
-        self.reached = max(self.reached, end)
+        waiters, woke = self._waiters, False
+        if end > self.reached:
+            self.reached = end
         while waiters and waiters[0][0] <= end:
-            _, waiter, reply = waiters.popleft()
-            if not waiter.done():
-                waiter.set_result(reply)
-        return len(waiters) < waiting
+            (_, waiter, reply), woke = waiters.popleft(), True
+            waiter.give(reply)
+        return woke
 
     def give_up(self) -> None:
         self._cancel()
         while self._waiters:
-            if not (waiter := self._waiters.popleft()[1]).done():
-                waiter.set_result(NotLeader())
+            self._waiters.popleft()[1].give(NotLeader())

@@ -5,6 +5,7 @@ Beside it, `LOG.synced` holds how much of that log a power cut would leave.
 $ROLLBOOK_DRILL_SEGMENT_KIB, if not 0, makes segments small, so that a short run has many.
 """
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -13,6 +14,9 @@ import time
 from pathlib import Path
 
 _pwrite, _fdatasync = os.pwrite, os.fdatasync
+_Pwrite = ctypes.CFUNCTYPE(
+    ctypes.c_long, ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_long, use_errno=True
+)
 
 
 class Disk:
@@ -35,6 +39,13 @@ class Disk:
             self.fdatasync(fd)
         return written
 
+    def native_pwrite(self, fd: int, data: int, size: int, at: int) -> int:
+        try:
+            return self.pwrite(fd, ctypes.string_at(data, size), at)
+        except OSError as error:
+            ctypes.set_errno(error.errno or errno.EIO)
+            return -1
+
     def fdatasync(self, fd: int) -> None:
         mark, size = Path(f"/proc/self/fd/{fd}").readlink().name + ".synced", os.fstat(fd).st_size
         began = time.monotonic()
@@ -54,9 +65,14 @@ class Disk:
 
 
 if "rollbook.server.keeper" in sys.orig_argv:
+    import _rollbook_native
+
     _host = sys.orig_argv[sys.orig_argv.index("--host") + 1]
     _disk = Disk(Path(os.environ["ROLLBOOK_DRILL_DISKS"], _host))
     vars(os).update(pwrite=_disk.pwrite, fdatasync=_disk.fdatasync)
+    _hook = _Pwrite(_disk.native_pwrite)
+    _slot = ctypes.c_void_p.in_dll(ctypes.CDLL(_rollbook_native.__file__), "rollbook_pwrite")
+    _slot.value = ctypes.cast(_hook, ctypes.c_void_p).value
     if _kib := int(os.environ["ROLLBOOK_DRILL_SEGMENT_KIB"]):
         from rollbook.protocol.keepers import janitor
 
