@@ -78,7 +78,7 @@ def restore_disks(stage):
 
 
 @script(Plant(decoded.Decoded.keep, "if is_long(card.record)", "if False"), "decoded it")
-@script(Plant(Leader._records, "if not long.isdisjoint(self._reading)", "if False"), "read it")
+@script(Plant(Leader._records, "if long and long <= self._reading", "if False"), "read it")
 @script(Plant(late._of, "if not (ending", "if True or (ending"), "decoded it")
 async def late_calls_to_a_long_rollout_read_it_once(stage):
     async def late_calls():

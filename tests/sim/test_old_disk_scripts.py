@@ -1,7 +1,7 @@
 """Scripts for copies that go back in time, and look sound. Each must fail once its fix is undone."""
 
 import asyncio
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import pytest
 
@@ -14,6 +14,7 @@ from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.view import View
+from rollbook.protocol.waiting import Crew
 from rollbook.sim.disk import Mount
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
@@ -176,13 +177,15 @@ async def a_gap_that_no_other_copy_could_fill_is_never_vouched_for(stage):
         await asyncio.Event().wait()
 
     file, index = await Mount(drive, stage.world.loop).open(0)
-    await (log := Log(file, index, Mock(spawn=asyncio.ensure_future))).load()
+    await (log := Log(file, index, Crew())).load()
     log.append_copy(start, data[start:])
     with patch.object(file, "write", tear):
         log.flush()
         await asyncio.sleep(1)
     stage.faults.vandal.empty(leader)
     stage.faults.heal()
+    # A refusal from the outage may still be on its way to the worker, and make that stand aside.
+    await stage.until(lambda: not stage.program(stage.workers[0]).process.reach.lonely)
     await stage.health()
     await some_calls(stage, 1)
 

@@ -12,6 +12,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control.hosts import drain
 from rollbook.protocol.control.status import cluster_status, health_problem
 from rollbook.protocol.keepers.election import Candidate
+from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.watchdog import Watchdog
@@ -282,7 +283,8 @@ def test_a_copy_that_is_removed_does_not_depose_its_leader():
     run = partial(perform, a_copy_is_removed_while_it_syncs, hosts=4)
     for seed in range(1, 6):
         assert run(seed) is None, f"seed {seed}"
-    assert any("deposed" in str(run(seed, Plant(Quorum.heed, " and stays:", ":"))) for seed in range(1, 21))
+    undone = Plant(Quorum.heed, " and stays:", ":", Plant(Feed.stop, "if self._expected:", "if False:"))
+    assert any("deposed" in str(run(seed, undone)) for seed in range(1, 21))
 
 
 async def nobody_stands_aside(stage, seconds, names=None):
