@@ -184,8 +184,8 @@ async def a_gap_that_no_other_copy_could_fill_is_never_vouched_for(stage):
         await asyncio.sleep(1)
     stage.faults.vandal.empty(leader)
     stage.faults.heal()
-    # A refusal from the outage may still be on its way to the worker, and make that stand aside.
-    await stage.until(lambda: not stage.program(stage.workers[0]).process.reach.lonely)
+    reach = stage.program(stage.workers[0]).process.reach  # The outage is just long enough to cut it off.
+    await stage.until(lambda: reach.proven and not reach.lonely)
     await stage.health()
     await some_calls(stage, 1)
 

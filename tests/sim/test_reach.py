@@ -244,7 +244,8 @@ def test_a_failure_on_the_first_guess_leaves_the_checked_detour():
 
 async def a_host_is_isolated_in_a_pause(stage):
     worker, inside = stage.workers[2], stage.cluster.on("h2")
-    held = stage.send(worker).exchange
+    (slow := stage.send(worker)).generate_s = 3
+    held = slow.exchange
     await stage.until(lambda: held.call)
     await stage.prepare(stage.workers[0], "c")
     queued = stage.send(worker).exchange
