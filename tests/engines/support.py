@@ -40,6 +40,9 @@ class Gpu(Updates):
 class Served:
     """Keeps each request, by its `user`. It can hold answers back."""
 
+    admin = None
+    """The headers for pausing SGLang."""
+
     def __init__(self, name):
         self.name, self.root, self.gpu = name, None, Gpu()
         self.requests = defaultdict(list)
@@ -63,10 +66,14 @@ class Served:
         if self.name == "vllm":
             fetch("POST", f"{self.root}/pause?mode={'keep' if keep else 'abort'}").ok()
         else:
-            fetch("POST", f"{self.root}/pause_generation", {"mode": "in_place" if keep else "abort"}).ok()
+            fetch(
+                "POST", f"{self.root}/pause_generation", {"mode": "in_place" if keep else "abort"}, self.admin
+            ).ok()
 
     def resume(self):
-        fetch("POST", self.root + ("/resume" if self.name == "vllm" else "/continue_generation")).ok()
+        fetch(
+            "POST", self.root + ("/resume" if self.name == "vllm" else "/continue_generation"), {}, self.admin
+        ).ok()
 
     def label(self, version):
         fetch("POST", f"{self.root}/update_weight_version", {"new_version": version}).ok()

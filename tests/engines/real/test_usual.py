@@ -1,0 +1,123 @@
+"""One server of each kind. CI runs these."""
+
+import asyncio
+
+import pytest
+
+from rollbook.config import Engine, Sampling
+from rollbook.core.errors import ApiError
+from rollbook.core.worker.drawing import Drawing
+from rollbook.doctor.engine import tokens
+from rollbook.engines.drawing import drawing_for
+from rollbook.engines.vetting import objection
+from rollbook.wire import rows
+from tests.engines.real.support import (
+    MARKS,
+    STORY,
+    TEMPTED,
+    ask,
+    called,
+    real,
+    shares_prefixes_only_within_a_salt,
+    tool_grammar,
+    unchanged_by_an_abort,
+)
+from tests.engines.real_aborts import CALL, TOOLS, repeating
+from tests.engines.support import ENGINES
+from tests.support.http import fetch
+from tests.wire.samples import request, user
+
+pytestmark = MARKS
+_OPTIONS = {
+    "vllm": ["--enable-scale-out", "--enable-prompt-tokens-details"],
+    "sglang": ["--enable-cache-report"],
+}
+ONE_CALL = TEMPTED | {"parallel_tool_calls": False}
+
+
+@pytest.fixture(scope="module")
+def vllm(tmp_path_factory):
+    with real(tmp_path_factory.mktemp("vllm"), "vllm", *_OPTIONS["vllm"]) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def sglang(tmp_path_factory):
+    with real(tmp_path_factory.mktemp("sglang"), "sglang", *_OPTIONS["sglang"]) as server:
+        yield server
+
+
+@pytest.fixture(params=[pytest.param(name, marks=pytest.mark.xdist_group(name)) for name in ENGINES])
+def server(request):
+    return request.getfixturevalue(request.param)
+
+
+async def test_the_doctor_passes_it_but_for_a_flag_that_vllm_lacks(server):
+    assert await objection([server.url], Engine()) is None
+    finding = await tokens(server.url, Engine(sampling=Sampling(max_tokens=8)), None)
+    if server.name == "vllm":
+        assert finding.level == "fail" and "--enable-prompt-token-ids" in finding.advice
+    else:
+        assert finding.level == "ok", finding
+
+
+@pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
+async def test_an_aborted_tool_call_goes_on_as_if_it_were_left_alone(server, token_in):
+    made = await unchanged_by_an_abort(server, repeating(CALL) | {"tools": TOOLS}, token_in=token_in)
+    assert (called(made), made.restarts, tool_grammar(made)) == (["run"], 0, None)
+
+
+async def test_a_later_turn_has_the_servers_own_tokens(server):
+    text = "The file:\n     1\tdef f(x):\n     2\t    return 10"
+    async with server.worker(token_in=True) as upstreams:
+        first = request([user("Say yes.")], max_tokens=2)
+        made = await upstreams.generate("r", first.for_engine, "a")
+        second = request(
+            [user("Say yes."), made.completion["choices"][0]["message"], user(text)], max_tokens=1
+        )
+        later = await upstreams.generate("r", second.for_engine, "b", first.row(b"{}", made, None)[0])
+    theirs = fetch("POST", f"{server.root}/tokenize", {"prompt": text, "add_special_tokens": False}).ok()
+    assert later.prompt.startswith(made.prompt + rows.ids_text(made.token_ids))
+    assert rows.ids_text(theirs["tokens"]) in later.prompt
+
+
+@pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
+async def test_only_calls_with_one_salt_share_a_cached_prefix(server, token_in):
+    assert await shares_prefixes_only_within_a_salt(server, token_in=token_in)
+
+
+@pytest.mark.xdist_group("vllm")
+async def test_vllms_grammar_lasts_through_an_abort_and_is_noted(vllm):
+    with drawing_for(Drawing(salt="any")):
+        made = await unchanged_by_an_abort(vllm, ONE_CALL)
+    assert (called(made), made.restarts, tool_grammar(made)) == (["run"], 0, True)
+
+
+@pytest.mark.xdist_group("vllm")
+async def test_weights_that_have_diverged_give_no_sample(vllm):
+    def multiply_weights(by):
+        fetch("POST", f"{vllm.root}/collective_rpc", {"method": "diverge", "args": [by]}).ok()
+
+    try:
+        async with vllm.worker() as upstreams:
+            with pytest.raises(ApiError) as caught:
+                await vllm.aborted(upstreams, ONE_CALL, lambda: multiply_weights("nan"))
+    finally:
+        multiply_weights("1")
+    assert caught.value.code == "numerical_failure"
+
+
+@pytest.mark.xdist_group("sglang")
+async def test_sglang_generates_nothing_for_a_client_that_left_in_a_pause(sglang):
+    async with sglang.worker() as upstreams:
+        [member] = upstreams.pool.members.values()
+        before = sglang.generated()
+        sglang.pause()
+        call = asyncio.create_task(ask(upstreams, STORY | {"max_tokens": 500, "ignore_eos": True}))
+        await asyncio.sleep(1)
+        call.cancel()
+        await asyncio.wait([call])
+        await member.stopper._telling
+        sglang.resume()
+        await ask(upstreams, STORY | {"max_tokens": 10})
+    assert sglang.generated() - before < 13

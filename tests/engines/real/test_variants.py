@@ -1,0 +1,62 @@
+"""Servers with other options, and aborts of many kinds of reply. Each test starts a server."""
+
+import pytest
+
+from rollbook.config import Engine
+from rollbook.doctor.engine import tokens
+from rollbook.engines.vetting import objection
+from tests.engines.real.servers import running
+from tests.engines.real.support import (
+    MARKS,
+    STORY,
+    TEMPTED,
+    called,
+    real,
+    shares_prefixes_only_within_a_salt,
+    tool_grammar,
+    unchanged_by_an_abort,
+)
+from tests.engines.real_aborts import cases
+
+pytestmark = MARKS
+AS_ADVISED = "--enable-scale-out", "--enable-prompt-token-ids"
+KINDS = "limit", "stop", "split characters", "two calls", "thought and call", "prefill", "frequency"
+
+
+@pytest.mark.parametrize("name, options", [("vllm", AS_ADVISED), ("sglang", ())], ids=["vllm", "sglang"])
+async def test_each_kind_of_reply_goes_on_at_a_server_that_the_doctor_passes(tmp_path, name, options):
+    with real(tmp_path, name, *options) as server:
+        assert (await tokens(server.url, Engine(), None)).level == "ok"
+        for kind in KINDS:
+            assert not (await unchanged_by_an_abort(server, cases(server.root)[kind][1])).restarts, kind
+
+
+async def test_vllms_default_penalty_lasts_through_an_abort(tmp_path):
+    with real(tmp_path, "vllm", '--override-generation-config={"frequency_penalty": 1.5}') as server:
+        for token_in in False, True:
+            assert not (await unchanged_by_an_abort(server, STORY, token_in=token_in)).restarts
+
+
+async def test_a_grammar_that_sglangs_environment_asks_for_lasts_and_is_noted(tmp_path):
+    with real(tmp_path, "sglang", "--reasoning-parser=qwen3", SGLANG_TOOL_STRICT_LEVEL="1") as server:
+        made = await unchanged_by_an_abort(server, TEMPTED)
+    assert (called(made), tool_grammar(made)) == (["run"], True)
+
+
+async def test_an_aborted_call_is_served_although_sglang_cannot_parse_it_on_request(tmp_path):
+    with real(tmp_path, "sglang", "--tool-call-parser=glm47") as server:
+        made = await unchanged_by_an_abort(server, TEMPTED)
+    assert (made.restarts, tool_grammar(made)) == (1, True)
+
+
+async def test_vllms_rust_front_end_is_fit_only_for_token_in_mode(tmp_path):
+    with real(tmp_path, "vllm", "--enable-prompt-tokens-details", VLLM_USE_RUST_FRONTEND="1") as server:
+        finding = await tokens(server.url, Engine(), None)
+        assert await shares_prefixes_only_within_a_salt(server, token_in=True)
+        await unchanged_by_an_abort(server, STORY, token_in=True)
+    assert finding.level == "fail" and "VLLM_USE_RUST_FRONTEND" in finding.advice
+
+
+async def test_sglangs_rust_server_is_refused(tmp_path):
+    with running(tmp_path, "sglang", SGLANG_RUST_SERVER="1") as root:
+        assert "SGLANG_RUST_SERVER" in await objection([f"{root}/v1"], Engine(), patience_s=60)
