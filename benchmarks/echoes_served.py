@@ -15,16 +15,7 @@ from typing import NamedTuple
 import aiohttp
 
 THRESHOLD = -22.2
-SETTINGS = [
-    {"temperature": 1},
-    {"temperature": 0},
-    {"temperature": 0.6},
-    {"temperature": 0.6, "top_p": 0.95, "top_k": 20},
-    {"temperature": 0.2},
-    {"temperature": 1, "top_p": 0.5},
-    {"temperature": 1, "top_k": 1},
-    {"temperature": 1, "seed": 7},
-]
+SETTINGS = [{"temperature": each} for each in (1, 0.6, 0)]
 SYSTEM = "You are a coding agent in a shell. Answer in one or two sentences, or with one command."
 TASKS = [
     (
@@ -77,8 +68,6 @@ def describe(drawn, count, truth):
 
 async def main(servers, count):
     async def all_draws(kind, settings):
-        if kind == "sglang" and "seed" in settings:  # It takes none on a CPU.
-            return []
         seeds = [{} if kind == "sglang" else {"seed": 1000 + seed} for seed in range(count)]
         asked = [(task, seed | settings) for task in range(len(TASKS)) for seed in seeds]
         return await asyncio.gather(*(draw(session, servers[kind], *each) for each in asked))
@@ -95,7 +84,7 @@ async def main(servers, count):
             drawn = await asyncio.gather(*(all_draws(kind, settings) for kind in servers))
             drawn = dict(zip(servers, drawn, strict=True))
             for kind in filter(drawn.get, drawn):
-                truth = {} if kind == "sglang" or "seed" in settings else dict(drawn["processed"])
+                truth = {} if kind == "sglang" or not settings["temperature"] else dict(drawn["processed"])
                 print(f"| {settings} | {kind} | {describe(drawn[kind], count, truth)} |", flush=True)
 
 

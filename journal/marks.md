@@ -65,6 +65,20 @@ No reply of over 16 bits recurred, so 32 stays, with a margin for longer runs. T
 This is one small model. A larger one is surer of itself, so more of its short replies will fall under the threshold and be masked. Two calls of one
 rollout with the same reply are never echoed, whatever their odds.
 
+### On real servers
+
+vLLM's default logprobs come before the temperature, so they make a reply look rarer than it is. `benchmarks/echoes_served.py` draws 8 replies for each of 8 prompts, which makes 224 pairs.
+A second vLLM, with processed logprobs and the same seeds, gives the true odds.
+
+| Temperature | Whole replies that pass: vLLM, SGLang | Equal pairs that pass | Worst true odds on vLLM |
+| --- | --- | --- | --- |
+| 1 | 34 of 38, 25 of 31 | 0 | 1e-11 |
+| 0.6 | 19 of 34, 19 of 33 | 0 | 3e-8, or 25 bits |
+| 0 | 24 of 56 on both | 84 on both | 1 |
+
+So the threshold stays: 25 bits is still well above the 16 at which replies stopped recurring. No threshold helps with greedy sampling. There an echo rests on the rule that only one call of the
+rollout gave that reply. `top_p` and `top_k` raise the odds further, and were not measured, since this vLLM lacks their CPU kernel.
+
 ## A link that was given up
 
 Without sketches, nothing tells a second branch of token ids from a prompt whose later turns were pruned. Both start with an older call.

@@ -46,12 +46,12 @@ def test_weights_that_a_restored_roll_lacks_lose_their_label(tmp_path, engine, b
         label = scene.upstream.label if by == "engine" else lambda version: publish(scene, version)
         agent, cluster = scene.agent(), scene.cluster
         label("4")
-        agent.turn()
+        agent.ack(agent.turn())
         label("5")
         roll = Roll(scene)
-        agent.turn()
+        agent.ack(agent.turn())
         label("6")
-        agent.turn()
+        agent.ack(agent.turn())
         cut(roll, agent)
         later = scene.checkpoint().take()
         kept = [("4", None), FIVE]
@@ -59,7 +59,7 @@ def test_weights_that_a_restored_roll_lacks_lose_their_label(tmp_path, engine, b
 
         roll.restore().ok()
         label("6")  # The trainer has done that step again, and got other weights.
-        agent.turn()
+        agent.ack(agent.turn())
         assert read(cluster, "/v1") == [*kept, LOST, SIX]
         assert read(cluster, roll.path) == read(cluster, later.path) == [*kept, SIX]
         after = scene.checkpoint().take()
@@ -75,16 +75,16 @@ def test_a_lost_label_stays_lost_in_an_archive_and_a_new_cluster(tmp_path):
     with running_scene(tmp_path, "vllm") as scene:
         agent = scene.agent(stub={"tokens": 10})
         scene.upstream.label("5")
-        agent.turn()
+        agent.ack(agent.turn())
         roll = Roll(scene)
         exchange = send_and_abort(agent, scene.upstream)
         scene.upstream.label("6")
         scene.upstream.resume()
         agent.take(exchange.answer())
-        agent.turn()
+        agent.ack(agent.turn())
         cut(roll, agent)
         roll.restore().ok()
-        agent.turn()
+        agent.ack(agent.turn())
         after = scene.checkpoint().take()
         save(after, archive).ok()
     expected = [FIVE, FIVE, LOST, LOST, SIX]
