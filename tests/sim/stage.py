@@ -5,10 +5,11 @@ from dataclasses import replace
 
 import pytest
 
+from rollbook.core.commands import Settle
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.sim.agents import Fleet
-from rollbook.sim.books import Fold, check_rest
+from rollbook.sim.books import Fold, check_rest, whole_log
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.oracle.verdict import judge
@@ -81,9 +82,21 @@ class Stage:
 
     def delivery(self, exchange):
         """The tick from which the ledger dates its reply."""
-        fold = Fold(bytes(self.cluster.drives[self.leader].files[0].data))
+        fold = Fold(whole_log(self.cluster, self.leader, 0))
         (rollout,) = (each for each in fold.rollouts() if each.id == exchange.prompt.rollout)
         return rollout.branches[exchange.timeline].calls[exchange.call].delivery
+
+    def delay_outcomes(self, worker, seconds, only=None):
+        """Those of all its attempts, or `only` of one."""
+        ledger = self.program(worker).session.ledger
+        tell = ledger.tell
+
+        def late(shard, command, *rest):
+            if isinstance(command, Settle) and only in (None, command.attempt):
+                return asyncio.get_running_loop().call_later(seconds, tell, shard, command, *rest)
+            return tell(shard, command, *rest)
+
+        ledger.tell = late
 
     def program(self, name):
         return self.cluster.lives[name].program

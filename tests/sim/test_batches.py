@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol.keepers.leader import Leader
-from rollbook.protocol.workers.batching import Batcher
+from rollbook.protocol.workers.batching import Outbox
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -39,7 +39,8 @@ async def a_crowd_is_stored_and_replayed(stage):
         thaw()
         await asyncio.gather(*(each.over for each in calls))
         assert all(each.exchange.read for each in calls), "A call failed."
-        assert stage.world.counts[f"batch.{kind}"] > before
+        # A small window has room for so few rows that they form a batch only by chance.
+        assert stage.world.shape.small_buffers or stage.world.counts[f"batch.{kind}"] > before
         ids.append([each.exchange.call for each in calls])
         await asyncio.sleep(1)
     assert ids[0] == ids[1]
@@ -48,7 +49,7 @@ async def a_crowd_is_stored_and_replayed(stage):
 @pytest.mark.parametrize(
     ("script", "generate_s", "undone", "symptom"),
     [
-        (a_crowd_is_held, 2, Plant(Batcher.join, "self._open is None", "True"), "went alone"),
+        (a_crowd_is_held, 2, Plant(Outbox.add, "not question.shares", "True"), "went alone"),
         (
             a_crowd_is_stored_and_replayed,
             0.2,
@@ -64,7 +65,7 @@ async def a_crowd_is_stored_and_replayed(stage):
     ],
 )
 def test_batches(script, generate_s, undone, symptom):
-    for seed in range(1, 4):
+    for seed in range(1, 5):
         assert perform(script, seed, generate_s=generate_s) is None, f"seed {seed}"
     failure = perform(script, 1, undone, generate_s=generate_s)
     assert failure and symptom in str(failure)

@@ -63,7 +63,7 @@ def test_a_call_outlasts_any_pause_unless_it_was_far_behind_and_then_is_refused_
     assert perform(script, 1, late_by(1)) is None and outcome["reached"]
     assert perform(script, 1, late_by(5)) is None and outcome["error"] == "worker_busy"
     early_s = outcome["took_s"]
-    patient = Plant(Attempt._wait_at_gate, "None if fits", "None if True", late_by(5))
+    patient = Plant(Attempt._wait_at_gate, "if not fits", "if False", late_by(5))
     perform(script, 1, patient, clock_skew=0)  # Another worker's fast clock would end the pause in time.
     assert outcome["error"] == "not_admitted"
     assert (early_s + 5) / timing.OVERLOADED < 1.2 < (outcome["took_s"] + 5) / timing.OVERLOADED

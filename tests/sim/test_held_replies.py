@@ -14,6 +14,7 @@ from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
+from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
@@ -71,7 +72,7 @@ async def a_held_reply_is_read_and_its_acknowledgement_is_lost(stage):
     assert connection.exchange.read and row.fate == "in_doubt"
 
 
-@script(Plant(Attempt._outcome, "+ timing.TAKING", ""), "cut off")
+@script(Plant(Send._is_given_up, "+ timing.TAKING", ""), "cut off")
 async def a_client_takes_long_to_read_its_held_reply(stage):
     connection, commit = await held_in_a_pause(stage)
     reading_for(connection, 5)
@@ -85,14 +86,14 @@ async def a_client_reads_for_longer_than_a_worker_may_take_to_report(stage):
     assert await commit() == (1, 0, 0)
 
 
-@script(Plant(Attempt._outcome, "+ timing.TAKING", "+ math.inf"), "Refused")
+@script(Plant(Send._is_given_up, "+ timing.TAKING", "+ math.inf"), "Refused")
 async def a_client_would_read_for_longer_than_a_commit_may_last(stage):
     connection, commit = await held_in_a_pause(stage)
     reading_for(connection, 2 * timing.DECISION)
     assert (await commit())[0] == 0
 
 
-@script(Plant(Attempt._check_presence, "self._caller.unprobed_s()", "0"), "given up")
+@script(Plant(Attempt._probe, "self._caller.unprobed_s()", "0"), "given up")
 async def a_thawed_client_is_next_probed_long_after_the_reopening(stage):
     connection, commit = await held_in_a_pause(stage)
     presence, probed_at = connection.presence, stage.world.now + 12
@@ -132,14 +133,7 @@ async def release_at_a_look(stage, roll, rollout, then):
     await stage.until(lambda: not stage.program(stage.workers[0]).session.attempts)
 
 
-@script(
-    Plant(
-        Attempt._check_presence,
-        "excuses_silence():\n                return False",
-        "excuses_silence():\n                return True",
-    ),
-    "was sent",
-)
+@script(Plant(Attempt._excused, "return", "self._there = True; return"), "was sent")
 async def a_hold_is_released_just_after_it_excused_a_vanished_client(stage):
     ready = []
     connection = generating_until(stage, stage.workers[0], lambda: ready)
@@ -214,7 +208,7 @@ async def every_keeper_restarts_before_the_retry(stage):
     await every_keeper_restarts_in_a_hold(stage, 12, 12)
 
 
-@script(Plant(Attempt._settle, "if self._met_hold and", "if False and"), "started again")
+@script(Plant(Attempt._give_up, "if self._met_hold", "if False"), "started again")
 async def the_client_times_out_while_every_keeper_is_down(stage):
     await every_keeper_restarts_in_a_hold(stage, 19, 22)
 
@@ -320,7 +314,7 @@ async def another_held_reply_leaves_and_then_a_host_is_lost(stage):
     await a_host_is_lost_in_a_hold(stage, first)
 
 
-@script(Plant(Attempt._outcome, "self._held_up = True", "pass"), "the earlier")
+@script(Plant(Send.look, "self._held_up = True", "pass"), "the earlier")
 async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
     prompt = stage.fleet.first_prompt()
     stuck = generating_until(stage, stage.workers[0], lambda: True, prompt)

@@ -157,7 +157,9 @@ async def a_verification_names_the_checkpoint_of_a_piece_that_no_copy_can_read(s
     stage.patch(timing, "SCRUB", 1000)
     await take(stage, "c")
     stored = next(iter(held(stage).values()))
-    while any(log_on(stage, host).indexed <= stored.entry for host in stage.cluster.hosts):
+    stage.patch("rollbook.protocol.keepers.log.TAIL_BYTES", 0)  # Or the leader could save it from memory.
+    logs = [log_on(stage, host) for host in stage.cluster.hosts]
+    while any(log.indexed <= stored.entry or log._tail.has(stored.entry) for log in logs):
         await stage.requests.pad_logs(50)
         await asyncio.sleep(1)
     for drive in stage.cluster.drives.values():

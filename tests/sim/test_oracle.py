@@ -33,7 +33,7 @@ async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
     aborted.append(await stage.requests.abort("c", prepared.epoch))
     await stage.until(lambda: call.exchange.ready_at < NEVER)
     session.observe = observe
-    observe()
+    stage.cluster.lives[late].loop.call_soon(observe)
     await stage.until(lambda: not session.attempts)
     (row,) = await stage.requests.calls(None)
     assert call.exchange.read

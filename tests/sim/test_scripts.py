@@ -262,7 +262,7 @@ async def a_late_commit_does_not_release_a_later_attempt(stage):
 
 @script(Plant(Coordinator._conclude, "and answer.sending", "and False"), "counted")
 async def a_prepare_waits_for_an_outcome_that_is_late(stage):
-    delay_outcomes(stage)
+    stage.delay_outcomes(stage.workers[1], 2 * timing.EVIDENCE)
     await stage.call(stage.workers[1])
     assert (await stage.prepare(stage.workers[0], "c")).counts.delivered == 1, "It was not counted."
 
@@ -277,7 +277,7 @@ async def a_commit_does_not_doubt_an_outcome_that_is_late(stage):
         await stage.until(lambda: stage.program(stage.workers[1]).session.gate.closed)
         return draft
 
-    delay_outcomes(stage)
+    stage.delay_outcomes(stage.workers[1], 2 * timing.EVIDENCE)
     held = stage.send(stage.workers[1])
     held.generate = partial(end_in_the_pause, held.generate)
     await stage.until(lambda: held.exchange.call)
@@ -285,15 +285,6 @@ async def a_commit_does_not_doubt_an_outcome_that_is_late(stage):
     await stage.until(lambda: held.exchange.ready_at < NEVER)
     committed = await stage.requests.commit("c", prepared.epoch)
     assert (committed.counts.held, committed.doubted) == (1, ()), "Its rollout was cancelled."
-
-
-def delay_outcomes(stage):
-    async def late(insist, *args):
-        await asyncio.sleep(2 * timing.EVIDENCE)
-        await insist(*args)
-
-    ledger = stage.program(stage.workers[1]).session.ledger
-    ledger.insist = partial(late, ledger.insist)
 
 
 @script(Plant(Leader._carry_out, "self.confirmed >= self._fenced_at", "True"), "only in memory", workers=2)
@@ -449,11 +440,11 @@ async def the_calls_that_a_restore_ends_share_one_read(stage):
 
 
 @script(
-    Plant(Attempt._settle, "isinstance(self._error, TurnedAway)", 'cause == "rollout_busy"'),
+    Plant(Attempt._settled, "isinstance(self._error, TurnedAway)", 'self._outcome.cause == "rollout_busy"'),
     "abandoned 2 calls",
 )
 async def only_the_ledger_says_that_no_call_was_made(stage):
-    async def fail_in_the_pause(call, basis):
+    async def fail_in_the_pause(*_):
         await pause.wait()
         raise ApiError(503, "rollout_busy", "An engine may use any code.")
 

@@ -623,22 +623,22 @@ async def a_lost_arrival_comes_again_and_gets_another_parent(stage):
         await stage.until(lambda: repeated)
         return draft
 
-    async def noting(shard, command, *args):
+    def noting(shard, command, *args):
         asked.append(command)
-        return await ask(shard, command, *args)
+        return tell(shard, command, *args)
 
     stage.world.habits.add("equal_replies")
     worker, root, asked, repeated = stage.workers[0], Prompt("r", b"\1\1\1\1", None), [], False
     ledger, parent = stage.program(worker).session.ledger, await call(root)
     await asyncio.sleep(1)
     child = stage.send(worker, stage.fleet.next_prompt(parent))
-    generate, child.generate, ask, ledger.ask = child.generate, generate_slowly, ledger.ask, noting
+    generate, child.generate, tell, ledger.tell = child.generate, generate_slowly, ledger.tell, noting
     with patch.object(OpenFile, "write", lambda *_, **__: asyncio.Future()):  # No disk gets the arrival.
         await stage.until(lambda: child.exchange.call)
     stage.faults.heal()
     await stage.health()
     await call(root)  # Its reply equals the parent's.
-    again = await stage.start(worker, ask(0, asked[0], 1))
+    again = await stage.start(worker, ledger.ask(0, asked[0], 1))
     repeated = True
     await child.over
     assert again.unresolved
