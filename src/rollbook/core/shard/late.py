@@ -9,6 +9,8 @@ from rollbook.core import commands
 from rollbook.core.commands import Answer, Command
 from rollbook.core.shard.state.lookup import Lookup
 
+_ANSWERED = commands.Arrive, commands.Settle, commands.ReadAncestry, commands.ListReplies
+
 
 def answer(book: Lookup, command: Command, otherwise: Callable[[Command], Answer]) -> Answer:
     if not isinstance(command, commands.Batch):
@@ -24,9 +26,7 @@ def answer(book: Lookup, command: Command, otherwise: Callable[[Command], Answer
 
 
 def _of(book: Lookup, command: Command) -> Answer | None:
-    if not isinstance(
-        command, commands.Arrive | commands.Settle | commands.ReadAncestry | commands.ListReplies
-    ):
+    if not isinstance(command, _ANSWERED) or command.rollout in book.rollouts:
         return None
     if not (ending := book.long_ago_ended(command.rollout)):
         return None

@@ -102,10 +102,11 @@ class _Unexplained:
     def explain_by(self, proven: Call) -> None:
         reached = [proven]
         for call in reached:
-            self.marks.pop(mark_name(call.id), None)
+            if self.marks:
+                self.marks.pop(mark_name(call.id), None)
             for digest in call.mark.whole if call.mark else ():
                 self.echoes.pop(digest, None)
             if len(reached) < limits.PROOFS_FOLLOWED and (self.marks or self.echoes):
-                for id in call.parent.id, *(id for id, _ in shared_proofs(call.asked)):
+                for id in call.parent.id, *dict(shared_proofs(call.asked)):
                     if id and (earlier := self._calls.get(id)) and earlier.state is DELIVERED:
                         reached.append(earlier)

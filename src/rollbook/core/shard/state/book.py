@@ -106,10 +106,11 @@ class Book(Lookup):
 
     def apply(self, fact: facts.Fact, position: int) -> None:
         """Take in a fact of the log entry that starts at `position`."""
+        if isinstance(fact, facts.RolloutFact):
+            self._apply_to_rollout(fact, position)
+            return
         shard = self.summary
         match fact:
-            case facts.RolloutFact():
-                self._apply_to_rollout(fact, position)
             case facts.Elected():
                 shard.cluster = fact.cluster
             case facts.Aligned():
@@ -348,34 +349,43 @@ class Book(Lookup):
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
         shard, rollout = self.summary, self._touch(fact.rollout, position)
         epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
-        epoch += type(fact) is facts.Excluded  # The next checkpoint differs from that one again.
-        if (epoch := max(epoch, shard.open_epoch)) > rollout.changed_in:
-            block = self._block(rollout.number)
+        if type(fact) is facts.Excluded:
+            epoch += 1  # The next checkpoint differs from that one again.
+        if epoch > rollout.changed_in or shard.open_epoch > rollout.changed_in:
+            epoch, block = max(epoch, shard.open_epoch), self._block(rollout.number)
             rollout.changed_in, block.changed_in = epoch, max(epoch, block.changed_in)
         branch = self._branch(rollout, shard.timeline)
+        # Every call has these four on every copy, and `match` takes several times as long to find one.
+        if type(fact) is facts.Moved:
+            self._move(branch, call := branch.calls[fact.call], fact)
+            if branch.index and fact.event.ends_claim:
+                branch.index.released(call)
+            if fact.state is DELIVERED:
+                self._note_ending(rollout, branch)
+        elif type(fact) is facts.Permitted:
+            call = branch.calls[fact.call]
+            assert call.claim
+            shard.ticks += 1
+            call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
+            call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
+        elif type(fact) is facts.Recorded:
+            call = branch.calls[fact.call]
+            call.mark, call.basis = fact.mark, fact.basis
+            call.stored = Stored(position + fact.offset, fact.size, fact.crc)
+            call.weight_version = interned(fact.weight_version)
+            self._add_row(rollout, call.stored)
+            if branch.index:
+                branch.index.recorded(call)
+        elif type(fact) is facts.Arrived:
+            self._arrive(branch, fact)
+        else:
+            self._apply_rarer(rollout, branch, fact)
+        rollout.resting = branch.ended is not None
+        if shard.roll:
+            shard.roll.follow(fact, rollout.number)
+
+    def _apply_rarer(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
         match fact:
-            case facts.Arrived():
-                self._arrive(branch, fact)
-            case facts.Recorded():
-                call = branch.calls[fact.call]
-                call.mark, call.basis = fact.mark, fact.basis
-                call.stored = Stored(position + fact.offset, fact.size, fact.crc)
-                call.weight_version = interned(fact.weight_version)
-                self._add_row(rollout, call.stored)
-                if branch.index:
-                    branch.index.recorded(call)
-            case facts.Permitted():
-                call = branch.calls[fact.call]
-                assert call.claim
-                shard.ticks += 1
-                call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
-                call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
-            case facts.Moved():
-                self._move(branch, branch.calls[fact.call], fact)
-                if branch.index and fact.event.ends_claim:
-                    branch.index.released(branch.calls[fact.call])
-                if fact.state is DELIVERED:
-                    self._note_ending(rollout, branch)
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
@@ -444,16 +454,13 @@ class Book(Lookup):
                         without.discard(rollout.number)
                 self._note_ending(rollout, branch)
             case facts.Obeyed():
-                rollout.note_obeyed(fact.request_id, shard.timeline)
+                rollout.note_obeyed(fact.request_id, self.summary.timeline)
             case facts.Deleted():
                 for call in branch.calls_in(fact.epoch):
                     self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
                 branch.deleted_in = fact.epoch
             case facts.Rewound():
                 self._rewind(rollout, branch, fact)
-        rollout.resting = branch.ended is not None
-        if shard.roll:
-            shard.roll.follow(fact, rollout.number)
 
     def _rewind(self, rollout: Rollout, last: Branch, fact: facts.Rewound) -> None:
         """Earlier facts have ended the last life's claims and doubts."""
@@ -539,7 +546,7 @@ class Book(Lookup):
     def _note_request(self, branch: Branch, call: Call, asked: Asked) -> None:
         """It has just got the call's claim."""
         assert call.claim
-        if any(each.undated == asked.undated for each in call.asked):
+        if call.asked and any(each.undated == asked.undated for each in call.asked):
             return
         if (hold := self._hold(call.rollout)) and call.claim.attempt not in hold.attempts:
             hold.asked.append((call.id, len(call.asked)))
