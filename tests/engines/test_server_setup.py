@@ -32,8 +32,18 @@ async def test_the_replies_that_one_update_aborts_share_a_look_at_sglangs_option
 
 
 async def test_a_reply_starts_again_at_once_if_sglangs_route_for_parsing_crashes():
-    engine = Reciter("sglang", WORK)
-    engine.aborts, engine.failing["/parse_function_call"] = [3], 1000
+    engine, crashed = Reciter("sglang", WORK), set()
+
+    async def crash(request):
+        crashed.add(request.transport)
+        return web.Response(status=500)
+
+    async def chat(request):
+        if request.transport in crashed:  # The real server is already closing it.
+            request.transport.abort()
+        return await engine.complete(request)
+
+    engine.aborts, engine.routes = [3], {"/parse_function_call": crash, "/v1/chat/completions": chat}
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", {"tools": TOOLS})
     assert (made.token_ids, made.restarts, engine.generated) == (engine.tokens, 1, 3 + len(engine.tokens))
