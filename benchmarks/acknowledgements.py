@@ -56,11 +56,11 @@ class Client(asyncio.BufferedProtocol):
         return [reply] * reply.write(head + body, time.monotonic() + timing.SEND_LEASE)
 
 
-async def release(held, began, options):
+async def release(held, began, options, late_s=0):
     """Writes them evenly over `--spread-ms`. Returns when each was acknowledged, or given up."""
     share, unsettled, settled = options.spread_ms / 1000 / len(held), [], []
     while held or unsettled:
-        while held and (len(unsettled) + len(settled)) * share <= time.time() - began:
+        while held and late_s + (len(unsettled) + len(settled)) * share <= time.time() - began:
             unsettled += held.pop().answer(options.reply)
         for reply in list(unsettled):
             progress, waited = reply.progress(), time.time() - began
@@ -81,7 +81,7 @@ async def host(number, moments, options):
     for moment in moments:
         await asyncio.sleep(moment - time.time())
         held = [waiting.popleft() for _ in range(min(len(waiting), options.held // HOSTS))]
-        found.append(await release(held, moment, options))
+        found.append(await release(held, moment, options, options.late_ms / 1000 * number / (HOSTS - 1)))
     await asyncio.sleep(moments[-1] + EVERY_S - time.time())
     await release(list(waiting), time.time(), options)  # Each reply tells its agent when the request came.
     return found
@@ -140,6 +140,7 @@ def command_line(words=None):
         ("rollouts", 1875, f"on {HOSTS} workers"),
         ("held", 1020, "replies in each release"),
         ("spread-ms", 100.0, "from a worker's first write to its last"),
+        ("late-ms", 0.0, "from the first worker's first write to the last worker's"),
         ("reply", 2000, "bytes"),
         ("kb", 250.0, "the mean size of a request"),
         ("mbit-s", 750.0, "of the agents' uplink, or 0 for no limit"),
