@@ -41,12 +41,11 @@ def before(call: Call) -> int:
 def note_retry(entry: Entry, call: Call, retry: commands.Arrive) -> None:
     """A call that came in this same pause is still at the gate."""
     came_in_pause = call.adoption and call.adoption.interrupted and call.arrived_in == retry.epoch
-    if retry.in_pause and came_in_pause:
-        settle(entry, call, None)
-
-
-def settle(entry: Entry, call: Call, draws: int | None) -> None:
-    """As its claim ends. None says that it began none. With no such word, it is taken to have begun one."""
-    draws = before(call) if draws is None else draws
-    if call.state is OPEN and draws != call.draws:
+    if retry.in_pause and came_in_pause and (draws := corrected(call, None)) is not None:
         entry.add(facts.Drawn(call.rollout, call.id, draws))
+
+
+def corrected(call: Call, draws: int | None) -> int | None:
+    """The count as its claim ends, if that is news. It was taken to begin one, and None says it did not."""
+    draws = before(call) if draws is None else draws
+    return draws if call.state is OPEN and draws != call.draws else None

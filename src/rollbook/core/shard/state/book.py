@@ -592,6 +592,8 @@ class Book(Lookup):
             if fact.event is UNKNOWN:
                 call.worker_lost = fact.cause == WORKER_LOST
         call.state, call.stamp = fact.state, fact.stamp
+        if fact.draws is not None:
+            call.draws = fact.draws
         if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
             hold.discarded.append(call.id)
         if call.state is OWED and call.sending and fact.event in (CUT, UNKNOWN):
