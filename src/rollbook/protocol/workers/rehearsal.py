@@ -1,0 +1,39 @@
+"""Making the connections of a checkpoint's rounds before the first checkpoint needs them.
+
+Each costs three round trips and a TLS handshake. A worker that serves only a few shards' calls would make
+dozens as it began to coordinate, and a keeper one to each of its host's workers.
+"""
+
+import asyncio
+from typing import NoReturn
+
+from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Gather, Ping
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask
+
+MOST_CONNECTIONS = 4096
+"""If all workers' would be more than this, only the first worker makes them. Clients try that one first."""
+LOOK_S = 3.0
+
+
+async def rehearse(process: Process) -> NoReturn:
+    view, done = process.view, dict[int, object]()
+    while True:
+        seen = view.run.roster, list(view.placements)
+        await asyncio.sleep(LOOK_S)
+        run = view.run
+        spared = len(run.roster) * run.shards > MOST_CONNECTIONS and process.name != run.first_worker
+        if spared or process.name not in run.roster or seen != (run.roster, view.placements):
+            continue  # A start or a failover has handshakes enough.
+        hosts: dict[str | None, dict[str, int]] = {}
+        for name, number in run.roster.items():
+            hosts.setdefault(host_of(name), {})[name] = number
+        for shard, placement in enumerate(seen[1]):
+            workers = hosts.get(placement.leader, {})
+            if placement.leader and done.get(shard) != (placement.term, workers):
+                done[shard] = placement.term, workers
+                request = Gather(shard, list(workers), Ping(), timing.PING_REPLY)
+                await ask(process.network, keeper_name(placement.leader), request, timing.PEER)
+                await asyncio.sleep(timing.PING)
