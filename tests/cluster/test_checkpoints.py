@@ -50,6 +50,21 @@ def test_it_holds_exactly_the_delivered_calls_and_the_held_ones_that_stayed(scen
     }
 
 
+def test_a_call_that_is_generated_ahead_waits_for_the_reopening_and_is_in_the_next(scene):
+    early, late = scene.agents(2)
+    checkpoint = scene.checkpoint()
+    [held] = checkpoint.hold(early, generate_ahead=True)
+    ahead = late.send()
+    scene.cluster.wait_for_calls("held", 2)
+    assert (ahead.has_bytes(0.3), late.generated) == (False, 1)
+    counts = checkpoint.commit().ok()["counts"]
+    first, second = early.take(held.answer()), late.take(ahead.answer())
+
+    assert (checkpoint.kinds(), counts["carried"]) == ({first: "held"}, 0)
+    assert checkpoint.rollouts().keys() == {early.rollout}
+    assert scene.checkpoint().take().kinds() == {first: "delivered", second: "delivered"}
+
+
 @pytest.mark.parametrize("way", ["close", "reset", "retry", "abandon", "cancel", "finish"])
 def test_a_held_call_whose_client_left_is_not_in_it(scene, way):
     leaver, stayer = scene.agents(2)

@@ -133,6 +133,18 @@ def drops_a_held_call_whose_client_stayed(run):
 
 
 @lie("Exact", "missing")
+def takes_a_call_that_the_model_had_before_the_prepare_for_one_generated_ahead(run):
+    run.pause.ahead = True
+    run.leave_out(sent_s=61, finished_s=60)
+
+
+@lie("Exact", "late")
+def holds_a_call_that_was_generated_ahead(run):
+    run.pause.ahead = True
+    run.of_kind("held").sent = (run.pause.prepared + run.pause.released) / 2
+
+
+@lie("Exact", "missing")
 def drops_a_held_call_whose_reply_has_no_time(run):
     run.leave_out(sent_s=61, finished_s=None)
 

@@ -144,8 +144,10 @@ class Requests:
             self._history.keeping_since = min(self._history.keeping_since, self._world.now)
         what = f"prepare {name} within {limit_s:g} s, on doubt {on_doubt}"
         id = f"{self._world.random.getrandbits(64):x}" if self._world.tends("request_ids", 0.8) else None
+        if ahead := self._world.tends("generates_ahead", 0.7):
+            what += ", generating ahead"
         checkpoint = await self._coordinate(
-            what, name, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id)
+            what, name, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id, ahead=ahead)
         )
         if checkpoint.state == "prepared":
             pause = self._history.pauses[checkpoint.epoch]

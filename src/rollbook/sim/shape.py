@@ -130,6 +130,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "receipts"))
         if Random(duration_s + 9).random() < 0.15:
             shape = replace(shape, habits=(*shape.habits, "streams"))
+        if Random(duration_s + 11).random() < 0.3:
+            shape = replace(shape, habits=(*shape.habits, "generates_ahead"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
