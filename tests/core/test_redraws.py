@@ -33,6 +33,11 @@ def test_unless_it_came_in_the_same_pause(shard):
     assert shard.order("b", retry=1, epoch=2, in_pause=True, after_pause=True).draws == 0
 
 
+def test_a_try_that_was_generated_ahead_in_the_same_pause_counts(shard):
+    shard.order("a", epoch=2, in_pause=True, ahead=True)
+    assert shard.order("b", retry=1, epoch=2, in_pause=True, after_pause=True, ahead=True).draws == 1
+
+
 @pytest.mark.parametrize("draws", [0, 1, 4])
 def test_a_try_that_has_ended_counts_as_its_worker_says(shard, draws):
     shard.order("a")

@@ -260,10 +260,24 @@ async def a_late_commit_does_not_release_a_later_attempt(stage):
     assert worker.session.gate.closed, "It released the later attempt."
 
 
-@script(Plant(Coordinator._conclude, "and answer.sending", "and False"), "counted")
+@script(Plant(Coordinator._ask_if_clear, "and answer.sending", "and False"), "counted")
 async def a_prepare_waits_for_an_outcome_that_is_late(stage):
     stage.delay_outcomes(stage.workers[1], 2 * timing.EVIDENCE)
     await stage.call(stage.workers[1])
+    assert (await stage.prepare(stage.workers[0], "c")).counts.delivered == 1, "It was not counted."
+
+
+@script(Plant(Coordinator._close, "report.sent_late", "False"), "counted")
+async def a_prepare_counts_a_send_that_is_permitted_after_the_shard_has_answered(stage):
+    def late(shard, command, *rest):
+        if getattr(command, "stamp", None):
+            return asyncio.get_running_loop().call_later(1, tell, shard, command, *rest)
+        return tell(shard, command, *rest)
+
+    session = stage.program(stage.workers[1]).session
+    tell, session.ledger.tell = session.ledger.tell, late
+    stage.send(stage.workers[1])
+    await stage.until(lambda: session.gate.sending)
     assert (await stage.prepare(stage.workers[0], "c")).counts.delivered == 1, "It was not counted."
 
 

@@ -39,9 +39,9 @@ def before(call: Call) -> int:
 
 
 def note_retry(entry: Entry, call: Call, retry: commands.Arrive) -> None:
-    """A call that came in this same pause is still at the gate."""
+    """A call that came in this same pause is still at the gate, unless calls go ahead."""
     came_in_pause = call.adoption and call.adoption.interrupted and call.arrived_in == retry.epoch
-    if retry.in_pause and came_in_pause and (draws := corrected(call, None)) is not None:
+    if retry.in_pause and not retry.ahead and came_in_pause and (draws := corrected(call, None)) is not None:
         entry.add(facts.Drawn(call.rollout, call.id, draws))
 
 

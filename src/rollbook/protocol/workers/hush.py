@@ -10,9 +10,10 @@ from enum import IntEnum, auto
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.waiting import now
 
-PER_CALL_S = 0.001
 LONGEST_S = 0.25
-"""After each step, calls wait for the next for at most this, or `PER_CALL_S` for each that is open."""
+"""After each step, calls wait for the next for at most this,"""
+CLOSING_PER_CALL_S, DECIDING_PER_CALL_S = 0.004, 0.001
+"""and at most this for each that is open. A prepare takes more, since the pause would keep them anyway."""
 REST_S = 2.0
 """They do not for a checkpoint that comes sooner after they last did, or those in a row would starve them."""
 
@@ -47,4 +48,4 @@ class Hush:
         if step in (Step.OPEN, Step.PREPARED) or not self._rested:
             return 0
         self._last = now()
-        return min(LONGEST_S, calls * PER_CALL_S)
+        return min(LONGEST_S, calls * (CLOSING_PER_CALL_S if step < Step.PREPARED else DECIDING_PER_CALL_S))
