@@ -67,3 +67,19 @@ def test_a_call_outlasts_any_pause_unless_it_was_far_behind_and_then_is_refused_
     perform(script, 1, patient, clock_skew=0)  # Another worker's fast clock would end the pause in time.
     assert outcome["error"] == "not_admitted"
     assert (early_s + 5) / timing.OVERLOADED < 1.2 < (outcome["took_s"] + 5) / timing.OVERLOADED
+
+
+async def a_pause_ends_in_time_for_a_call_that_was_far_behind(stage):
+    prepared = await stage.prepare(stage.workers[0], "c")
+    call = stage.send(stage.workers[1])
+    call.generate_s = 2 * timing.OVERLOADED
+    await asyncio.sleep(1)
+    await stage.requests.commit("c", prepared.epoch)
+    await call.over
+    assert call.exchange.read
+
+
+def test_a_call_that_was_far_behind_has_no_limit_once_it_is_admitted():
+    script = a_pause_ends_in_time_for_a_call_that_was_far_behind
+    assert perform(script, 1, late_by(5)) is None
+    assert perform(script, 1, Plant(Attempt._wait_at_gate, "timer.cancel", "bool", late_by(5)))

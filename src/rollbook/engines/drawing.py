@@ -21,3 +21,9 @@ def drawing_for(drawing: Drawing) -> Iterator[None]:
 def present_drawing() -> Drawing:
     """A request that is no call, such as a count of tokens, has no salt."""
     return _drawing.get() or Drawing()
+
+
+async def admitted() -> None:
+    """Goes before anything that reaches a model server, or depends on the time at which it does."""
+    if (drawing := _drawing.get()) and drawing.admission:
+        await drawing.admission()

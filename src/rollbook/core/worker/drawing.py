@@ -1,5 +1,6 @@
 """What a worker's drawing of one reply takes from the call's shard, and gives back."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import blake2b
@@ -13,6 +14,8 @@ class Drawing:
     """An engine shares cached prefixes only among requests that have the same one."""
     draws: int = 0
     """How many generations of the reply have begun, those of earlier calls included."""
+    admission: Callable[[], Awaitable[None]] | None = None
+    """While the gate keeps the call. It may get its request ready, but awaits this before it sends any."""
 
 
 @lru_cache(1)

@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 
 from cachetools import LRUCache
 
+from rollbook.engines.drawing import admitted
 from rollbook.engines.servers import questions
 from rollbook.protocol.waiting import now
 
@@ -42,6 +43,8 @@ class Memory:
         With `within_s`, an old answer serves while it is renewed, and a first may raise `TimeoutError`.
         """
         entry = self._entries.setdefault(key, _Entry())
+        if now() - entry.at >= questions.KNOWN_S:
+            await admitted()  # Another may have asked by then.
         if now() - entry.at < questions.KNOWN_S:
             return cast(T, entry.answer)
         if not entry.asking:
