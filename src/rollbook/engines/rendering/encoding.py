@@ -66,7 +66,7 @@ class Encoder:
         """It adds no special tokens, but it finds those that the text has."""
         if self.quick:
             with suppress(ValueError):  # Such as for a byte that has no token, which `tokenizers` drops.
-                return list(self.quick.encode(text).ids)
+                return self.quick.encode(text).ids
         return self._plainly(text)
 
     def encode_as_text(self, text: str) -> list[int]:

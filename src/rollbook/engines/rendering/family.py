@@ -15,6 +15,7 @@ from rollbook.engines.forms.engine_tokens import (
     ASKED,
     MARKER,
     Conversation,
+    Message,
     Parsed,
     ToolCall,
     for_template,
@@ -22,6 +23,7 @@ from rollbook.engines.forms.engine_tokens import (
 )
 from rollbook.engines.rendering import HARD_TEXT, harmony
 from rollbook.engines.rendering.encoding import Encoder, spellings
+from rollbook.engines.rendering.folding import Folding, unfolded
 from rollbook.engines.rendering.text import after_stand_in, closed_by, json_call
 
 _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
@@ -49,8 +51,7 @@ class _Sharing(FastTokenizer):  # type: ignore[misc]
             ids = self.encoder.encode_with(text, add_special_tokens=add_special_tokens, split=split)
         else:
             ids = self.encoder.encode(text)
-        # Offsets only say which message each token belongs to, and nothing here asks that.
-        return SimpleNamespace(ids=ids, offsets=[(0, 0)] * len(ids))
+        return SimpleNamespace(ids=ids)
 
 
 class Family:
@@ -68,7 +69,8 @@ class Family:
 
     def _create(self, options: str, thread: int = 0) -> Any:
         """Each thread has renderers of its own."""
-        made = create_renderer(self._tokenizer, self._config, chat_template_kwargs=json.loads(options))
+        tokenizer = Folding(self._tokenizer)
+        made = create_renderer(tokenizer, self._config, chat_template_kwargs=json.loads(options))
         return made if self.is_templated else harmony.Harmony(made, self.encode)
 
     def _renderer(self, conversation: Conversation) -> Any:
@@ -81,18 +83,24 @@ class Family:
         """It reads its own notation."""
 
     def render(self, conversation: Conversation) -> list[int]:
-        messages, tools = conversation.everything(), conversation.tools
-        return list(
-            self._renderer(conversation).render_ids(messages, tools=tools, add_generation_prompt=True)
-        )
+        return self._render(conversation.everything(), conversation)
+
+    def _render(self, messages: list[Message], conversation: Conversation) -> list[int]:
+        render = self._renderer(conversation).render_ids
+        return unfolded(lambda: render(messages, tools=conversation.tools, add_generation_prompt=True))
 
     def _one_turn(self, reply: list[int]) -> list[int]:
         """With `ignore_eos` a reply goes on past the end of its turn, where the library would cut it."""
+        if set(self.stop_ids).isdisjoint(reply[:-1]):
+            return reply
         return [id for id in reply[:-1] if id not in self.stop_ids] + reply[-1:]
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
+        return unfolded(lambda: self._extend(prompt, reply, conversation) or []) or None
+
+    def _extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
         if (turn := self._one_turn(reply)) != reply:
-            longer, known = self.extend(prompt, turn, conversation) or [], prompt + turn
+            longer, known = self._extend(prompt, turn, conversation) or [], prompt + turn
             return prompt + reply + longer[len(known) :] if longer[: len(known)] == known else None
         quoted, *new = conversation.since_reply()
         # Some families name the tool in its result, and the bridge does not see the turn that called it.
@@ -123,8 +131,7 @@ class Family:
         spans = self._call_spans(prompt, reply, conversation)
         if not spans or spans[-1][1] != len(reply):
             return []
-        renderer = self._renderer(conversation)
-        ids = list(renderer.render_ids(_ONE_CALL, tools=conversation.tools, add_generation_prompt=True))
+        ids = self._render(_ONE_CALL, conversation)
         if not (turns := after_stand_in(self, ids)):
             return []
         written = ids[: -len(turns)]
@@ -154,8 +161,7 @@ class Family:
         if messages[start - 1].get("tool_calls"):
             messages[start - 1]["content"] = ""  # A template may write it after the results.
         blanked = messages[:start] + [each | {"content": MARKER[::-1]} for each in messages[start:]]
-        render = partial(self._renderer(conversation).render_ids, tools=conversation.tools)
-        ids, other = (list(render(each, add_generation_prompt=True)) for each in (messages, blanked))
+        ids, other = (self._render(each, conversation) for each in (messages, blanked))
         turns = after_stand_in(self, ids)
         return turns if turns and other[: len(ids) - len(turns)] == ids[: -len(turns)] else None
 
