@@ -17,6 +17,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, TOKENISED_BYTES
 from rollbook.engines.chat_defaults import ChatDefaults
 from rollbook.engines.forms.engine_tokens import MARKER, Conversation, Parsed, check_vocabulary, framing_of
+from rollbook.engines.forms.last_turns import Seen
 from rollbook.engines.forms.partial import Partial
 from rollbook.engines.rendering import generation_config, load_format
 from rollbook.engines.rendering.control_tokens import ControlTokens
@@ -39,6 +40,7 @@ class Ancestors(Protocol):
 
 
 _CACHED_BYTES = 96 * MIB
+_SEEN_BYTES = 32 * MIB
 _TAIL_BYTES = 2048
 """Some hundreds of tokens, of which a reply's header takes a few."""
 _PIECE_CHARACTERS = 2**16
@@ -93,6 +95,7 @@ class TokenIn(Upstreams):
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         # Keyed by a digest of the tokens themselves, so no retry or restore can make an entry wrong.
         self._recent = LRUCache[bytes, _Sequence](_CACHED_BYTES, _Sequence.size)
+        self._seen = LRUCache[str, Seen](_SEEN_BYTES, lambda seen: seen.memory)
 
     async def __aenter__(self) -> Self:
         assert self._settings.tokenizer
@@ -118,7 +121,10 @@ class TokenIn(Upstreams):
         tools: ToolUse | None = None,
     ) -> Generation:
         with _rendering():
-            conversation = Conversation(body)  # Decoding holds the GIL, so a thread would not free the loop.
+            # Decoding holds the GIL, so a thread would not free the loop.
+            conversation = Conversation(body, self._seen.get(rollout))
+        if call and conversation.seen.memory < _SEEN_BYTES // 16:
+            self._seen[rollout] = conversation.seen
         if conversation.needs_engine:
             return await super()._chat(rollout, body, tools=tools)
         before = await self._parent(rollout, call, basis, parent) if basis else None

@@ -11,10 +11,11 @@ from typing import Any, NamedTuple
 from msgspec import Raw
 
 from rollbook.core.errors import ApiError
+from rollbook.engines.forms import last_turns
 from rollbook.text import utf8
 from rollbook.wire.engine_answer import Generation, keeps_stop, token_limit, with_prompt
 from rollbook.wire.engine_failures import unusable
-from rollbook.wire.origins import has_media, text_of
+from rollbook.wire.origins import text_of
 from rollbook.wire.parsing.fields import mapping
 from rollbook.wire.parsing.jsontext import dumps, dumps_for_tokenizer, loads
 
@@ -79,11 +80,13 @@ def framing_of(request: dict[str, Any]) -> str | None:
 class Conversation:
     """A chat completion's body, in the terms that a chat template takes."""
 
-    def __init__(self, text: bytes) -> None:
-        """`text` is a request's `for_engine`, which has no lone surrogates."""
-        self._body: dict[str, Any] = loads(text)
+    def __init__(self, text: bytes, seen: last_turns.Seen | None = None) -> None:
+        """`text` is a request's `for_engine`, which has no lone surrogates.
+
+        The messages that an earlier conversation has `seen` are decoded only if something needs them.
+        """
+        self._body, self._messages, self._unread, self.seen = last_turns.read(text, seen)
         body = self._body
-        self._messages: list[Message] = body["messages"]
         self.tools: list[dict[str, Any]] | None = body.get("tools") or None
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"
         self.one_call = body.get("parallel_tool_calls") is False
@@ -116,15 +119,24 @@ class Conversation:
             or any(mapping(tool, "function").get("strict") for tool in self.tools or ())
             or body.get("response_format") not in (None, {"type": "text"})
             or self._quoted == len(self._messages)
-            or any(has_media(message) or message.get("tools") for message in self._messages)
+            or not self.seen.only_text
         )
+
+    def _read(self, *, whole: bool) -> list[Message]:
+        """All the messages, or at least those from the last reply on. `_quoted` is a place among them."""
+        if whole and self._unread:
+            earlier = loads(b"%b]" % self._unread)
+            self._messages, self._quoted = earlier + self._messages, len(earlier) + self._quoted
+            self._unread = None
+        return self._messages
 
     def sets(self, key: str) -> bool:
         return self._body.get(key) is not None
 
     def rewrite(self, change: Callable[[Message], Message], *, whole: bool) -> None:
         """Changes each message after the last reply, or with `whole` each message and tool."""
-        lists = [(self._messages, 0), (self.tools or [], 0)] if whole else [(self._messages, self._quoted)]
+        messages = self._read(whole=whole)
+        lists = [(messages, 0), (self.tools or [], 0)] if whole else [(messages, self._quoted)]
         for listed, start in lists:
             changed = [change(each) for each in listed[start:]]
             self.rewritten |= changed != listed[start:]
@@ -132,13 +144,12 @@ class Conversation:
 
     def size(self, *, whole: bool) -> int:
         """The bytes of JSON that are to be rendered: everything, or only what follows the last reply."""
-        return len(
-            dumps([self.options, self.tools, self._messages if whole else self._messages[self._quoted - 1 :]])
-        )
+        messages = self._read(whole=whole)
+        return len(dumps([self.options, self.tools, messages if whole else messages[self._quoted - 1 :]]))
 
     def inputs(self, *, whole: bool) -> list[str]:
         """The texts among those that every template prints. One may leave out parts of past replies."""
-        messages = self._messages[0 if whole else self._quoted :]
+        messages = self._read(whole=whole)[0 if whole else self._quoted :]
         contents = (each.get("content") or [] for each in messages if each["role"] != "assistant")
         return [
             text_of(part) or "" for each in contents for part in ([each] if isinstance(each, str) else each)
@@ -148,12 +159,12 @@ class Conversation:
         """A request for `/tokenize`. vLLM's knows reasoning by one name only."""
         messages = [
             each | {"reasoning": each["reasoning_content"]} if each.get("reasoning_content") else each
-            for each in self._messages
+            for each in self._read(whole=True)
         ]
         return self.rendering | {"messages": messages} | ({"tools": self.tools} if self.tools else {})
 
     def everything(self) -> list[Message]:
-        return [for_template(message) for message in self._messages]
+        return [for_template(message) for message in self._read(whole=True)]
 
     def since_reply(self) -> list[Message]:
         """The last assistant turn, and all that follows it."""
@@ -168,25 +179,22 @@ class Conversation:
 
     def stand_in(self, *, whole: bool = False) -> "Conversation":
         """The turns after the last reply, behind a reply of `MARKER` and a short history, or the `whole`."""
-        *before, quoted = self._messages[: self._quoted]
+        *before, quoted = self._read(whole=whole)[: self._quoted]
         if not whole:
-            before = [
-                *(each for each in self._messages[:1] if each["role"] in ("system", "developer")),
-                ASKED,
-            ]
+            before = [*(self.seen.instructions if self._unread else last_turns.instructions_in(before)), ASKED]
         other = copy(self)
         other._messages = [
             *before,
             marked_reply(quoted.get("tool_calls") or []),
             *self._messages[self._quoted :],
         ]
-        other._quoted = len(before) + 1
+        other._quoted, other._unread = len(before) + 1, None
         return other
 
     def opening(self) -> "Conversation":
         """Its tools and the messages before the first turn, and then a user's turn of `MARKER`."""
         other = copy(self)
-        lead = takewhile(lambda each: each["role"] in ("system", "developer"), self._messages)
+        lead = takewhile(lambda each: each["role"] in ("system", "developer"), other._read(whole=True))
         other._messages, other._quoted = [*lead, {"role": "user", "content": MARKER}], 0
         return other
 
