@@ -119,10 +119,13 @@ class TokenIn(Upstreams):
         basis: bytes | None = None,
         parent: str = "",
         tools: ToolUse | None = None,
+        *,
+        logprobs: bool = True,
     ) -> Generation:
         with _rendering():
             # Decoding holds the GIL, so a thread would not free the loop.
             conversation = Conversation(body, self._seen.get(rollout))
+        conversation.lists_logprobs = logprobs
         if call and conversation.seen.memory < _SEEN_BYTES // 16:
             self._seen[rollout] = conversation.seen
         if conversation.needs_engine:

@@ -103,7 +103,7 @@ class Conversation:
         roles = [message["role"] for message in self._messages]
         self._quoted = len(roles) - roles[::-1].index("assistant") if "assistant" in roles else 0
         self.needs_engine = self._needs_engine()
-        self.rewritten = False
+        self.rewritten, self.lists_logprobs = False, True
 
     def _needs_engine(self) -> bool:
         """Only the chat endpoint knows what to do with it.
@@ -181,7 +181,10 @@ class Conversation:
         """The turns after the last reply, behind a reply of `MARKER` and a short history, or the `whole`."""
         *before, quoted = self._read(whole=whole)[: self._quoted]
         if not whole:
-            before = [*(self.seen.instructions if self._unread else last_turns.instructions_in(before)), ASKED]
+            before = [
+                *(self.seen.instructions if self._unread else last_turns.instructions_in(before)),
+                ASKED,
+            ]
         other = copy(self)
         other._messages = [
             *before,
@@ -226,9 +229,12 @@ class Conversation:
             message["tool_calls"] = [_wire_call(each, call, index) for index, each in enumerate(calls)]
             if choice.get("finish_reason") == "stop":
                 choice["finish_reason"] = "tool_calls"
-        entries = chat_logprobs(choice.get("logprobs") or {}, self._body.get("top_logprobs") or 0)
-        listed = Raw(b"[%b]" % b",".join(map(dumps, entries)))  # As objects they may be millions.
-        choice |= {"message": message, "logprobs": {"content": listed}}
+        given = choice.get("logprobs") or {}
+        choice |= {"message": message, "logprobs": None}
+        if self.lists_logprobs:
+            entries = chat_logprobs(given, self._body.get("top_logprobs") or 0)
+            # As objects they may be millions.
+            choice["logprobs"] = {"content": Raw(b"[%b]" % b",".join(map(dumps, entries)))}
         completion = generation.completion | {"object": "chat.completion", "choices": [choice]}
         return generation._replace(completion=completion)
 
