@@ -25,7 +25,7 @@ from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, matched_stop
-from rollbook.wire.engine_failures import unusable
+from rollbook.wire.hashed import Hashed
 from rollbook.wire.parsing.bounds import load_stored
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps
@@ -55,19 +55,23 @@ _SEAM_TOKENS = 8
 class _Prompt(NamedTuple):
     """Kept as the engine is sent it, so that a continuation does no work for each of its parent's tokens."""
 
-    text: bytes
-    """As `Generation.prompt`."""
+    hashed: Hashed
     tokens: int
 
+    @property
+    def text(self) -> bytes:
+        """As `Generation.prompt`."""
+        return self.hashed.text
+
     def plus(self, ids: list[int]) -> "_Prompt":
-        return _Prompt(self.text + rows.ids_text(ids), self.tokens + len(ids))
+        return _Prompt(self.hashed.plus(rows.ids_text(ids)), self.tokens + len(ids))
 
     def tail(self) -> list[int]:
         start = self.text.rfind(b",", 0, max(0, len(self.text) - _TAIL_BYTES)) + 1
         return rows.prompt_ids(self.text[start:])
 
 
-_EMPTY = _Prompt(b"", 0)
+_EMPTY = _Prompt(Hashed(), 0)
 
 
 class _Sequence(NamedTuple):
@@ -76,7 +80,7 @@ class _Sequence(NamedTuple):
     framing: str | None
 
     def size(self) -> int:
-        return len(self.prompt.text) + 40 * len(self.reply) + len(self.framing or "")
+        return self.prompt.hashed.memory() + 40 * len(self.reply) + len(self.framing or "")
 
 
 class TokenIn(Upstreams):
@@ -141,9 +145,7 @@ class TokenIn(Upstreams):
         skip = inherited - 1 if inherited and basis and rows.has_experts(basis) else 0
 
         generation = await self._generate(rollout, request, chat=False, skip_experts=skip)
-        if generation.prompt != prompt.text:
-            raise unusable("its prompt token ids are not the ones that it was sent")
-        generation = generation._replace(added=dumps(added))
+        generation = generation.answering(prompt.hashed)._replace(added=dumps(added))
         sequence = _Sequence(prompt, generation.token_ids, conversation.framing)
         served = await self._off_loop(rollout, self._as_chat, conversation, generation, sequence, call)
         self._recent[rows.tokens_digest(served)] = sequence._replace(reply=served.token_ids)
@@ -158,7 +160,9 @@ class TokenIn(Upstreams):
             self._ancestors(rollout, parent, from_parent=False) if parent else self._ancestors(rollout, call)
         )
         text, tokens, reply = await asyncio.to_thread(rows.last_tokens, chain)
-        return _Sequence(_Prompt(text, tokens), reply, framing_of(load_stored(rows.request_of(chain[-1]))))
+        return _Sequence(
+            _Prompt(Hashed(text), tokens), reply, framing_of(load_stored(rows.request_of(chain[-1])))
+        )
 
     async def _prompt(
         self, rollout: str, conversation: Conversation, parent: _Sequence | None
