@@ -48,6 +48,10 @@ _UNCOUNTED_BYTES = MIB // 2
 """So much text takes half a second at the worst, so it is left to the engine to say whether it fits."""
 _LANE_BYTES = 2**17, 2**20
 """Texts of each size have a thread of their own, so that none waits for one that is far longer."""
+_ON_LOOP_BYTES = 2**15
+"""So much text usually takes a millisecond or two, to which a thread would add a good part."""
+_REPLY_TOKEN_BYTES, _LOGPROB_BYTES = 8, 64
+"""Reading a token of a reply, and listing a logprob, take as long as tokenising so much text."""
 _SEAM_TOKENS = 8
 """Cutting a text in two adds no more than this."""
 
@@ -147,7 +151,9 @@ class TokenIn(Upstreams):
         generation = await self._generate(rollout, request, chat=False, skip_experts=skip)
         generation = generation.answering(prompt.hashed)._replace(added=dumps(added))
         sequence = _Sequence(prompt, generation.token_ids, conversation.framing)
-        served = await self._off_loop(rollout, self._as_chat, conversation, generation, sequence, call)
+        size = len(sequence.reply) * (_REPLY_TOKEN_BYTES + _LOGPROB_BYTES * conversation.logprobs_a_token())
+        as_chat = partial(self._as_chat, conversation, generation, sequence, call)
+        served = await self._off_loop(rollout, as_chat, size=min(size, _ON_LOOP_BYTES))
         self._recent[rows.tokens_digest(served)] = sequence._replace(reply=served.token_ids)
         return served
 
@@ -173,6 +179,8 @@ class TokenIn(Upstreams):
         switches = await self._defaults.switches(rollout, conversation)
         if parent and not await self._starts_alike(rollout, conversation, parent, switches):
             parent, size = None, await self._checked_size(rollout, conversation, whole=True)
+        if self._format.counts_turns:
+            size = max(size, _ON_LOOP_BYTES)
         off_loop = partial(self._off_loop, rollout, size=size)
         rendered = None
         if (
@@ -211,7 +219,7 @@ class TokenIn(Upstreams):
             theirs = rows.prompt_ids(parent.prompt.text)[: 2 * len(ids)]
             return self._format.decode(theirs).startswith(self._format.decode(ids).partition(MARKER)[0])
 
-        return await self._off_loop(rollout, compare, size=size)
+        return await self._off_loop(rollout, compare, size=max(size, _ON_LOOP_BYTES))
 
     async def _checked_size(self, rollout: str, conversation: Conversation, *, whole: bool) -> int:
         """Refuses text that cannot fit. It is counted in pieces, between which other rollouts get their turn.
@@ -285,9 +293,14 @@ class TokenIn(Upstreams):
             restarts=made.restarts, added=made.added, provisional=made.provisional
         ), first
 
-    async def _off_loop(self, rollout: str, work: Callable[..., T], *arguments: Any, size: int = 0) -> T:
-        """A rollout has one place in the queues, however many calls it makes. `size` is that of the text."""
-        lane = self._lanes[bisect(_LANE_BYTES, size)]
+    async def _off_loop(
+        self, rollout: str, work: Callable[..., T], *arguments: Any, size: int | None = None
+    ) -> T:
+        """Unless the text's `size` is known to be small. A rollout has one place in the queues."""
+        if size is not None and size < _ON_LOOP_BYTES:
+            with _rendering():
+                return work(*arguments)
+        lane = self._lanes[bisect(_LANE_BYTES, size or 0)]
         async with self._turns.setdefault(rollout, asyncio.Lock()):
             with _rendering():
                 return await asyncio.get_running_loop().run_in_executor(lane, work, *arguments)

@@ -43,6 +43,7 @@ _ENGINE_ONLY_IF_OFF = ("add_generation_prompt", "separate_reasoning")
 _REWRITING = ("chat_template", "documents", "truncate_prompt_tokens")
 _WORD = re.compile(r"[A-Za-z]{3,}")
 _NAMED_BY_ID = re.compile(r"token_id:\d+")
+_VOCABULARY = 2**17
 MARKER = f"marker{secrets.token_hex(8)}"
 ASKED: Message = {"role": "user", "content": "?"}
 
@@ -129,6 +130,11 @@ class Conversation:
             self._messages, self._quoted = earlier + self._messages, len(earlier) + self._quoted
             self._unread = None
         return self._messages
+
+    def logprobs_a_token(self) -> int:
+        """How many the reply is to list. A negative `top_logprobs` asks for the whole vocabulary."""
+        top = self._body.get("top_logprobs") or 0
+        return self.lists_logprobs * (1 + top if type(top) is int and top >= 0 else _VOCABULARY)
 
     def sets(self, key: str) -> bool:
         return self._body.get(key) is not None
@@ -248,7 +254,7 @@ def marked_reply(calls: list[dict[str, Any]]) -> Message:
 def check_vocabulary(generation: Generation, decode: Callable[[list[int]], str]) -> None:
     """With the wrong tokenizer every prompt would be nonsense to the model, and nothing else would say so."""
     words = _WORD.findall(str(generation.completion["choices"][0].get("text"))[:200])
-    texts = map(decode, (generation.token_ids[:256], generation.token_ids))  # The first is usually enough.
+    texts = map(decode, (generation.token_ids[:48], generation.token_ids))  # The first is usually enough.
     if len(words) >= 4 and all(2 * sum(word in text for word in words) < len(words) for text in texts):
         raise wrong_tokenizer()
 

@@ -41,7 +41,8 @@ def read(text: bytes, seen: Seen | None) -> LastTurns:
         start, view = _MESSAGES.start(text), memoryview(text)
         after, running = start, blake3()
         if seen and text.startswith(b",", start + seen.size):
-            if (same := blake3(view[start : start + seen.size])).digest() == seen.digest:
+            same = blake3(view[start : start + seen.size])
+            if same.digest() == seen.digest:
                 after, running = start + seen.size, same
         messages, end, _ = _MESSAGES.items(text, after)
         if after > start and not any(each["role"] == "assistant" for each in messages):

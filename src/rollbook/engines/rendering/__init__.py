@@ -30,6 +30,8 @@ class Format(Protocol):
     stop_ids: list[int]
     is_templated: bool
     """Servers write its prompts with the chat template, which is what their `/tokenize` renders."""
+    counts_turns: bool
+    """`extend` goes over the whole history, since the template numbers its turns."""
 
     def check(self, conversation: Conversation) -> None:
         """Raises if `parse` could not read its reply."""

@@ -55,6 +55,8 @@ class _Sharing(FastTokenizer):  # type: ignore[misc]
 
 
 class Family:
+    counts_turns = False
+
     def __init__(self, tokenizer: str, family: str) -> None:
         kind = type(config_from_name(family))
         # Otherwise a new user turn drops the earlier reasoning, and that splits the sample.

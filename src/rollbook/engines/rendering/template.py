@@ -62,7 +62,7 @@ class Template:
             for may_call in (False, True)
         }
         self._reads_calls = self._probe_calls()
-        self._counts_turns = any(map(self._depends_on_place, _NEW_TURNS))
+        self.counts_turns = any(map(self._depends_on_place, _NEW_TURNS))
 
     def _closes_thoughts(self) -> bool:
         """Then every reply would be stopped before its answer."""
@@ -125,7 +125,7 @@ class Template:
         return self.encode(self._text(conversation.everything(), conversation))
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        messages = conversation.stand_in(whole=self._counts_turns).everything()
+        messages = conversation.stand_in(whole=self.counts_turns).everything()
         _, marker, after = self._text(messages, conversation).rpartition(MARKER)
         if not marker or self._closer not in after:
             return None
