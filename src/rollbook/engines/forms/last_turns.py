@@ -45,9 +45,9 @@ def read(text: bytes, seen: Seen | None) -> LastTurns:
             if same.digest() == seen.digest:
                 after, running = start + seen.size, same
         messages, end, _ = _MESSAGES.items(text, after)
-        if after > start and not any(each["role"] == "assistant" for each in messages):
-            return read(text, None)
         settings, unread = _MESSAGES.others(text, start, end, loads), view[start:after] or None
+        if unread and not any(each["role"] == "assistant" for each in messages):
+            return read(text, None)
         digest = running.update(view[after : end - 1]).digest()
         now = _seen(messages, seen if unread else None)._replace(size=end - 1 - start, digest=digest)
         return LastTurns(settings, messages, unread, now)
