@@ -293,9 +293,10 @@ async def test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer
     order, go = [], threading.Event()
     async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
         await engine.generate("warm", request([user("Hi")]).for_engine, "c")
-        engine._format.check = lambda said: go.wait(20) and order.append(said.inputs(whole=True)[0])
+        engine._format.check = lambda said: go.wait(20) and order.append(said.inputs(whole=True)[0].strip())
         names = ["greedy"] * 8 + ["other"]
-        calls = [asyncio.create_task(engine.generate(n, request([user(n)]).for_engine, "c")) for n in names]
+        bodies = {name: request([user(name + " " * 2**15)]).for_engine for name in names}  # For a thread.
+        calls = [asyncio.create_task(engine.generate(name, bodies[name], "c")) for name in names]
         await asyncio.sleep(0)
         go.set()
         await asyncio.wait_for(asyncio.gather(*calls), 60)
