@@ -98,7 +98,8 @@ class Family:
         return [id for id in reply[:-1] if id not in self.stop_ids] + reply[-1:]
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        return unfolded(lambda: self._extend(prompt, reply, conversation) or []) or None
+        ids = unfolded(lambda: self._extend(prompt, reply, conversation) or [], len(prompt))
+        return ids if ids and ids[: len(prompt)] == prompt else None
 
     def _extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
         if (turn := self._one_turn(reply)) != reply:

@@ -36,8 +36,8 @@ class Folding:
         return {"input_ids": ids, "offset_mapping": [(0, 0)] * len(ids)}
 
 
-def unfolded(render: Callable[[], list[int]]) -> list[int]:
-    """All the tokens that `render` makes with a `Folding`."""
+def unfolded(render: Callable[[], list[int]], given: int = 0) -> list[int]:
+    """All the tokens that `render` makes with a `Folding`, after so many that it was `given`."""
     folded: list[list[int]] = []
     outside = _folded.set(folded)
     try:
@@ -45,7 +45,7 @@ def unfolded(render: Callable[[], list[int]]) -> list[int]:
     finally:
         _folded.reset(outside)
     whole, start = list[int](), 0
-    for at in [at for at, id in enumerate(ids) if id < 0]:
+    for at in [at for at, id in enumerate(ids[given:], given) if id < 0]:
         whole += ids[start:at]
         whole += folded[~ids[at]]
         start = at + 1
