@@ -6,7 +6,7 @@ still recognised after the settings have changed.
 
 import msgspec
 
-from rollbook.wire.engine_answer import Generation, token_limit
+from rollbook.wire.engine_answer import SETTINGS_END, Generation, token_limit
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
 
@@ -36,15 +36,16 @@ class Pins:
         """
         if not (self._model or self._distribution or self._limit):
             return body, {}
-        fields = _fields(body)
+        fields, history = _split(body)
         changes = self._model | self._sampling(fields, room or self._limit)
         if self._model and _ADAPTER in fields:
             changes[_ADAPTER] = None
-        return dumps(_changed(fields, changes)), changes
+        settings = dumps(_changed(fields, changes))
+        return b"".join((settings[:-1], history)) if history else settings, changes
 
     def imposed_limit(self, body: bytes) -> int | None:
         """The pinned limit, if the request has none of its own."""
-        return self._limit if self._limit and token_limit(_fields(body)) is None else None
+        return self._limit if self._limit and token_limit(_split(body)[0]) is None else None
 
     def _sampling(self, asked: Json, most: int | None) -> Json:
         """A pinned limit is a ceiling, since a lower one may be all that is left of the context."""
@@ -61,8 +62,14 @@ def noting(made: Generation, changes: Json) -> Generation:
     return made._replace(added=dumps(changes | loads(made.added or b"{}"))) if changes else made
 
 
+def _split(body: bytes) -> tuple[Json, memoryview | None]:
+    if (end := body.find(SETTINGS_END)) < 0:
+        return _fields(body), None
+    return _fields(body[:end] + b"}"), memoryview(body)[end:]
+
+
 def _fields(body: bytes) -> Json:
-    """The messages, the tools and the prompt stay as they were written."""
+    """What no pin reads stays as it was written."""
     try:
         fields: Json = _decode_fields(body)
     except ValueError:  # It has an infinity.
