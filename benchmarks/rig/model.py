@@ -77,10 +77,19 @@ class Model:
             b"]" + _usage(prompt, text.REPLY_TOKENS),
         ]
 
+    def _reply_ids(self, stamp):
+        return b"".join(map(self._characters.get, stamp)) + self._said_ids
+
+    def generation(self, stamp):
+        """vLLM's own route for token ids, which skycap calls."""
+        reply = self._reply_ids(stamp)
+        entries = b",".join([_ENTRY % -0.5] * (reply.count(b",") + 1))
+        return [b'{"choices":[{"token_ids":[%b],"logprobs":{"content":[%b]}}]}' % (reply, entries)]
+
     def completion(self, body, stamp):
         start = body.index(b"[", body.index(b'"prompt":')) + 1
         prompt = body[start : body.index(b"]", start)]
-        reply = b"".join(map(self._characters.get, stamp)) + self._said_ids
+        reply = self._reply_ids(stamp)
         tokens = reply.count(b",") + 1
         return [
             b'{"id":"c","object":"text_completion","created":1,"model":"stub","choices":[{"index":0,',
@@ -118,7 +127,7 @@ class _Connection(Link):
             else:
                 raise ConnectionError
         start, self._start, now = self._start, b"", self.events.now()
-        if self._path.endswith(b"/completions"):
+        if self._path.endswith((b"/completions", b"/generate")):
             self.events.at(now + self._model.takes_s(self._size, start), self._reply, now)
         else:
             self._answer(*((200, [_MODELS]) if self._path in (b"/health", b"/v1/models") else (404, [b"{}"])))
@@ -127,6 +136,8 @@ class _Connection(Link):
         stamp, body, self._body = b"M%.6f_%.6fE" % (came, self.events.now()), self._body, []
         if self._path == b"/v1/completions":
             self._answer(200, self._model.completion(b"".join(body), stamp))
+        elif self._path.endswith(b"/generate"):
+            self._answer(200, self._model.generation(stamp))
         else:
             self._answer(200, self._model.chat(self._size, stamp))
 
