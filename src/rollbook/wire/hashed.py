@@ -34,9 +34,10 @@ class Hashed(NamedTuple):
             digests[size], start = running.digest()[:DIGEST_BYTES], size
         return running, digests
 
-    def whole(self) -> Any:
+    def whole(self) -> blake3:
         """The hash's state after all of it."""
-        return self.digests([len(self.text)])[0]
+        running: blake3 = self.digests([len(self.text)])[0]
+        return running
 
     def memory(self) -> int:
         return len(self.text) + _STATE_BYTES * len(self.states)

@@ -126,7 +126,7 @@ class Conversation:
     def _read(self, *, whole: bool) -> list[Message]:
         """All the messages, or at least those from the last reply on. `_quoted` is a place among them."""
         if whole and self._unread:
-            earlier = loads(b"%b]" % self._unread)
+            earlier = loads(b"".join((self._unread, b"]")))
             self._messages, self._quoted = earlier + self._messages, len(earlier) + self._quoted
             self._unread = None
         return self._messages

@@ -66,7 +66,8 @@ class Encoder:
         """It adds no special tokens, but it finds those that the text has."""
         if self.quick:
             with suppress(ValueError):  # Such as for a byte that has no token, which `tokenizers` drops.
-                return self.quick.encode(text).ids
+                ids: list[int] = self.quick.encode(text).ids
+                return ids
         return self._plainly(text)
 
     def encode_as_text(self, text: str) -> list[int]:
