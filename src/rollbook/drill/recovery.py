@@ -13,7 +13,7 @@ def _looks_late(history: History, attempt: Attempt) -> bool:
     """A sample is turned away after an equal request's retry, whose earlier try went to the lost worker."""
     tries = history.tries[attempt.timeline, attempt.request]
     outcounted = any(each.retry > attempt.retry and each.sent < attempt.ended for each in tries)
-    return attempt.error == "503 overtaken" and attempt.role == "parallel" and outcounted
+    return attempt.error == "503 overtaken" and attempt.role in ("parallel", "resample") and outcounted
 
 
 @dataclass
