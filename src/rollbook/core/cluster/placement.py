@@ -1,5 +1,6 @@
 """Which shard has a rollout, which hosts have a shard, and what the processes are called."""
 
+from functools import lru_cache
 from hashlib import blake2b
 from typing import Literal, NamedTuple
 
@@ -24,6 +25,7 @@ def host_of(process: str) -> str:
     return process.partition("/")[0]
 
 
+@lru_cache(1)  # A call needs it three times as it starts.
 def rollout_digest(rollout: str) -> bytes:
     return blake2b(rollout.encode(), digest_size=8).digest()
 
