@@ -10,7 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from urllib.parse import urlsplit
 
 import pytest
@@ -18,6 +18,7 @@ import pytest
 from rollbook import Rollbook
 from rollbook.agent import rollbook_exec
 from rollbook.wire.dialects.messages import Messages
+from tests.agent.relays import relayed
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import Scene
@@ -151,12 +152,25 @@ def test_a_worker_sees_an_agent_leave_and_its_retry_goes_on_counting(own, send, 
 def test_an_agent_that_leaves_during_the_upload_is_seen_to(own, send, monkeypatch):
     accepted = queue.Queue()
     monkeypatch.setattr(own, "_serve", lambda sock: sock.recv(4) == b"POST" and accepted.put(sock))
-    exchange = send(body=bytes(size := 2**25))
+    exchange = send({"Content-Encoding": "zstd"}, bytes(size := 2**25))  # So it is sent whole.
     sock = accepted.get(timeout=PATIENCE_S)
     ended = threading.Event()
     monkeypatch.setattr(rollbook_exec.Calls, "end", lambda *_, **__: ended.set())
     exchange.close()
     assert ended.wait(PATIENCE_S) and sum(map(len, iter(lambda: sock.recv(2**20), b""))) < size
+
+
+def test_a_miss_is_made_good_on_its_connection_under_the_same_key_and_count(own, send):
+    exchange, first = send(body=(body := os.urandom(50_000))), own.next()
+    assert len(first.body) < 500
+    first.answer(b'{"error": {"code": "missing_pieces"}, "missing": [0]}', 412, b"keep-alive")
+    own._serve(first.sock)
+    second = own.next().refuse("missing_pieces", 412)
+    assert second.body.endswith(rollbook_exec.cut(body)[0])
+    third = own.next().answer(b"the reply")
+    assert third.body == body and "content-encoding" not in third.headers
+    assert {(each.key, each.count) for each in (first, second, third)} == {(first.key, 0)}
+    assert exchange.answer().body == b"the reply"
 
 
 def test_a_connection_is_used_again_until_the_worker_closes_it(own, send):
@@ -347,17 +361,6 @@ urllib.request.urlopen(os.environ["OPENAI_BASE_URL"] + "/responses", b"last word
     assert process.returncode == -signal.SIGKILL and last.is_left()
     with idle:
         assert idle.recv(1) == b""
-
-
-@contextmanager
-def relayed(book, rollout, worker, **env):
-    """The origin that an agent of this rollout would be given."""
-    env = os.environ | {"ROLLOUT_URL": f"{worker}/r/{rollout}/v1", "ROLLOUT_KEY": book.key(rollout)} | env
-    command = [ROLLBOOK, "exec", "--", "sh", "-c", "echo $ROLLOUT_URL; cat"]
-    with subprocess.Popen(
-        command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-    ) as process:
-        yield process.stdout.readline().partition("/r/")[0]
 
 
 def test_a_checkpoint_holds_only_the_held_call_whose_agent_stayed(scene, book):

@@ -37,6 +37,8 @@ class Worker:
 
     async def handle(self, request):
         what, given = request.match_info["what"], request.headers.get("rollbook-receipts", "none")
+        if "Content-Encoding" in request.headers:  # As a worker that knows nothing of pieces does.
+            return web.json_response({"error": {"code": "unsupported_encoding"}}, status=415)
         if is_call := what == "chat/completions":
             body = await request.json()
             self.calls.append(request.headers)

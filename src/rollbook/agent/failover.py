@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from rollbook.agent.network import FAILURES, Answer, Worker
+from rollbook.agent.rollbook_exec import IN_PIECES, Sent, Upload
 from rollbook.agent.route import Route
 
 PATIENCE_S = 30.0
@@ -48,6 +49,8 @@ class Request:
     """Those that a worker may have seen. A first try that wakes up late must not displace a later one."""
     worker: Worker | None = None
     """That of the latest try."""
+    sent: Sent | None = None
+    """With this, only what is new of the body is sent."""
 
 
 async def fail_over(route: Route, request: Request) -> Answer:
@@ -60,7 +63,7 @@ async def fail_over(route: Route, request: Request) -> Answer:
             request.tries, request.worker = request.tries + 1, worker
             began = time.monotonic()
             try:
-                answer = await route.send(worker, request.method, request.target, headers, request.body)
+                answer = await _try(route, worker, request, headers)
             except (aiohttp.ClientConnectorCertificateError, aiohttp.ClientConnectorSSLError) as error:
                 raise Unreachable(f"{error}. Give the cluster's ca.pem as `ca=` or ROLLBOOK_CA.") from error
             except FAILURES as error:
@@ -79,6 +82,15 @@ async def fail_over(route: Route, request: Request) -> Answer:
             raise Unreachable(f"No worker answered for {PATIENCE_S:g} s. {problem}.")
         await asyncio.sleep(back_off_s * random.uniform(0.5, 1))
         back_off_s = min((4 if answer else 2) * back_off_s, LONGEST_BACK_OFF_S)
+
+
+async def _try(route: Route, worker: Worker, request: Request, headers: dict[str, str]) -> Answer:
+    upload = Upload(request.body, request.sent)
+    while True:
+        coding = {"content-encoding": IN_PIECES} if upload.in_pieces else {}
+        answer = await route.send(worker, request.method, request.target, headers | coding, upload.body)
+        if not upload.again_after(answer.status, answer.body):
+            return answer
 
 
 def _another_may_serve(answer: Answer) -> bool:

@@ -4,7 +4,9 @@ MIB = 2**20
 
 # One request
 BODY_BYTES = 64 * MIB
-"""As sent, once decompressed, and with the history that `previous_response_id` stands for."""
+"""As sent, once decompressed or rebuilt, and with the history that `previous_response_id` stands for."""
+PIECES = 2**16
+"""Of a body that is sent in pieces."""
 CONTROL_BODY_BYTES = MIB
 """Except for a commit's, which may have `BODY_BYTES`."""
 METADATA_BYTES = 40 * MIB
@@ -51,6 +53,8 @@ WORKER_BYTES = 2048 * MIB
 """Of the requests and replies that it holds, from a body's first byte until the answer."""
 ROLLOUT_SHARE = 4
 """One rollout may take one part in this many of a worker's bytes."""
+PIECES_SHARE = 4
+"""The pieces of earlier requests may have one part in this many, while no request needs it."""
 COSTLY_S = 0.002
 """After a step of parsing that took longer, that rollout's other requests wait as long again."""
 TURN_PATIENCE_S = 10.0

@@ -1,0 +1,110 @@
+"""Rebuilding a request from its new pieces and those that its rollout sent before. See docs/failover.md.
+
+A request lists the digests of all its pieces. A piece is filed only under the digest that this worker took of
+it, so whatever has been kept or forgotten, the result is the client's own bytes or a miss.
+"""
+
+import re
+import time
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from hashlib import sha256
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.server.http.intake import Intake, Seat
+from rollbook.wire.parsing.bounds import too_large
+
+_NUMBER_BYTES, _DIGEST_BYTES = 4, 16
+_digests = re.compile(rb"(?s).{%d}" % _DIGEST_BYTES).findall
+_PIECE_OVERHEAD_BYTES, _ROLLOUT_OVERHEAD_BYTES = 200, 1000
+_KEPT_S = 1800
+"""A worker does not hear when a rollout ends. This outlasts a restore."""
+_REQUESTS_WORTH = 4
+"""A rollout may keep this many times its largest request, which leaves room for sub-agents and its past."""
+
+
+class Missing(ApiError):
+    def __init__(self, positions: list[int]) -> None:
+        super().__init__(412, "missing_pieces", "Send the request again, with the pieces in `missing` too.")
+        self.positions = positions
+
+
+@dataclass(slots=True)
+class _Kept:
+    pieces: dict[bytes, bytes] = field(default_factory=dict)
+    size: int = 0
+    largest_request: int = 0
+    used_at: float = 0.0
+
+
+class Pieces:
+    """They take only room that no request needs."""
+
+    def __init__(self, room: Intake, body_bytes: int) -> None:
+        self._room, self._body_bytes = room, body_bytes
+        self._most = room.most.bytes // limits.PIECES_SHARE
+        self._rollouts: OrderedDict[str, _Kept] = OrderedDict()
+        room.make_way = self._trim
+
+    def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> bytes:
+        """A refusal leaves nothing behind."""
+        digests, new = _parse(sent)
+        kept = self._rollouts.get(rollout) or _Kept()
+        old = kept.pieces
+        try:
+            pieces = [old.get(digest) or new[digest] for digest in digests]
+        except KeyError:
+            raise Missing([at for at, it in enumerate(digests) if it not in old and it not in new]) from None
+        if (size := sum(map(len, pieces))) > self._body_bytes:
+            raise too_large("The request's body, once rebuilt,", self._body_bytes)
+        seat.grow(size)
+        self._forget(rollout)
+        kept.largest_request = max(kept.largest_request, size)
+        new = {digest: piece for digest, piece in new.items() if digest not in old}
+        old.update(new)
+        kept.size += _memory(new)
+        share = self._most // limits.ROLLOUT_SHARE
+        if kept.size > min(_REQUESTS_WORTH * kept.largest_request, share):
+            kept.pieces = dict(zip(digests, pieces, strict=True))
+            kept.size = _memory(kept.pieces)
+        if kept.size <= share:
+            kept.used_at, self._rollouts[rollout] = time.monotonic(), kept
+            self._room.kept += kept.size + _ROLLOUT_OVERHEAD_BYTES
+            self._trim()
+        return b"".join(pieces)
+
+    def _trim(self) -> None:
+        room, stale = self._room, time.monotonic() - _KEPT_S
+        most = min(self._most, room.most.bytes - room.used.bytes)
+        while self._rollouts:
+            rollout, oldest = next(iter(self._rollouts.items()))
+            if room.kept <= most and oldest.used_at > stale:
+                return
+            self._forget(rollout)
+
+    def _forget(self, rollout: str) -> None:
+        if kept := self._rollouts.pop(rollout, None):
+            self._room.kept -= kept.size + _ROLLOUT_OVERHEAD_BYTES
+
+
+def _memory(pieces: dict[bytes, bytes]) -> int:
+    return sum(map(len, pieces.values())) + _PIECE_OVERHEAD_BYTES * len(pieces)
+
+
+def _parse(sent: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:
+    """The digests of all the pieces, and the pieces that came."""
+    count = int.from_bytes(sent[:_NUMBER_BYTES])
+    at = _NUMBER_BYTES + count * _DIGEST_BYTES
+    if not 0 < count <= limits.PIECES:
+        raise ApiError(400, "invalid_request", f"A request has from 1 to {limits.PIECES} pieces.")
+    digests, new = _digests(sent, _NUMBER_BYTES, at), {}
+    for _ in range(count):
+        if not (size := int.from_bytes(sent[at : at + _NUMBER_BYTES])):
+            break
+        at += _NUMBER_BYTES + size
+        piece = sent[at - size : at]
+        new[sha256(piece).digest()[:_DIGEST_BYTES]] = piece
+    if at != len(sent):
+        raise ApiError(400, "invalid_request", "The request's body does not match its encoding.")
+    return digests, new

@@ -1,0 +1,193 @@
+"""Requests that leave out what their rollout has sent before."""
+
+import json
+import random
+from contextlib import suppress
+from hashlib import sha256
+
+import pytest
+
+from rollbook.agent.rollbook_exec import WHOLE_CALLS, Sent, Upload, cut
+from rollbook.core.errors import ApiError
+from rollbook.core.limits import MIB, PIECES
+from rollbook.server.calls.pieces import Missing, Pieces
+from rollbook.server.http.intake import Intake
+
+
+class Worker:
+    def __init__(self, most_bytes=128 * MIB):
+        self.room = Intake(most_bytes)
+        self.pieces = Pieces(self.room, MIB)
+
+    def rebuild(self, sent, rollout="r"):
+        with self.room.seat(rollout) as seat:
+            return self.pieces.rebuild(rollout, sent, seat)
+
+
+def deliver(body, sent, choose, rollout="r"):
+    """The size of each request that it took."""
+    upload, sizes = Upload(body, sent), []
+    while True:
+        sizes.append(len(upload.body))
+        try:
+            assert (choose().rebuild(upload.body, rollout) if upload.in_pieces else upload.body) == body
+        except Missing as miss:
+            said = json.dumps({"error": {"code": miss.code}, "missing": miss.positions})
+            assert upload.again_after(miss.status, said.encode())
+        else:
+            assert not upload.again_after(200, b"{}")
+            return sizes
+
+
+def spelled(pieces, new):
+    digests = b"".join(sha256(piece).digest()[:16] for piece in pieces)
+    return len(pieces).to_bytes(4) + digests + b"".join(len(piece).to_bytes(4) + piece for piece in new)
+
+
+def words(seed, size):
+    return random.Random(seed).randbytes(size // 2).hex()
+
+
+def chat(turns, size=3000, seed=0, edit=lambda messages: None):
+    messages = [{"role": "user", "content": words(seed + n, size)} for n in range(turns)]
+    edit(messages)
+    tools = [{"name": f"tool{n}", "description": words(-n, 1500)} for n in range(20)]
+    return json.dumps({"messages": messages, "model": "m", "tools": tools}).encode()
+
+
+def token_ids(turns):
+    ids = random.Random(0).choices(range(150_000), k=400 * turns)
+    return json.dumps({"max_tokens": 2**turns, "prompt": ids, "model": "m"}).encode()
+
+
+HABITS = {
+    "tools after the messages": chat,
+    "short messages": lambda n: chat(20 * n, 100),
+    "a cache marker that moves": lambda n: chat(n, edit=lambda it: it[-2].update(cache_control={"a": 1})),
+    "a clock at the start": lambda n: chat(n, edit=lambda it: it[0].update(content="tick " * n)),
+    "old results cleared": lambda n: chat(n, edit=lambda it: [each.clear() for each in it[20:-10]]),
+    "a sliding window": lambda n: chat(50, seed=n),
+    "token ids": token_ids,
+    "one growing text": lambda n: json.dumps({"prompt": "".join(words(k, 3000) for k in range(n))}).encode(),
+}
+
+
+@pytest.mark.parametrize("habit", HABITS)
+def test_a_turn_costs_a_small_part_of_its_history(habit):
+    worker, sent = Worker(), Sent()
+    deliver(HABITS[habit](60), sent, lambda: worker)
+    for turns in range(61, 80):
+        [size] = deliver(body := HABITS[habit](turns), sent, lambda: worker)
+        assert size < len(body) / 10
+
+
+def test_a_restored_agent_sends_only_digests_whether_or_not_it_kept_its_memory():
+    worker, sent, image = Worker(), Sent(), Sent()
+    for turns in range(40, 70):
+        deliver(chat(turns), sent, lambda: worker)
+        if turns == 45:
+            image.digests = set(sent.digests)
+    for restored in image, Sent():
+        assert deliver(chat(45), restored, lambda: worker) == [4 + 16 * len(cut(chat(45)))]
+
+
+def test_another_worker_asks_once_and_for_only_what_it_lacks():
+    first, second, sent = Worker(), Worker(), Sent()
+    deliver(chat(60), sent, lambda: first)
+    assert len(deliver(chat(61), sent, lambda: second)) == 2
+    _, again = deliver(chat(62), sent, lambda: first)
+    assert again < 15_000
+
+
+def test_a_second_miss_sends_the_whole_request_and_the_next_ones_too():
+    first, sent, body = Worker(), Sent(), chat(11)
+    deliver(chat(10), Sent(), lambda: first)
+    assert deliver(body, sent, iter([first, Worker()]).__next__)[2] == len(body)
+    for _ in range(WHOLE_CALLS):
+        assert deliver(body, sent, Worker) == [len(body)]
+    assert Upload(body, sent).in_pieces
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_any_edits_reach_any_forgetful_workers_exactly(seed):
+    rng, workers = random.Random(seed), [Worker(2 * MIB) for _ in range(2)]
+    bodies, clients = {f"r{n}": chat(5, seed=n) for n in range(12)}, {}
+    for _ in range(400):
+        body = bodies[rollout := rng.choice(list(bodies))]
+        at, extra = rng.randrange(len(body)), rng.choice([b'":', rng.randbytes(2000), body[:3000], b""])
+        bodies[rollout] = body = body[:at] + extra + body[at + rng.randrange(2000) :]
+        if rollout not in clients or rng.random() < 0.3:
+            clients[rollout] = Sent()
+        assert len(deliver(body, clients[rollout], lambda: rng.choice(workers), rollout)) <= 3
+        assert all(each.room.kept <= MIB // 2 and not each.room.used.bytes for each in workers)
+
+
+def test_a_damaged_request_is_refused_and_spoils_no_later_one():
+    worker, pieces = Worker(), [b"first", b"second", b"third"]
+    good = spelled(pieces, pieces)
+    for at in range(len(good)):
+        for damaged in good[:at], good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]:
+            with pytest.raises(ApiError) as refused:
+                worker.rebuild(damaged)
+            assert refused.value.status in (400, 412)
+    assert worker.room.kept == 0
+    assert worker.rebuild(good) == b"firstsecondthird"
+
+
+def test_a_rollout_cannot_name_the_pieces_of_another():
+    worker = Worker()
+    worker.rebuild(spelled([b"mine"], [b"mine"]), "one")
+    with pytest.raises(Missing):
+        worker.rebuild(spelled([b"mine"], []), "other")
+    assert worker.rebuild(spelled([b"mine"], []), "one") == b"mine"
+
+
+def test_the_limits_apply_to_the_rebuilt_request():
+    piece = bytes(1024)
+    assert len(Worker().rebuild(spelled([piece] * 1024, [piece]))) == MIB
+    for worker, pieces, status in [
+        (Worker(), [piece] * 1025, 413),
+        (Worker(MIB // 2), [piece] * 1024, 503),
+        (Worker(), [b"x"] * (PIECES + 1), 400),
+    ]:
+        with pytest.raises(ApiError) as refused:
+            worker.rebuild(spelled(pieces, pieces[:1]))
+        assert (refused.value.status, worker.room.kept) == (status, 0)
+
+
+def test_pieces_make_way_for_requests():
+    worker = Worker(8 * MIB)
+    for number in range(30):
+        deliver(chat(20), Sent(), lambda: worker, f"r{number}")
+    assert MIB < worker.room.kept <= 2 * MIB
+    with suppress(ApiError):
+        for number in range(9):
+            worker.room.seat(f"r{number}").grow(MIB)
+            assert worker.room.used.bytes + worker.room.kept <= 8 * MIB
+    assert (worker.room.used.bytes, worker.room.kept) == (8 * MIB, 0)
+
+
+def test_a_rollout_whose_requests_share_nothing_keeps_only_a_few():
+    worker, sent = Worker(), Sent()
+    for number in range(30):
+        deliver(body := chat(30, seed=100 * number), sent, lambda: worker)
+        assert worker.room.kept < 5 * len(body)
+
+
+@pytest.mark.parametrize("chunked", [None, True])
+async def test_a_miss_makes_no_call_and_a_rebuilt_request_equals_the_whole(front, chunked):
+    body = json.dumps({"model": "m", "messages": [{"role": "user", "content": "Hi"}]}).encode()
+    pieces, coded = [body[:30], body[30:]], {"Content-Encoding": "rollbook-pieces"}
+
+    async def post(data, more):
+        headers = {"Authorization": f"Bearer {front.token}", "Idempotency-Key": "k"} | more
+        path = "/r/r1/v1/chat/completions"
+        async with front.http.post(path, data=data, headers=headers, chunked=chunked) as answer:
+            return answer.status, (await answer.json()).get("missing")
+
+    assert await post(spelled(pieces, pieces[:1]), coded) == (412, [1])
+    assert not front.worker.requests
+    for data, more in (spelled(pieces, pieces), coded), (spelled(pieces, []), coded), (body, {}):
+        assert await post(data, more) == (200, None)
+    assert front.worker.requests == front.worker.requests[-1:] * 3
+    assert [asked["messages"] for _, asked in front.engine.seen] == [json.loads(body)["messages"]] * 3
