@@ -17,7 +17,7 @@ from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.engines.workarounds.first_call import cut_short, first_call
 from rollbook.engines.workarounds.only_call import is_only_call
-from rollbook.wire.engine_answer import Generation
+from rollbook.wire.engine_answer import Generation, settings_of
 from rollbook.wire.parsing.fields import Json, mapping
 from rollbook.wire.parsing.jsontext import dumps, loads
 
@@ -44,9 +44,9 @@ def calls_of(made: Generation) -> int:
 
 
 def may_have_more(body: bytes, made: Generation) -> bool:
-    if not calls_of(made) or not _ONE_CALL.search(body):
+    if not calls_of(made) or not _ONE_CALL.search(settings := settings_of(body)):
         return False
-    return loads(body).get("parallel_tool_calls") is False
+    return loads(settings).get("parallel_tool_calls") is False
 
 
 def allowing_more(body: bytes) -> bytes:

@@ -14,7 +14,7 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Unreached
 from rollbook.engines.servers.questions import Server
-from rollbook.wire.engine_answer import Generation, Interrupted, token_limit
+from rollbook.wire.engine_answer import Generation, Interrupted, settings_of, token_limit
 from rollbook.wire.engine_failures import Aborted, Paused, Setback, Unanswered, unusable
 from rollbook.wire.parsing.jsontext import loads
 
@@ -63,7 +63,7 @@ class HiddenEndings:
         return version
 
     async def _has_end_token(self, server: Server, body: bytes, made: Generation) -> bool:
-        if not made.token_ids or (b'"ignore_eos"' in body and loads(body).get("ignore_eos")):
+        if not made.token_ids or (b'"ignore_eos"' in settings_of(body) and loads(body).get("ignore_eos")):
             return False
         model, last = made.completion.get("model"), made.token_ids[-1]
         key = server, f"{model} {made.completion.get('system_fingerprint')}"

@@ -22,9 +22,11 @@ from rollbook.engines.workarounds.system_messages import (
 from rollbook.wire.engine_answer import ASK_FOR, Generation
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.sieve import Sieve
 
 Generate = Callable[[bytes], Awaitable[Generation]]
 
+DEVELOPER = Sieve(b'"developer"')
 _REFUSED = 400
 _LOWER_EFFORTS = {"max": ("xhigh", "high"), "xhigh": ("high",)}
 
@@ -40,7 +42,7 @@ class TemplateLimits:
 
     async def generate(self, body: bytes, generate: Generate, probe: Generate) -> Generation:
         """`probe` answers a request that is no call's."""
-        if b'"developer"' in body:
+        if DEVELOPER.catches(body):
             body = await self._kept_in_place(body, probe)
         try:
             return await self._with_shapes(body, generate, probe)
