@@ -7,6 +7,7 @@ import pytest
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.workers.batching import Outbox
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -69,3 +70,23 @@ def test_batches(script, generate_s, undone, symptom):
         assert perform(script, seed, generate_s=generate_s) is None, f"seed {seed}"
     failure = perform(script, 1, undone, generate_s=generate_s)
     assert failure and symptom in str(failure)
+
+
+async def a_crowd_waits_at_the_gate_beside_a_held_reply(stage):
+    worker, ended = stage.workers[0], []
+    held, scheduler = stage.send(worker), stage.program(worker).scheduler
+    await stage.until(lambda: held.exchange.call)
+    epoch = (await stage.requests.prepare("c", 0, 28, "refuse")).epoch
+    queued = [stage.send(worker) for _ in range(10 * CROWD)]
+    await asyncio.sleep(10)
+    held._handler.add_done_callback(lambda _: ended.append(scheduler._reopening))
+    assert (await stage.requests.commit("c", epoch)).counts.held == 1
+    await asyncio.gather(*(each.over for each in queued))
+    assert ended == [False], "Its request ended in the reopening."
+
+
+def test_a_held_replys_request_is_ended_after_the_reopening():
+    script = a_crowd_waits_at_the_gate_beside_a_held_reply
+    assert perform(script, 1, generate_s=2) is None
+    undone = Plant(Scheduler.when_free, "if self._reopening", "if False")
+    assert "ended in the reopening" in str(perform(script, 1, undone, generate_s=2))
