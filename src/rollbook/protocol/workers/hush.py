@@ -1,7 +1,7 @@
-"""When a worker's calls stand aside for a checkpoint: from the roll call to `prepared`, and in the commit.
+"""When a worker's calls stand aside for a prepare: from the roll call until it hears of `prepared`.
 
 The sends under way then end while the pause is being written, and the rounds have the loops and the shards
-to themselves. It only delays work, so no promise rests on it.
+to themselves. It only delays work that the pause would delay anyway, so no promise rests on it.
 """
 
 import math
@@ -11,9 +11,8 @@ from rollbook.core.cluster.run import Run
 from rollbook.protocol.waiting import now
 
 LONGEST_S = 0.25
-"""After each step, calls wait for the next for at most this,"""
-CLOSING_PER_CALL_S, DECIDING_PER_CALL_S = 0.004, 0.001
-"""and at most this for each that is open. A prepare takes more, since the pause would keep them anyway."""
+PER_CALL_S = 0.004
+"""After each step, calls wait for the next for at most the first, and at most this for each that is open."""
 REST_S = 2.0
 """They do not for a checkpoint that comes sooner after they last did, or those in a row would starve them."""
 
@@ -23,8 +22,6 @@ class Step(IntEnum):
     CALLED = auto()
     CLOSED = auto()
     PREPARED = auto()
-    RELEASED = auto()
-    VOTED = auto()
 
     @staticmethod
     def of(run: Run) -> "Step":
@@ -48,4 +45,4 @@ class Hush:
         if step in (Step.OPEN, Step.PREPARED) or not self._rested:
             return 0
         self._last = now()
-        return min(LONGEST_S, calls * (CLOSING_PER_CALL_S if step < Step.PREPARED else DECIDING_PER_CALL_S))
+        return min(LONGEST_S, calls * PER_CALL_S)
