@@ -233,8 +233,14 @@ class Branch:
 
     def kept_in(self, epoch: int) -> list[Call]:
         """A checkpoint's rows, and among them its unconfirmed calls."""
+        return list(self._kept_in(epoch))
+
+    def keeps_any_in(self, epoch: int) -> bool:
+        return next(self._kept_in(epoch), None) is not None
+
+    def _kept_in(self, epoch: int) -> Iterator[Call]:
         calls = () if self.deleted_by(epoch) else self.calls.values()
-        return [call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)]
+        return (call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch))
 
     def unanswered_in(self, epoch: int) -> Unanswered:
         """The requests that the checkpoint lacks, and that an agent in its snapshots may be waiting on."""

@@ -62,7 +62,7 @@ def discarded_whole(book: Book, rollout: Rollout) -> bool:
     while timeline not in rollout.branches and (base := timelines[timeline].base):
         timeline, epoch = base.base_timeline, base.base_epoch
     branch = rollout.whole(timeline, epoch)
-    return not (branch.calls if epoch is None else branch.kept_in(epoch)) and _has_run(book, rollout)
+    return not (branch.calls if epoch is None else branch.keeps_any_in(epoch)) and _has_run(book, rollout)
 
 
 def _has_run(book: Book, rollout: Rollout) -> bool:
