@@ -72,21 +72,21 @@ def test_batches(script, generate_s, undone, symptom):
     assert failure and symptom in str(failure)
 
 
-async def a_crowd_waits_at_the_gate_beside_a_held_reply(stage):
+async def one_held_reply_is_taken_before_another_is_written(stage):
     worker, ended = stage.workers[0], []
     held, scheduler = stage.send(worker), stage.program(worker).scheduler
-    await stage.until(lambda: held.exchange.call)
+    (slow := stage.send(worker)).stalls_s = 1
+    await stage.until(lambda: held.exchange.call and slow.exchange.call)
     epoch = (await stage.requests.prepare("c", 0, 28, "refuse")).epoch
-    queued = [stage.send(worker) for _ in range(10 * CROWD)]
     await asyncio.sleep(10)
     held._handler.add_done_callback(lambda _: ended.append(scheduler._reopening))
-    assert (await stage.requests.commit("c", epoch)).counts.held == 1
-    await asyncio.gather(*(each.over for each in queued))
+    assert (await stage.requests.commit("c", epoch)).counts.held == 2
     assert ended == [False], "Its request ended in the reopening."
 
 
 def test_a_held_replys_request_is_ended_after_the_reopening():
-    script = a_crowd_waits_at_the_gate_beside_a_held_reply
-    assert perform(script, 1, generate_s=2) is None
+    script = one_held_reply_is_taken_before_another_is_written
+    shape = {"generate_s": 2, "latency_s": 0.001, "sync_s": 0.001}  # A longer lull would end the reopening.
+    assert perform(script, 1, **shape) is None
     undone = Plant(Scheduler.when_free, "if self._reopening", "if False")
-    assert "ended in the reopening" in str(perform(script, 1, undone, generate_s=2))
+    assert "ended in the reopening" in str(perform(script, 1, undone, **shape))

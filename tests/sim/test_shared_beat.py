@@ -71,8 +71,26 @@ async def it_is_off_in_and_after_a_checkpoint(stage):
     stage.world.scheduler.stopped = True
 
 
+async def an_ending_calls_in_an_outcome_that_waits_for_it(stage):
+    call, beat = stage.send(stage.workers[0]), beat_of(stage)
+    await stage.until(lambda: call.exchange.call)
+    with patch.object(timing, "BEAT", 1e6), patch.object(timing, "BEAT_SAMPLE", 1e6):
+        call.at_step["written"] = lambda: setattr(beat, "on", True)
+        await stage.until(lambda: beat._waiting)
+        await stage.requests.declare("finish", call.exchange.prompt.rollout)
+        await asyncio.sleep(0.02)
+        assert [row.fate for row in await stage.requests.calls(None)] == ["delivered"]
+        assert not beat._waiting
+
+
 @pytest.mark.parametrize(
-    "script", [it_follows_the_wait_for_a_core, a_few_callers_never_wait, it_is_off_in_and_after_a_checkpoint]
+    "script",
+    [
+        it_follows_the_wait_for_a_core,
+        a_few_callers_never_wait,
+        it_is_off_in_and_after_a_checkpoint,
+        an_ending_calls_in_an_outcome_that_waits_for_it,
+    ],
 )
 def test_script(script):
     shape = {"latency_s": 0.0002, "sync_s": 0.001, "clock_skew": 0, "small_buffers": False, "churns": False}

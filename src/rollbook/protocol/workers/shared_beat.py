@@ -42,7 +42,7 @@ class SharedBeat:
             self._send(question)
             return
         if not self._waiting:
-            running_loop().call_later(-self._process.unix_time() % timing.BEAT, self._release)
+            running_loop().call_later(-self._process.unix_time() % timing.BEAT, self.release)
         self._waiting.append(question)
 
     def observe(self) -> None:
@@ -55,7 +55,7 @@ class SharedBeat:
         else:
             return
         self.on, self._epoch = False, run.epoch
-        self._release()
+        self.release()
 
     def _look(self) -> None:
         ran_s, queued_s = self._process.cpu_s(), self._process.queued_s()
@@ -64,7 +64,7 @@ class SharedBeat:
         self._looked, self._ran_s, self._queued_s = now(), ran_s, queued_s
         self._open.clear()
 
-    def _release(self) -> None:
+    def release(self) -> None:
         waiting, self._waiting = self._waiting, []
         for question in waiting:
             self._send(question)
