@@ -114,3 +114,18 @@ def test_a_text_that_it_refuses_is_still_encoded(smol):
     encoder = Encoder(backend)
     encoder.quick = SimpleNamespace(encode=lambda _: int("refused"))
     assert_alike(encoder, backend, 20)
+
+
+def test_any_tokens_decode_as_the_tokenizer_decodes_them(smol):
+    """They may end inside a character, or lie past the vocabulary."""
+    backend, rng = Tokenizer.from_str(json.dumps(smol)), random.Random(0)
+    backend.add_tokens(["<think>", "é Ġ"])
+    backend.add_special_tokens(["<\uff5cend▁\uff5c>"])
+    encoder, size = Encoder(backend), backend.get_vocab_size()
+    for _ in range(3000):
+        ids = [
+            rng.choice(each)
+            for each in rng.choices([range(300), range(size), range(size - 3, size + 3)], k=8)
+        ]
+        for skip in False, True:
+            assert encoder.decode(ids, skip_special_tokens=skip) == backend.decode(ids, skip)

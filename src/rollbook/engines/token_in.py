@@ -226,6 +226,8 @@ class TokenIn(Upstreams):
 
         Tokenised whole, some text takes a second and 150 MiB for each MiB.
         """
+        if not whole and conversation.decoded_bytes < _ON_LOOP_BYTES:
+            return conversation.decoded_bytes
         if (size := conversation.size(whole=whole)) < _UNCOUNTED_BYTES:
             return size
         context = await self._defaults.context(rollout, conversation.model)

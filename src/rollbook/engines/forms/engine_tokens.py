@@ -87,6 +87,8 @@ class Conversation:
         The messages that an earlier conversation has `seen` are decoded only if something needs them.
         """
         self._body, self._messages, self._unread, self.seen = last_turns.read(text, seen)
+        self.decoded_bytes = len(text) - len(self._unread or b"")
+        """They hold all that a continuation renders."""
         body = self._body
         self.tools: list[dict[str, Any]] | None = body.get("tools") or None
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"

@@ -15,6 +15,8 @@ import tokenizers
 from rollbook.engines.rendering import HARD_TEXT
 
 _ANCHOR = f"<{secrets.token_hex(8)}>"
+_QUICKLY_DECODED = 2**13
+"""`fastokens` decodes in half the time, but keeps the GIL."""
 
 
 def spellings(added: dict[int, Any]) -> tuple[dict[int, str], set[int]]:
@@ -51,6 +53,11 @@ class Encoder:
             quick = fastokens.Tokenizer.from_json_str(backend.to_str())
             if all(quick.encode(text).ids == self._plainly(text) for text in probes):
                 self.quick = quick
+        self._decodes_quickly = isinstance(backend.decoder, tokenizers.decoders.ByteLevel)
+        ids = [*self._plainly(HARD_TEXT)[::-1], *backend.get_added_tokens_decoder()]
+        self._decodes_quickly &= all(
+            self.decode(ids, skip_special_tokens=skip) == backend.decode(ids, skip) for skip in (False, True)
+        )
 
     def like(self, ids: list[int], name: str) -> "Encoder | None":
         """One with this vocabulary that makes `ids` of `HARD_TEXT`, from the tokenizer of that name."""
@@ -74,8 +81,10 @@ class Encoder:
         """After the anchor it is not the start of a prompt, which some tokenizers give a space."""
         return list(self._bare.encode_batch_fast([_ANCHOR + text], add_special_tokens=False)[0].ids[1:])
 
-    def decode(self, tokens: list[int]) -> str:
-        return str(self._backend.decode_batch([tokens], skip_special_tokens=False)[0])
+    def decode(self, tokens: list[int], *, skip_special_tokens: bool = False) -> str:
+        quickly = self._decodes_quickly and len(tokens) < _QUICKLY_DECODED
+        decoder = self.quick if self.quick and quickly else self._backend
+        return str(decoder.decode_batch([tokens], skip_special_tokens=skip_special_tokens)[0])
 
     def encode_with(self, text: str, *, add_special_tokens: bool, split: bool) -> list[int]:
         """With `split`, the spelling of a special token is ordinary text."""

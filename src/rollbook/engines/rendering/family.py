@@ -53,6 +53,9 @@ class _Sharing(FastTokenizer):  # type: ignore[misc]
             ids = self.encoder.encode(text)
         return SimpleNamespace(ids=ids)
 
+    def decode(self, token_ids: list[int], *, skip_special_tokens: bool = False) -> str:
+        return self.encoder.decode(token_ids, skip_special_tokens=skip_special_tokens)
+
 
 class Family:
     counts_turns = False
