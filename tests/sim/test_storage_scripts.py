@@ -473,6 +473,7 @@ async def a_checkpoint_is_restored_and_deleted_while_a_shard_looks_for_what_to_f
 
     async def overtaken():
         view.checkpoints, view.refresh, base.doomed = checkpoints, lambda: asyncio.sleep(2, 0), True
+        view._take = lambda _: False
         other = View(view._store, stage.world.random)
         await asyncio.sleep(1)
         await other.update(lambda record, _: run.restore(record, base.committed))
@@ -484,6 +485,7 @@ async def a_checkpoint_is_restored_and_deleted_while_a_shard_looks_for_what_to_f
     await stage.requests.delete_checkpoint(spare)
     await deaf
     view.refresh = refresh
+    del view._take
     await stage.start(stage.workers[0], worker.process.view.read())
     stage.requests.timeline, stage.cluster.pick_worker = 2, lambda: stage.workers[0]
     assert [row.id for row in await stage.requests.calls(None)] == [exchange.call], (
