@@ -366,7 +366,9 @@ async def a_copy_that_began_in_the_middle_is_not_swapped_in_before_it_is_whole(s
 
 
 @script(
-    Plant(Candidate._take_over, "if not replica.log.whole:", "if False:"), "never ended", small_buffers=True
+    Plant(Candidate._take_over, "if not replica.log.whole:", "if False:"),
+    "k raised KeyError",
+    small_buffers=True,
 )
 async def recovery_has_only_half_a_copy(stage):
     host = await half_a_copy(stage)
