@@ -1,6 +1,6 @@
 """CPU a call of token-in mode and of skycap, saturated, in turn, with the rigs' load and tokenizer.
 
-    uv run --with ../SkyRL/skycap benchmarks/beside_skycap.py --kb 128
+    uv run --python 3.13 --with ../SkyRL/skycap benchmarks/beside_skycap.py --kb 128
 
 Rollbook's figure counts every process and three synced copies. skycap is one process, on uvloop, that keeps
 its calls in memory. Its trajectories are made beforehand, and never finished or written.
