@@ -30,7 +30,7 @@ async def scripted(*answers, close=False, url="http://localhost:{}/v1", context=
                 seen.heads.append(await reader.readuntil(b"\r\n\r\n"))
                 await reader.readexactly(int(re.search(rb"Length: (\d+)", seen.heads[-1])[1]))
                 answer = answers.pop(0)
-                for piece in answer[:20], answer[20:]:
+                for piece in answer if isinstance(answer, list) else (answer[:20], answer[20:]):
                     writer.write(piece)
                     await asyncio.sleep(0.002)
         seen.ended.set()
@@ -57,6 +57,32 @@ async def test_a_connection_is_used_again_only_after_exactly_one_answer(answer, 
     async with scripted(answer, PLAIN) as (server, seen):
         assert [(await server.exchange(b"/x", b"{}")).body for _ in range(2)] == [b"reply"] * 2
         assert seen.connections == connections
+
+
+LONG = bytes(range(256)) * 400
+LONG_HEAD = OK + b"content-type: application/json\r\ncontent-length: %d\r\n\r\n" % len(LONG)
+
+
+@pytest.mark.parametrize(
+    "pieces, connections",
+    [
+        ([LONG_HEAD + LONG], 1),
+        ([LONG_HEAD, LONG[:-1], LONG[-1:]], 1),
+        ([LONG_HEAD[:-1], b"\n" + LONG], 1),
+        ([LONG_HEAD.replace(OK, OK + b"Connection: close\r\n") + LONG], 2),
+        ([LONG_HEAD + LONG + PLAIN.replace(b"reply", b"stray")], 2),
+    ],
+)
+async def test_a_long_answer_is_read_whole_and_no_further(pieces, connections):
+    async with scripted(pieces, PLAIN) as (server, seen):
+        assert [(await server.exchange(b"/x", b"{}")).body for _ in range(2)] == [LONG, b"reply"]
+        assert seen.connections == connections
+
+
+async def test_part_of_a_long_answer_is_none():
+    async with scripted([LONG_HEAD + LONG[:-1]], close=True) as (server, _):
+        with pytest.raises(Unfinished):
+            await server.exchange(b"/x", b"{}")
 
 
 async def test_an_answer_with_no_length_ends_at_the_close():
