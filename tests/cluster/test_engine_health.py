@@ -25,7 +25,7 @@ class Freezable:
 
     @web.middleware
     async def gate(self, request, handler):
-        self.calls += request.method == "POST"
+        self.calls += request.path.endswith("completions")
         while self.frozen:
             await asyncio.sleep(0.01)
         return await handler(request)

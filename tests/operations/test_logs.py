@@ -51,7 +51,7 @@ def test_a_log_that_takes_nothing_does_not_stop_its_process():
 import logging
 from types import SimpleNamespace as Some
 from rollbook import logs
-logs.start("h0", Some(token="", upstreams=(), etcd=(), engine=Some(api_key="")))
+logs.start("h0", Some(token="", upstreams=(), etcd=(), engine=Some(api_key="", admin_api_key="")))
 for _ in range(20_000):
     logging.info("%s", "x" * 100)
 """
