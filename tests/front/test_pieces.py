@@ -7,7 +7,7 @@ from hashlib import sha256
 
 import pytest
 
-from rollbook.agent.rollbook_exec import WHOLE_CALLS, Sent, Upload, cut
+from rollbook.agent.rollbook_exec import MISSED_CALLS, WHOLE_CALLS, Sent, Upload, cut
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, PIECES
 from rollbook.server.calls.pieces import Missing, Pieces
@@ -106,6 +106,12 @@ def test_a_second_miss_sends_the_whole_request_and_the_next_ones_too():
     for _ in range(WHOLE_CALLS):
         assert deliver(body, sent, Worker) == [len(body)]
     assert Upload(body, sent).in_pieces
+
+
+def test_a_client_whose_every_call_finds_a_new_worker_stops_asking():
+    sent = Sent()
+    requests = [len(deliver(chat(turns), sent, Worker)) for turns in range(MISSED_CALLS + 5)]
+    assert requests == [2] * MISSED_CALLS + [1] * 5
 
 
 @pytest.mark.parametrize("seed", range(5))
