@@ -280,6 +280,23 @@ def test_latest_is_refused_unless_only_one_call_can_be_the_last(run, last):
     assert (refusal.status, refusal.code, run.endings(), run.trained()) == (409, "latest_unknown", [], set())
 
 
+@pytest.mark.parametrize("turns", [1, 2])
+def test_latest_is_refused_if_the_last_to_arrive_may_have_been_given_up_earlier(run, turns):
+    run.call("a0")
+    for turn in range(turns):
+        run.call(f"a{turn + 1}", after=f"a{turn}")
+    run.call("held up", after="a0")
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like two calls in their order.")
+def test_latest_is_not_a_late_request_that_continues_no_call(run):
+    run.call("read")
+    run.call("held up")
+    run.declare(ending="finished", latest=True)
+    assert "held up" not in run.trained()
+
+
 def test_one_unknown_call_in_used_changes_nothing(run):
     run.call("a")
     assert run.declare(ending="finished", used=("a", "unknown")).code == "unknown_call"
