@@ -91,12 +91,8 @@ def check_final(evidence: Evidence) -> None:
     for row in listed:
         restored = row.id in inherited and not inherited[row.id].held
         restored |= row.id in evidence.unconfirmed(timeline)
-        sends = evidence.by_call[timeline, row.id]
-        # Once an owed reply has been replayed, an old agent's quote of it passes for the restored agent's.
-        if row.id in inherited and any(each.written_at < NEVER for each in sends):
-            stale = (each.prompt for each in evidence.by_rollout[timeline, row.rollout] if each.stale)
-            restored |= any(row.id in (prompt.parent, *prompt.by_id) for prompt in stale)
-        taken = restored or any(each.taken_at < NEVER for each in sends)
+        restored |= row.id in inherited and evidence.old_agent_may_confirm(timeline, row, NEVER)
+        taken = restored or any(each.taken_at < NEVER for each in evidence.by_call[timeline, row.id])
         if row.fate == "open" or (row.fate == "delivered" and not taken):
             raise Violation("fate", f"{row.id} is {row.fate}, though no client has it or waits for it.")
 
