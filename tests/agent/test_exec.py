@@ -67,7 +67,8 @@ class Worker:
     def _accept(self):
         with suppress(OSError):
             while True:
-                rollbook_exec.in_background(self._serve, self._stack.enter_context(self.door.accept()[0]))
+                sock = self._stack.enter_context(self.door.accept()[0])
+                rollbook_exec.in_background(self._serve, sock)  # A test may have replaced it meanwhile.
 
     def _serve(self, sock):
         sock.settimeout(PATIENCE_S)
@@ -151,6 +152,7 @@ def test_a_worker_sees_an_agent_leave_and_its_retry_goes_on_counting(own, send, 
 
 def test_an_agent_that_leaves_during_the_upload_is_seen_to(own, send, monkeypatch):
     accepted = queue.Queue()
+    until(lambda: own.probes, "the first probe")
     monkeypatch.setattr(own, "_serve", lambda sock: sock.recv(4) == b"POST" and accepted.put(sock))
     exchange = send({"Content-Encoding": "zstd"}, bytes(size := 2**25))  # So it is sent whole.
     sock = accepted.get(timeout=PATIENCE_S)
