@@ -27,10 +27,10 @@ async def the_reply_that_would_be_resent_late_goes_first_and_all_are_held(stage)
         connection.presence = lambda: probed.append(resend_s) or presence()
 
     for place, connection in enumerate(connections):
-        watch(connection, 0.3 if place in (3, 6) else 0.02)
+        watch(connection, {3: 0.1, 6: 0.3}.get(place, 0.02))
     checkpoint = await stage.requests.commit("c", prepared.epoch)
     await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
-    assert probed[:3] == [0.3, 0.3, 0.02], "It waited its turn."
+    assert probed[:3] == [0.3, 0.1, 0.02], "It waited its turn."
     assert checkpoint.counts.held == 8
 
 

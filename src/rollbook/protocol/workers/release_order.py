@@ -7,21 +7,26 @@ the last of those. So the replies whose kernel would be slow to ask for another 
 from rollbook.protocol.waiting import Crew, running_loop
 from rollbook.protocol.workers.attempt import Attempt
 
-_SLOWER_S = 0.03
-_LEAD_EACH_S, _LONGEST_LEAD_S = 0.00005, 0.03
+_SLOW_S, _VERY_SLOW_S = 0.03, 0.15
+"""Above the quickest."""
+_LEAD_EACH_S, _LONGEST_LEAD_S = 0.00012, 0.04
 """Shards answer a larger crowd further apart."""
 
 
 def release_in_order(held: list[Attempt], crew: Crew) -> None:
-    def release(*, slow: bool) -> None:
-        for attempt, seconds in resend_s.items():
-            if (seconds > usual_s) is slow:
-                crew.soon(attempt.gate_moved)
+    def release(attempts: list[Attempt]) -> None:
+        for attempt in attempts:
+            crew.soon(attempt.gate_moved)
 
     resend_s = {attempt: attempt.resend_s() for attempt in held}
-    usual_s = min(filter(None, resend_s.values()), default=0) + _SLOWER_S
-    if max(resend_s.values(), default=0) > usual_s:
-        release(slow=True)
-        running_loop().call_later(min(len(held) * _LEAD_EACH_S, _LONGEST_LEAD_S), lambda: release(slow=False))
-    else:
-        release(slow=False)
+    quickest_s = min(filter(None, resend_s.values()), default=0)
+    ranks: list[list[Attempt]] = [[], [], []]
+    for attempt, seconds in resend_s.items():
+        ranks[(seconds < quickest_s + _VERY_SLOW_S) + (seconds < quickest_s + _SLOW_S)].append(attempt)
+    wait_s, lead_s = 0.0, min(len(held) * _LEAD_EACH_S, _LONGEST_LEAD_S)
+    for attempts, share in zip(ranks, (1, 0.4, 0), strict=True):
+        if attempts and wait_s:
+            running_loop().call_later(wait_s, release, attempts)
+        else:
+            release(attempts)
+        wait_s += lead_s * share * bool(attempts)
