@@ -3,7 +3,7 @@
 At 16 hosts of 4 workers a commit took 234 to 300 ms, and clients stalled for about 1 s beyond the drain. The targets are
 150 ms for prepare and commit, 500 ms of stall, and 1 s for the barrier alone at 1,024 workers.
 
-[The second round](#second-round-the-steps) has the latest figures. **Before it, every wall time is from a 32-core machine that others kept at a load of 27 to 85.** Pairs ran at the same moment, so
+[A checkpoint's rounds](checkpoint-rounds.md) has the latest figures. **Before [the second round](#second-round-the-steps), every wall time is from a 32-core machine that others kept at a load of 27 to 85.** Pairs ran at the same moment, so
 their ratios mean more than their values. None of them shows that the first two targets are met.
 
 ## What a checkpoint cost
