@@ -1,6 +1,7 @@
 """Keys, and requests that are wrong."""
 
 import hmac
+import json
 
 import pytest
 
@@ -114,3 +115,12 @@ def test_what_does_not_exist_is_a_404(scene):
     answers = [unknown.commit(), unknown.abort(), unknown.restore(), cluster.get("/v1/nothing")]
     answers += [cluster.get(unknown.path + rest) for rest in ("", "/calls", "/rollouts")]
     assert [answer.error[0] for answer in answers] == [404] * len(answers)
+
+
+def test_tools_may_be_written_with_a_line_break_before_each_comma(scene):
+    agent, tools = scene.agent(), [{"type": "function", "function": {"name": "run", "description": "a\n,b"}}]
+    body = {"tools": tools, **agent.fields, "messages": agent.messages}
+    written = json.dumps(body, separators=("\n,", ":")).encode()
+    scene.cluster.request("POST", f"/r/{agent.rollout}/v1/chat/completions", written).ok()
+    [sent] = scene.upstream.requests[agent.rollout]
+    assert (sent["tools"], sent["messages"]) == (tools, agent.messages)
