@@ -81,6 +81,7 @@ async def host(number, moments, options):
     for moment in moments:
         await asyncio.sleep(moment - time.time())
         held = [waiting.popleft() for _ in range(min(len(waiting), options.held // HOSTS))]
+        held.sort(key=lambda client: ClientSocket(client.transport).resend_s())  # The last goes first.
         found.append(await release(held, moment, options, options.late_ms / 1000 * number / (HOSTS - 1)))
     await asyncio.sleep(moments[-1] + EVERY_S - time.time())
     await release(list(waiting), time.time(), options)  # Each reply tells its agent when the request came.

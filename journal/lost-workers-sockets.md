@@ -42,7 +42,7 @@ A worker may also freeze between its look at the clock and its send, so it [send
 We first left out `SO_LINGER`, expecting the timeout to cover a dead worker too. With 50% loss, one reply of 100 then became whole
 after 5.6 s, probably because Linux allows another retransmission after partial progress. With `SO_LINGER` 0, no byte arrived after
 the close. A frozen worker still has that tail: the latest byte that we saw came after 4.9 s, with 50% loss. It is covered because a
-frozen worker is fenced only after 3 s of silence, and the wait of 4.9 s starts then.
+frozen worker is fenced only after 3 s of silence, and the wait of 4.9 s starts then. [A larger sample](commit-tail.md#what-else-changed) later showed 6.9 s.
 
 ## What it costs
 

@@ -49,7 +49,7 @@ One byte looked perfect until the MTU was a real one: the body's own acknowledge
 Two fail when the first of them tips the count over one segment. The first try at measuring showed no delay at all,
 because a client that pauses between calls is not in Linux's interactive mode.
 
-It costs three more sends a reply. It is a heuristic of one kernel, and a network card that merges segments may defeat
+It costs three more sends a reply, so [clients that acknowledge at once are now spared it](commit-tail.md#on-16-hosts). It is a heuristic of one kernel, and a network card that merges segments may defeat
 it, so nothing relies on it: what is left is still cut off until a quote, replay or ack says otherwise.
 
 ## Clients that stop early
@@ -103,6 +103,7 @@ The worker's kernel probes a quiet connection every second, which is the shortes
 
 So one unanswered probe proves nothing, and the worker waits 1.3 s for an answer to that one or the next. And silence in
 the middle of a pause means nothing, since a snapshot may freeze the sandbox. Only the reopening counts.
+A probe that has only just left [no longer holds a reply back](commit-tail.md#what-we-had-wrong).
 
 ## The last second before a reopening
 
