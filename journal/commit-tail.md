@@ -118,6 +118,7 @@ With their prepares, the chosen three stalled for 0.93, 0.90 and 1.13 s. **That 
 
 - **A send's cost.** Checking the client, writing 2 KB and settling it took 40 µs over loopback, and 63 before, in four runs of each. That is probably BBR's share, since small segments now take three more system calls.
   In one segment it takes 35 µs, and three fewer than before. The others guard the lease, or keep the socket for its verdict. A worker now waits a round trip before its second look at a socket, so it looks 1.8 times for a reply, and not 2.3.
+- **CPU a call** was 13% higher in two sets of three runs in turn, for keepers too, and steady latencies were higher. Run at the same moment, at half the load, it was 13.5 and 15.0 ms against 13.9 and 14.9. So that was probably the machine.
 - **A delayed acknowledgement** did not cost 40 ms before, and does not now. The kernel repeats the last small segment, and a client that did not read was heard within 13 ms in all 256 tries.
 - **A lossy link.** With 25% lost each way, 175 of 200 replies of 100 KB came whole, against 158.
 - **The lease** [overruns](lost-workers-sockets.md#what-we-had-wrong) as far as before, which is further than we knew. Below, the worker is frozen, and half of all packets are lost.
