@@ -1,7 +1,7 @@
 # The commit's tail
 
-**Decision:** have the kernel ask again for a lost acknowledgement early and often, release first the replies for which it would not, send fewer packets, and hold no
-reply for a probe that has only just left. Agents' next requests are not held back.
+**Decision:** have the kernel ask again for a lost acknowledgement early and often, release first the replies for which it would not, and hold no
+reply for a probe that left in the wave. Agents' next requests are not held back.
 
 ## The problem
 
@@ -114,10 +114,18 @@ In the slow checkpoint, one agents' machine took 1.5 s to read its replies, wher
 
 With their prepares, the chosen three stalled for 0.93, 0.90 and 1.13 s. **That misses the target of 0.7 s.** The last reply was read only at 0.42 to 0.51 s, so with the prepare and the seal the floor on these machines is about 0.65 s.
 
+## Two steps that we took back
+
+- **One segment for prompt clients** [is gone](patches/one-segment-for-prompt-clients.patch). A client that turned `TCP_QUICKACK` off after connecting, read its reply and reset was unconfirmed 16 times of 16, where it had been `delivered`.
+  That is a guess about a client, paid for in exactness. [The runs on 16 hosts](sixteen-hosts.md) have it and lack it.
+- **Every probe's grace** failed the race test of a client that vanishes just before a commit: it was unconfirmed, and no longer abandoned. Now only a probe that leaves after the reopening gets that time.
+
+The figures above predate both.
+
 ## What else changed
 
 - **A send's cost.** Checking the client, writing 2 KB and settling it took 40 µs over loopback, and 63 before, in four runs of each. That is probably BBR's share, since small segments now take three more system calls.
-  In one segment it takes 35 µs, and three fewer than before. The others guard the lease, or keep the socket for its verdict. A worker now waits a round trip before its second look at a socket, so it looks 1.8 times for a reply, and not 2.3.
+  In one segment it took 35 µs. The others guard the lease, or keep the socket for its verdict. A worker now waits a round trip before its second look at a socket, so it looks 1.8 times for a reply, and not 2.3.
 - **CPU a call** was 13% higher in two sets of three runs in turn, for keepers too, and steady latencies were higher. Run at the same moment, at half the load, it was 13.5 and 15.0 ms against 13.9 and 14.9. So that was probably the machine.
 - **A delayed acknowledgement** did not cost 40 ms before, and does not now. The kernel repeats the last small segment, and a client that did not read was heard within 13 ms in all 256 tries.
 - **A lossy link.** With 25% lost each way, 175 of 200 replies of 100 KB came whole, against 158.
