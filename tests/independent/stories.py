@@ -174,6 +174,8 @@ class Story:
         attempt.exchange.close(reset=True)
         call = self.evidence.calls[attempt.call]
         call.count, call.key = max(call.count, attempt.marks[2]), attempt.marks[3]
+        if not attempt.made:
+            call.asked.append(self.evidence.asking(*attempt.marks))
         self.evidence.lose(call)
 
     def read(self, call, text):
