@@ -67,3 +67,10 @@ nine views of a directory and an archive. The directories of five earlier commit
 nothing that the rewarded agent lacked is trained on, and every reply with a proof is. `ROLLBOOK_TEST_STORIES` sets how many each kind of agent plays.
 With 150, which makes 4,500 stories, each through the ledger and through archives, both held. Where replies recur, twins and chance matches are allowed. The default of 20 caught each of
 nine faults that were planted in the rule. Entries under `bugs/` may name tests of the old verdicts, which are gone.
+
+## Two stories that failed in a sweep of 2,000
+
+- **A key that asked again kept its unconfirmed reply.** A checkpoint had the reply as unconfirmed, and the same key's next try as waiting. A waiting request is taken for another sample, so it gave up nothing.
+  But an equal key is proof, and now comes first. No sample changed.
+- **An acked reply was trained on after its agent had started afresh.** The simulated trainer had made its own word false. We thought of counting an earlier life's acks only with `one_agent` or a chain into that life.
+  That masks the main line of every restored loop whose steps are fresh prompts, which looks the same. So it is an assumption, and the simulated trainer now starts no fresh agent after an ack, as it already chose no older disk.

@@ -261,3 +261,22 @@ def test_samples_wait_for_a_replay_that_would_deliver_its_call(run):
     assert [step.id for step in run.steps() if step.sending] == ["a"]
     run.settle("again", TAKEN)
     assert [(step.fate, step.sending) for step in run.steps()] == [("delivered", False)]
+
+
+def test_a_key_that_asks_again_gives_up_its_unconfirmed_reply_though_a_checkpoint_had_it_waiting(run):
+    run.call("cut", "q", key=b"1", outcome=CUT)
+    run.round_trip()
+    run.arrive("made in the pause", "q", key=b"1", epoch=run.epoch + 1, in_pause=True)
+    run.round_trip()
+    assert isinstance(run.call("again", "q", key=b"1"), commands.Generate)
+    assert run.unconfirmed(run.seal()) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a loop of fresh prompts.")
+def test_an_acked_reply_is_not_trained_on_once_its_agent_has_started_afresh(run):
+    run.call("before")
+    run.declare(ack="before")
+    run.round_trip()
+    run.call("afresh")
+    run.declare(ending="finished", ack="afresh")
+    assert run.trained() == {"afresh"}

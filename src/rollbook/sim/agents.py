@@ -46,7 +46,13 @@ class Fleet(Prompter):
         if sandbox := self.sandboxes.get(rollout):
             self._launch(sandbox, task)
         else:
-            self._boot(self._with_new_key(Image(task, (task,)), 1), 1)
+            self._boot(self._with_new_key(self._afresh(task, task), 1), 1)
+
+    def _afresh(self, task: Prompt, prompt: Prompt) -> Image:
+        """With no agent if the trainer has acked a reply, since one that lacks it would make that false."""
+        words = self._world.history.words
+        acked = any(word.kind == "ack" and word.rollout == task.rollout for word in words)
+        return Image(task, () if acked else (prompt,), clean=not acked)
 
     def resume(self, image: Image, life: int = 1, *, keeps_key: bool = True) -> None:
         """A copy of its memory keeps its key and URL. One of its disk may lag, and run its tool again."""
@@ -71,7 +77,8 @@ class Fleet(Prompter):
         if image:
             self.resume(image, old.life + 1, keeps_key=keeps_key)
         else:
-            fresh = Image(old.task, (self.again(old.task),), alone=from_scratch)
+            first = self.again(old.task)
+            fresh = Image(old.task, (first,), alone=True) if from_scratch else self._afresh(old.task, first)
             self._boot(self._with_new_key(fresh, old.life + 1), old.life + 1)
 
     def _with_new_key(self, image: Image, life: int) -> Image:

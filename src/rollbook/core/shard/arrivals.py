@@ -94,7 +94,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return next_step(entry, request.rollout, attempt)
 
     for call in equal:
-        if call.state is UNCONFIRMED and not was_open and lacks(request, call):
+        if call.state is UNCONFIRMED and lacks(request, call, was_open=was_open):
             entry.give_up(call, ASKED_AGAIN, epoch)
     if not entry.book.is_listed(request.rollout, epoch):
         entry.add(facts.Began(request.rollout, epoch))
