@@ -3,9 +3,9 @@
 Fencing makes a takeover safe at any time, so suspicion can be quick. Asking the other copies first only
 keeps a host that is cut off from deposing a leader that works.
 
-A leader that is cut off, or whose disk is slow or full, says so in its heartbeats, and its followers then
-take it for silent. It goes on leading until one has taken over, since they may have just restarted and need
-it to catch up.
+A leader that is cut off or quarantined, or whose disk is slow or full, says so in its heartbeats, and its
+followers then take it for silent. It goes on leading until one has taken over, since they may have just
+restarted and need it to catch up.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ import logging
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster import space
+from rollbook.core.cluster import quarantine, space
 from rollbook.core.cluster.placement import Placement, Reached, keeper_name
 from rollbook.core.shard.storage.takeover import UNNOTED, Stalled, Standing, choose_log
 from rollbook.protocol import timing
@@ -33,10 +33,13 @@ logger = logging.getLogger(__name__)
 
 
 def is_burdened(process: Process, replica: Replica) -> bool:
-    """Whether this host's disk is a reason for another to lead."""
+    """Whether this host's disk or its quarantine is a reason for another to lead."""
     if leader := replica.leading:
         return leader.burdened
-    return space.standing_aside(process.view.run, process.view.placements[replica.shard]) == process.host
+    run, placement = process.view.run, process.view.placements[replica.shard]
+    return space.standing_aside(run, placement) == process.host or quarantine.yields(
+        run, placement, process.host
+    )
 
 
 class Candidate:
