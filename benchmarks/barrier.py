@@ -52,6 +52,7 @@ def lay_out(folder, args):
         hosts=hosts,
         upstreams=[f"http://127.0.0.1:{args.port - 1}/v1"],
         workers=args.workers,
+        shards=args.shards,
         listen="127.0.0.1",
         control=args.control,
         sqlite=str(folder / "control.db") if args.control == "sqlite" else None,
@@ -196,6 +197,7 @@ def main():
     )
     parser.add_argument("--hosts", type=int, default=16)
     parser.add_argument("--workers", type=int, default=4, help="On each host.")
+    parser.add_argument("--shards", type=int, help="By default, two for each host.")
     parser.add_argument("--control", choices=("etcd", "sqlite"), default="etcd")
     parser.add_argument("--worker-processes", type=int, default=4)
     parser.add_argument("--keeper-processes", type=int, default=4)

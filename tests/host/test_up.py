@@ -97,3 +97,13 @@ def test_a_part_that_fails_to_start_stops_the_rest(directory, port):
     assert "--no-such-flag" in said
     assert not (directory / "cluster.json").exists()
     until(lambda: not running_in(directory))
+
+
+def test_the_number_of_shards_is_chosen_once(up, groups, directory, port):
+    process, _ = up("--port", port, "--workers", 1, "--keepers", 2, "--shards", 7)
+    status = subprocess.run([ROLLBOOK, "status", "--dir", directory, "--json"], capture_output=True)
+    assert len(json.loads(status.stdout)["shards"]) == 7
+    process.terminate()
+    process.wait()
+    again = subprocess.run([ROLLBOOK, "up", "--dir", directory, "--shards", "8"], capture_output=True)
+    assert again.returncode == 1 and b"created with --shards 7" in again.stderr

@@ -32,6 +32,10 @@ def init(
         typer.Option("--dir", metavar="DIR", help="Each host's data.", show_default="/var/lib/rollbook"),
     ] = None,
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
+    shards: Annotated[
+        int | None,
+        typer.Option(help="Parts of the ledger, which is fixed for good.", show_default="2 for each host"),
+    ] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
     https: Annotated[
         bool | None,
@@ -71,6 +75,7 @@ def init(
         "upstreams": upstream or None,
         "dir": directory and os.path.abspath(directory),
         "workers": workers,
+        "shards": shards,
         "port": port,
         "https": https,
         "dns_name": dns_name,

@@ -25,6 +25,9 @@ def up(
     keepers: Annotated[
         int | None, typer.Option(min=1, help="Keepers on each host.", show_default="by the workers")
     ] = None,
+    shards: Annotated[
+        int | None, typer.Option(min=1, help="Parts of the ledger.", show_default="2 for each host")
+    ] = None,
     port: Annotated[
         int | None, typer.Option(min=1, help="The first of 1,000 loopback ports.", show_default="8400")
     ] = None,
@@ -157,6 +160,7 @@ def up(
         quota_mib=disk_quota,
         keepers=keepers,
         marks=marks,
+        shards=shards,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

@@ -51,6 +51,7 @@ class Wishes:
     move_mib_s: float | None = None
     keepers: int | None = None
     marks: bool | None = None
+    shards: int | None = None
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
     hosts = fixed("--hosts", wished_hosts, len(stored.hosts) if stored else None, 3)
     workers = fixed("--workers", wishes.workers, stored.workers if stored else None, 2)
     control = fixed("--control", wishes.control, stored.control if stored else None, "sqlite")
+    if stored and wishes.shards and not stored.shards:
+        raise ConfigError(f"The cluster in {directory} has its shards already. Leave out --shards.")
+    shards = fixed("--shards", wishes.shards, stored.shards if stored else None, 0) or None
     port = wishes.port or (stored.port if stored else 8400)
     if stored and control == "etcd":  # Its members know one another by port.
         fixed("--port", port, stored.port, port)
@@ -115,6 +119,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
                 Host(name, LOOPBACK, port + offset, str(directory / name)) for name, offset in offsets.items()
             ],
             "keepers": wishes.keepers or (stored or config).keepers,
+            "shards": shards,
             "control": control,
             "sqlite": str(directory / "control.db") if control == "sqlite" else None,
             "rebuild_after_s": (stored or config).rebuild_after_s,
