@@ -121,11 +121,15 @@ class Trainer:
 
     async def checkpoint_halfway(self):
         await self.turns_taken(0.4)
-        try:
-            # A committed name cannot be prepared again, and a restored run repeats its step.
-            await self.checkpoint(f"step-{self.state.step}.{self.timeline}")
-        except (CheckpointRefused, NotSaved) as failure:
-            print(failure)  # The run goes on, and the checkpoint before this one is still good.
+        for _ in range(3):
+            try:
+                # A committed name cannot be prepared again, and a restored run repeats its step.
+                await self.checkpoint(f"step-{self.state.step}.{self.timeline}")
+            except (CheckpointRefused, NotSaved) as failure:
+                print(failure)  # The run goes on, and the checkpoint before this one is still good.
+                if failure.checkpoint.reason == "worker_unreachable":
+                    continue  # The lost worker no longer counts.
+            break
         if self.state.step == self.crash_in_step:
             await self.turns_taken(0.9)
             print("crashing", flush=True)

@@ -33,8 +33,8 @@ class Try:
         self.sock, self.headers, self.body = sock, headers, body
         self.key, self.count = headers["idempotency-key"], int(headers[COUNT])
 
-    def answer(self, body=b"{}", status=200, connection=b"close"):
-        head = b"HTTP/1.1 %d X\r\nConnection: %b\r\n" % (status, connection)
+    def answer(self, body=b"{}", status=200, connection=b"close", more=b""):
+        head = b"HTTP/1.1 %d X\r\nConnection: %b\r\n%b" % (status, connection, more)
         self.sock.sendall(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
         return self
 
@@ -55,6 +55,7 @@ class Worker:
     def __init__(self, stack):
         self._stack, self._tries = stack, queue.Queue()
         self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
+        self.says = b""
         self.door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
         stack.callback(self.refuse_connections)
@@ -78,7 +79,9 @@ class Worker:
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
             elif line and not self.frozen:
                 body = json.dumps(self.listing).encode()
-                sock.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+                sock.sendall(
+                    b"HTTP/1.1 200 OK\r\n%bContent-Length: %d\r\n\r\n%b" % (self.says, len(body), body)
+                )
                 sock.shutdown(socket.SHUT_WR)
                 self.probes += 1
 
@@ -211,6 +214,23 @@ def test_a_reply_that_the_agent_left_unread_is_asked_for_again_once(own, send):
         assert exchange.has_bytes(PATIENCE_S)
         exchange.close()
     assert keys[0] == keys[1] != keys[2]
+
+
+def test_it_leaves_a_worker_that_is_behind_only_for_one_that_is_not(workers, send):
+    own, other = workers
+    other.says = behind = b"Rollbook-Behind: 1\r\n"
+
+    def served_by():
+        exchange = send()
+        worker = until(lambda: next((each for each in workers if each.asked), None), "the call")
+        worker.next().answer(more=behind * (worker is own))
+        assert exchange.answer().status == 200
+        return worker
+
+    while other.probes < 3:
+        assert served_by() is own
+    other.says = b""
+    until(lambda: served_by() is other, "the move")
 
 
 @pytest.mark.parametrize("fail", [Try.drop, lambda first: first.refuse("worker_stopping")])

@@ -30,6 +30,7 @@ class Worker:
         self.drops, self.drop_after_s = 0, 0
         self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
         self.key, self.refuses_receipts, self.absent = "k", False, []
+        self.says = {}
         app = web.Application(client_max_size=2**24)
         app.router.add_route("*", "/r/{rollout}/v1/{what:.*}", self.handle)
         self.url = stack.enter_context(serving(app))
@@ -65,8 +66,8 @@ class Worker:
         self.receipts += [(what, each) for each in given.split(",") if each != "none"]
         if not is_call:
             self.probes += given == "none"
-            return web.Response(status=204)
-        headers = {"Rollbook-Receipt": f"1:c{len(self.calls)}"}
+            return web.Response(status=204, headers=self.says)
+        headers = self.says | {"Rollbook-Receipt": f"1:c{len(self.calls)}"}
         if body.get("stream"):
             return web.Response(body=EVENTS, headers=headers, content_type="text/event-stream")
         return web.json_response({"id": self.url, "choices": []}, headers=headers)
@@ -110,6 +111,28 @@ def tries(*workers):
     return [
         (call["idempotency-key"], call["x-stainless-retry-count"]) for each in workers for call in each.calls
     ]
+
+
+def test_a_rollout_leaves_a_worker_that_is_behind_only_for_one_that_is_not(workers, monkeypatch):
+    monkeypatch.setattr(route, "PROBE_EVERY_S", 60)
+    own, other = workers
+    own.says = other.says = {"Rollbook-Behind": "1"}
+    ask = sdk(own.url, [other.url]).chat.completions.create
+    for probes in 1, 2:
+        assert ask(**ASK).id == own.url
+        until(lambda probes=probes: other.probes == probes, "the other to be asked")
+    other.says = {}
+    until(lambda: ask(**ASK).id == other.url, "the move")
+    elsewhere = openai.OpenAI(base_url=f"{own.url}/r/another/v1", api_key="k", http_client=HttpClient())
+    assert elsewhere.chat.completions.create(**ASK).id == own.url
+
+
+def test_a_quarantined_worker_is_avoided_for_longer_than_a_busy_one(workers, monkeypatch):
+    monkeypatch.setattr(network, "AVOID_REFUSED_S", 0)
+    own, other = workers
+    own.refusals = [(503, "worker_quarantined")]
+    ask = sdk(own.url, [other.url]).chat.completions.create
+    assert [ask(**ASK).id for _ in range(3)] == [other.url] * 3 and len(own.calls) == 1
 
 
 def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_silent(workers, pool):

@@ -17,6 +17,7 @@ from tests.support.waiting import until
 class Worker:
     def __init__(self, stack):
         self.status, self.asked, self.named = 200, 0, []
+        self.says = {}
         app = web.Application()
         app.router.add_get("/{path:.*}", self.handle)
         self.url = stack.enter_context(serving(app))
@@ -24,8 +25,19 @@ class Worker:
     async def handle(self, request):
         if request.path == "/v1/timeline":
             return web.json_response({"timeline": 1, "named": self.named})
+        if request.path == "/v1/hosts":
+            host = {
+                "name": self.url,
+                "state": "active",
+                "running": True,
+                "copies": 0,
+                "leads": 0,
+                "etcd": False,
+            }
+            hosts = {"hosts": [host], "moves": [], "balanced": True, "etcd_moving": False}
+            return web.json_response(hosts, headers=self.says)
         self.asked += 1
-        return web.Response(status=self.status)
+        return web.Response(status=self.status, headers=self.says)
 
 
 @pytest.fixture
@@ -78,6 +90,23 @@ def test_a_worker_loses_its_rollouts_while_it_is_unwell(workers, monkeypatch):
     until(lambda: workers[1].url not in shares(book), "it to be left out")
     workers[1].status = 200
     until(lambda: shares(book) == before, "it to get them back")
+
+
+def test_a_worker_that_is_behind_gets_no_new_rollout_unless_all_are(workers):
+    book = Rollbook([each.url for each in workers], "t")
+    before = shares(book)
+    workers[1].says = {"Rollbook-Behind": "1"}
+    until(lambda: workers[1].url not in shares(book), "it to be left out")
+    workers[0].says = workers[2].says = workers[1].says
+    until(lambda: shares(book) == before, "each to keep its own")
+    workers[2].says = {}
+    until(lambda: shares(book).keys() == {workers[2].url}, "the one that has caught up to get all")
+
+
+def test_the_trainer_goes_on_to_the_next_worker_after_one_that_is_behind(workers):
+    book = Rollbook([each.url for each in workers], "t")
+    workers[0].says = {"Rollbook-Behind": "1"}
+    assert [book.hosts().hosts[0].name for _ in range(3)] == [workers[n].url for n in (0, 1, 1)]
 
 
 def test_the_clusters_name_takes_the_place_of_its_workers(workers):

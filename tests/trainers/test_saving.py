@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
 from rollbook.trainers import AgentFailed, Outcome
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, known, run, saved, start
@@ -230,6 +231,24 @@ def test_a_refused_save_loses_no_rollout_that_is_to_be_kept(launch, book, tmp_pa
 
     launch(Chatter(), keep_rollouts=True).restore(tmp_path / "2", 2)
     assert known(book, trained.rollout)
+
+
+def test_a_pause_that_a_lost_worker_refuses_is_taken_again_within_the_save(launch, tmp_path, monkeypatch):
+    runner = launch(agent := Chatter(stuck="a"))
+    get_stuck(runner, agent, "a")
+    commit, refused = AsyncRollbook.commit, []
+
+    async def lose_a_worker(self, name, *, epoch, **options):
+        if len(refused) == 2:
+            return await commit(self, name, epoch=epoch, **options)
+        refused.append(name)
+        ended = (await self.abort(name, epoch=epoch)).as_json()
+        found = Checkpoint.from_json(ended | {"state": "refused", "reason": "worker_unreachable"})
+        raise CheckpointRefused(found, "commit")
+
+    monkeypatch.setattr(AsyncRollbook, "commit", lose_a_worker)
+    runner.save(tmp_path / "1", 1)
+    assert len(refused) == 2 and calls_saved(tmp_path / "1", "a")
 
 
 def test_a_refused_save_is_tried_until_it_succeeds(launch, book, tmp_path, caplog):

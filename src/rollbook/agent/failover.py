@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 
 from rollbook.agent.network import FAILURES, Answer, Worker
-from rollbook.agent.rollbook_exec import IN_PIECES, Sent, Upload
+from rollbook.agent.rollbook_exec import BEHIND, IN_PIECES, Sent, Upload
 from rollbook.agent.route import Route
 
 PATIENCE_S = 30.0
@@ -73,8 +73,12 @@ async def fail_over(route: Route, request: Request) -> Answer:
                     deadline, back_off_s = None, FIRST_BACK_OFF_S
             else:
                 if not _another_may_serve(answer):
+                    if BEHIND in answer.headers:
+                        route.ease_off(worker)
                     return answer
                 worker.refused = time.monotonic()
+                if _code(answer) == "worker_quarantined":
+                    worker.quarantined = worker.refused
         deadline = deadline or time.monotonic() + PATIENCE_S
         if time.monotonic() > deadline:
             if answer:
@@ -96,7 +100,12 @@ async def _try(route: Route, worker: Worker, request: Request, headers: dict[str
 def _another_may_serve(answer: Answer) -> bool:
     if answer.status not in (502, 503):
         return False
+    if (code := _code(answer)) is None:
+        return True  # It is a proxy's, whose worker has gone.
+    return answer.status == 503 and code not in _CLUSTER_WIDE
+
+
+def _code(answer: Answer) -> str | None:
     with suppress(ValueError):
-        code = msgspec.json.decode(answer.body, type=_Refusal).error.code
-        return answer.status == 503 and code not in _CLUSTER_WIDE
-    return True  # It is a proxy's, whose worker has gone.
+        return msgspec.json.decode(answer.body, type=_Refusal).error.code
+    return None

@@ -51,6 +51,8 @@ class Worker:
     failed: float = -math.inf
     refused: float = -math.inf
     """When it last said that another should be tried."""
+    quarantined: float = -math.inf
+    """When it last said so. That lasts, so it is avoided like one that failed."""
     shut: float = -math.inf
     """When its machine last refused a probe's connection."""
     probe: asyncio.Task[bool] | None = field(default=None, repr=False)
@@ -58,6 +60,7 @@ class Worker:
     def trouble(self, moment: float) -> float:
         """When it last let a request down, if it is still avoided for that. Otherwise minus infinity."""
         failed = self.failed if self.failed > max(self.heard, moment - AVOID_FAILED_S) else -math.inf
+        failed = max(failed, self.quarantined if self.quarantined > moment - AVOID_FAILED_S else -math.inf)
         return max(failed, self.refused if self.refused > moment - AVOID_REFUSED_S else -math.inf)
 
     @cached_property
@@ -89,6 +92,8 @@ class Network:
         """The other workers of each worker's cluster, as it told."""
         self.asked: dict[URL, float] = {}
         """When each was last asked that."""
+        self.moved: dict[tuple[URL, str], Worker] = {}
+        """By a rollout's URL, the worker that has it since its own was behind."""
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def keep(self, task: asyncio.Task[Any]) -> None:

@@ -13,6 +13,7 @@ import msgspec
 from yarl import URL
 
 from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
+from rollbook.agent.rollbook_exec import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S
 
 PROBE_EVERY_S = 3.0
 """While a request waits, and nothing else has been heard from its worker."""
@@ -50,6 +51,8 @@ class Route:
         """The URL's own worker unless that has failed, and otherwise the best that shows itself alive."""
         own = self._ranked(await self.network.workers_at(self.origin, self.ca))
         moment = time.monotonic()
+        if (moved := self.network.moved.get((self.origin, self.base))) and moved.trouble(moment) == -math.inf:
+            return moved
         if own and own[0].failed <= own[0].heard and own[0].trouble(moment) == -math.inf:
             self._learn_siblings(own[0])
             return own[0]
@@ -59,6 +62,24 @@ class Route:
         if len(everyone) == 1 or best.heard > max(moment - PROBE_EVERY_S, best.failed):
             return best
         return await self._first_alive(everyone) or best
+
+    def ease_off(self, worker: Worker) -> None:
+        """This rollout's later calls go to another that is not behind, if one is soon found."""
+        moved, url = self.network.moved, (self.origin, self.base)
+
+        async def look() -> None:
+            everyone, moment = await self._everyone(), time.monotonic()
+            others = [each for each in everyone if each is not worker and each.trouble(moment) == -math.inf]
+            for other in others[:ASKED_TO_TAKE_OVER]:
+                with suppress(*FAILURES):
+                    async with asyncio.timeout(PROBE_S):
+                        answer = await self._ask(other, "POST", "receipts")
+                    if answer.status < 300 and BEHIND not in answer.headers:
+                        moved[url] = other
+                        asyncio.get_running_loop().call_later(MOVED_S, moved.pop, url, None)
+                        return
+
+        self.network.keep(asyncio.create_task(look()))
 
     async def send(
         self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes

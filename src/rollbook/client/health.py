@@ -20,6 +20,7 @@ ASK_S = 1.5
 """A worker waits up to a second for its keeper."""
 SEARCH_S = 3.0
 RECHECK_S = 2.0
+BEHIND = "Rollbook-Behind"
 
 
 class _Question:
@@ -43,25 +44,36 @@ class Health:
     def __init__(self) -> None:
         self._well_at: dict[str, float] = {}
         self._unwell_at: dict[str, float] = {}
+        self._behind: set[str] = set()
+        """Of those that are well, by their last answers."""
         self._questions: dict[str, _Question] = {}
 
     def __reduce__(self) -> tuple[type["Health"], tuple[()]]:
         return Health, ()  # Its times mean nothing on another machine.
 
     def choose(self, cluster: Cluster, rollout: str, preferred: str) -> str:
-        """`preferred`, unless it is unwell and another is well. Only a new failure takes time."""
+        """`preferred`, unless it is unwell or behind and another is not. Only a new failure takes time."""
         if len(cluster.urls) == 1:
             return preferred
+        behind = []
         for worker in _candidates(cluster, rollout, preferred):
             if (unwell_at := self._unwell_at.get(worker)) is not None:
                 if time.monotonic() > unwell_at + RECHECK_S:
                     self._ask(worker, cluster.ca)
+            elif worker in self._behind:  # It may be slow to answer, so it is not waited for.
+                behind.append(worker)
+                if not self._is_fresh(worker):
+                    self._ask(worker, cluster.ca)
             elif self._is_fresh(worker) or self._ask(worker, cluster.ca).is_well():
-                return worker
+                if worker not in self._behind:
+                    return worker
+                behind.append(worker)
             else:  # Its whole host may be silent, so the others are not waited for one after another.
                 for other in cluster.urls:
                     if other not in self._unwell_at and not self._is_fresh(other):
                         self._ask(other, cluster.ca)
+        if behind:
+            return behind[0]
         # All may have failed in an outage that is over.
         questions = ((each, self._questions.get(each)) for each in _candidates(cluster, rollout, preferred))
         return next((each for each, question in questions if question and question.is_well()), preferred)
@@ -76,7 +88,9 @@ class Health:
         question = self._questions[worker] = _Question()
 
         def ask() -> None:
-            if well := _is_well(worker, ca):
+            well, behind = _state_of(worker, ca)
+            (self._behind.add if behind else self._behind.discard)(worker)
+            if well:
                 self._well_at[worker] = time.monotonic()
                 self._unwell_at.pop(worker, None)
             else:
@@ -95,7 +109,8 @@ def _candidates(cluster: Cluster, rollout: str, preferred: str) -> Iterator[str]
     yield from others
 
 
-def _is_well(worker: str, ca: str | None) -> bool:
+def _state_of(worker: str, ca: str | None) -> tuple[bool, bool]:
+    """Whether it is well, and whether it is behind."""
     url = urlsplit(worker)
     if url.scheme == "https":
         connection: HTTPConnection = HTTPSConnection(url.netloc, timeout=ASK_S, context=_trusting(ca))
@@ -106,9 +121,9 @@ def _is_well(worker: str, ca: str | None) -> bool:
             connection.request("GET", f"{url.path}/healthz")
             with connection.getresponse() as answer:
                 answer.read(2**16)
-                return answer.status == 200
+                return answer.status == 200, BEHIND in answer.headers
     except (OSError, HTTPException, UnicodeError):
-        return False
+        return False, False
 
 
 @cache

@@ -1,4 +1,4 @@
-"""The routes that let an agent's client outlive a worker: the list of the others, and its receipts."""
+"""What lets an agent's client leave a worker: the others' list, whether it is behind, and receipts."""
 
 from aiohttp import web
 
@@ -7,6 +7,8 @@ from rollbook.core.cluster.placement import worker_name
 from rollbook.core.commands import Declare
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers import lateness
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls import receipts
 from rollbook.server.calls.model_api import BASES, rollout_handler
@@ -34,6 +36,12 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
             await records.declare(Shards(await worker.enrolled()), Declare(rollout, 0, receipts=given))
         return web.Response(status=204)
 
+    async def say_if_behind(http: web.Request, response: web.StreamResponse) -> None:
+        """On every answer but a call's, so that no client moves here."""
+        if worker.lateness.is_behind(now()) or worker.process.view.run.keeps_out(worker.process.name):
+            response.headers[lateness.HEADER] = "1"
+
+    app.on_response_prepare.append(say_if_behind)
     for base in BASES:
         app.router.add_get(f"{base}/v1/workers", rollout_handler(workers, config.token))
         app.router.add_post(f"{base}/v1/receipts", rollout_handler(take_receipts, config.token))
