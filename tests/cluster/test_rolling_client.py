@@ -98,12 +98,12 @@ def test_a_snapshot_has_three_tries_and_only_the_one_that_counted_is_kept(scene,
 async def test_a_rollout_that_cannot_be_held_yet_uses_up_no_try(state, scene, book, monkeypatch):
     (late, never), refusals = begun(scene, 2), Counter()
 
-    async def hold(self, rollouts):
+    async def hold(self, rollouts, **how):
         refusals[rollouts[0]] += 1
         if self.snapshots:
             monkeypatch.setattr(rolling, "UNSETTLED_S", 0)
         unsettled = rollouts == [never.rollout] or refusals[late.rollout] <= 2 * rolling.TRIES
-        return [Hold(rollouts[0], state)] if unsettled else await real(self, rollouts)
+        return [Hold(rollouts[0], state)] if unsettled else await real(self, rollouts, **how)
 
     real = Roll.hold
     monkeypatch.setattr(Roll, "hold", hold)

@@ -23,6 +23,14 @@ if TYPE_CHECKING:
     from rollbook.client import Hold
 
 Limit = Annotated[float, Option(metavar="SECONDS", help="When the roll is refused, unless it has committed.")]
+HoldLimit = Annotated[
+    float | None,
+    Option(metavar="SECONDS", help="How long a hold may keep a reply: 28 by default, and at most 900."),
+]
+When = Annotated[
+    Literal["now", "in_call"],
+    Option(help="Hold a rollout at once, or only while its agent waits for the model and so runs no tool."),
+]
 OnDoubt = Annotated[
     Literal["refuse", "cancel", "keep"],
     Option(help="If a lost worker left a call in doubt: refuse, cancel its rollout, or keep it unconfirmed."),
@@ -46,6 +54,16 @@ def roll(
     at_once: Annotated[int, Option(min=1, help="The most snapshots that run together.")] = 64,
     over: Annotated[float, Option(min=0, metavar="SECONDS", help="Spread the snapshots over this long.")] = 0,
     limit: Limit = 600,
+    hold_limit: HoldLimit = None,
+    when: When = "now",
+    wait: Annotated[
+        float | None,
+        Option(
+            min=0,
+            metavar="SECONDS",
+            help="With in_call, go without one that makes no call in this long (120).",
+        ),
+    ] = None,
     on_doubt: OnDoubt = "refuse",
     wait_saved: WaitSaved = False,
     as_json: Json = False,
@@ -58,6 +76,8 @@ def roll(
     Example:
       rollbook checkpoint roll step-121 --dir run --first ./save-trainer --snapshot './snapshot-sandbox "$1"'
     """
+    if wait is not None and when == "now":
+        raise typer.BadParameter("It goes only with --when in_call.", param_hint="--wait")
 
     def take(rollout: str) -> str | None:
         lines = _output(snapshot, rollout).strip().splitlines()
@@ -65,14 +85,16 @@ def roll(
 
     with (
         target.connect(as_json) as book,
-        book.rolling(name, limit_s=limit, on_doubt=on_doubt, wait_saved=wait_saved) as rolling,
+        book.rolling(
+            name, limit_s=limit, hold_limit_s=hold_limit, on_doubt=on_doubt, wait_saved=wait_saved
+        ) as rolling,
     ):
         if first:
             try:
                 rolling.metadata = metadata_in(_output(first).strip() or "{}", "--first")
             except ChildProcessError as error:
                 fail(f"{error}, so the roll was aborted.", Exit.FAILED)
-        rolling.each(take, at_once=at_once, over_s=over)
+        rolling.each(take, at_once=at_once, over_s=over, when=when, wait_s=wait)
         if rolling.without and not rolling.snapshots:
             fail("No snapshot succeeded, so the roll was aborted.", Exit.FAILED)
     print_checkpoint(rolling.committed, as_json)
@@ -89,7 +111,9 @@ def _output(command: str, *arguments: str) -> str:
 
 
 @with_target(STEP_TIMEOUT_S)
-def open_roll(target: Target, name: Name, limit: Limit = 600, as_json: Json = False) -> None:
+def open_roll(
+    target: Target, name: Name, limit: Limit = 600, hold_limit: HoldLimit = None, as_json: Json = False
+) -> None:
     """Begin a rolling checkpoint. Then save the trainer, cut each rollout with hold and release, and commit.
 
     \b
@@ -97,7 +121,7 @@ def open_roll(target: Target, name: Name, limit: Limit = 600, as_json: Json = Fa
       rollbook checkpoint open step-121 --dir run
     """
     with target.connect(as_json) as book:
-        print_checkpoint(book.open(name, limit_s=limit), as_json)
+        print_checkpoint(book.open(name, limit_s=limit, hold_limit_s=hold_limit), as_json)
 
 
 @with_target(STEP_TIMEOUT_S)
@@ -122,6 +146,11 @@ def hold(
     name: Name,
     rollout: Annotated[str, Argument(metavar="ROLLOUT", help="The rollout.")],
     epoch: Epoch = None,
+    when: When = "now",
+    wait: Annotated[
+        float | None,
+        Option(min=0, max=20, metavar="SECONDS", help="With in_call, wait this long for a call (5)."),
+    ] = None,
     on_doubt: OnDoubt = "refuse",
     as_json: Json = False,
 ) -> None:
@@ -134,7 +163,7 @@ def hold(
       rollbook checkpoint hold step-121 task-7 --dir run
     """
     with target.connect(as_json) as book:
-        (answer,) = book.hold(name, [rollout], epoch=epoch, on_doubt=on_doubt)
+        (answer,) = book.hold(name, [rollout], epoch=epoch, on_doubt=on_doubt, when=when, wait_s=wait)
     _conclude(answer, str(answer.token), as_json, wanted=answer.state == "held")
 
 
@@ -165,6 +194,7 @@ def release(
 
 _WHY = {
     "sending": "is being sent a reply that it has not taken. Try again",
+    "working": "is not waiting for the model, and may be running a tool. Try again",
     "in_doubt": "has a call that a lost worker left in doubt. Try again, or give --on-doubt",
     "outside": "had made no call when the roll opened, and needs no snapshot",
     "ended": "has ended, and needs no snapshot",

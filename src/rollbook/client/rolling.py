@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager, suppress
 from copy import copy
 from dataclasses import dataclass
 from numbers import Integral
-from typing import TYPE_CHECKING, Any, Self, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, cast, get_args
 from uuid import UUID
 
 from rollbook.client import cancellation
@@ -32,7 +32,12 @@ TRIES = 3
 UNSETTLED_S = 30.0
 """How long a rollout may go on answering `sending` or `in_doubt`. Its agent's next request settles either."""
 RETRY_S = 0.5
+WAIT_S = 120.0
+"""How long `each` waits for an agent to finish its tool, by default."""
+LONGEST_ASK_S = 20.0
+"""The most of that which one request may wait."""
 FAILURES_LOGGED = 20
+When = Literal["now", "in_call"]
 Snapshot = Callable[[str], Any]
 """Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
 
@@ -49,6 +54,24 @@ class _Try:
     """It is in `without` until a later `each` learns what its release did."""
 
 
+@dataclass(frozen=True)
+class _Moment:
+    """When `each` holds a rollout."""
+
+    when: Callable[[str], When]
+    wait_s: float
+
+    @classmethod
+    def checked(cls, when: When | Callable[[str], When], wait_s: float | None) -> Self:
+        if not callable(when) and when not in get_args(When):
+            raise ValueError(f'when must be "now" or "in_call", not {when!r}.')
+        if wait_s is not None and (when == "now" or not wait_s >= 0):
+            raise ValueError(
+                f'wait_s must be 0 or more and goes only with when="in_call", not {wait_s} with {when!r}.'
+            )
+        return cls(when if callable(when) else lambda _: when, WAIT_S if wait_s is None else wait_s)
+
+
 class Roll(Attempt):
     """It commits if the block ends well, and aborts if it raises."""
 
@@ -59,6 +82,7 @@ class Roll(Attempt):
         *,
         metadata: Any = None,
         limit_s: float = ROLL_LIMIT_S,
+        hold_limit_s: float | None = None,
         on_doubt: "OnDoubt" = "refuse",
         wait_saved: bool = False,
         opened: Checkpoint | None = None,
@@ -67,7 +91,7 @@ class Roll(Attempt):
             book,
             name,
             {} if metadata is None else metadata,
-            {"limit_s": math.inf if opened else limit_s},
+            {"limit_s": math.inf if opened else limit_s, "hold_limit_s": hold_limit_s},
             wait_saved=wait_saved,
         )
         self._on_doubt: OnDoubt = on_doubt
@@ -108,11 +132,16 @@ class Roll(Attempt):
         at_once: int = 64,
         over_s: float = 0,
         only: Callable[[str], bool] | None = None,
+        when: When | Callable[[str], When] = "now",
+        wait_s: float | None = None,
     ) -> None:
         """Hold, snapshot and release every uncut rollout that is not in `without`, or `only` some of them.
 
         A plain function runs in a thread. It must leave the sandbox running, even if it raises. `over_s`
         spreads the snapshots over that long, where they would otherwise begin as soon as there is room.
+
+        With `when="in_call"`, each is taken while its agent waits for the model, and so runs no tool. One
+        that does not call within `wait_s`, 120 by default, goes in `without`. A function may choose `when`.
         """
         if not callable(snapshot):
             raise TypeError(f"Give a function that takes a rollout's id, not {snapshot!r}.")
@@ -120,6 +149,7 @@ class Roll(Attempt):
             raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
         if over_s >= self._options["limit_s"]:
             raise ValueError(f"Snapshots over {over_s:g} s would outlast the roll. Give it a longer limit_s.")
+        moment = _Moment.checked(when, wait_s)
         await self._settle([rollout for rollout, each in self._tries.items() if each.given_up])
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
         rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
@@ -134,7 +164,7 @@ class Roll(Attempt):
                 for number, rollout in enumerate(rollouts):
                     await asyncio.sleep(began + over_s * number / len(rollouts) - time.monotonic())
                     await room.acquire()
-                    tasks.create_task(roll._cut(rollout, take, room))
+                    tasks.create_task(roll._cut(rollout, take, moment, room))
         except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
         finally:
@@ -146,9 +176,13 @@ class Roll(Attempt):
         """The live rollouts that still need a snapshot."""
         return [each.rollout for each in await self._book.uncut(self.name, epoch=self.opened.epoch)]
 
-    async def hold(self, rollouts: Iterable[str]) -> list[Hold]:
+    async def hold(
+        self, rollouts: Iterable[str], *, when: When = "now", wait_s: float | None = None
+    ) -> list[Hold]:
         """Keep replies from these rollouts. Snapshot those that are `held`, and release them."""
-        return await self._book.hold(self.name, rollouts, epoch=self.opened.epoch, on_doubt=self._on_doubt)
+        return await self._book.hold(
+            self.name, rollouts, epoch=self.opened.epoch, on_doubt=self._on_doubt, when=when, wait_s=wait_s
+        )
 
     async def release(self, holds: Iterable[Hold], *, ok: bool = True) -> list[Hold]:
         """Send their held replies. Without `ok` the snapshots failed, and the rollouts stay uncut."""
@@ -162,11 +196,11 @@ class Roll(Attempt):
             yield busy
 
     async def _cut(
-        self, rollout: str, take: Callable[[str], Awaitable[Any]], room: asyncio.Semaphore
+        self, rollout: str, take: Callable[[str], Awaitable[Any]], moment: _Moment, room: asyncio.Semaphore
     ) -> None:
         """It has a request to itself, since in a batch it would stay held while the slowest one settled."""
         try:
-            failure = await self._try_thrice(rollout, take)
+            failure = await self._try_thrice(rollout, take, moment)
         finally:
             room.release()
         if failure:
@@ -227,24 +261,38 @@ class Roll(Attempt):
                 with suppress(ValueError):
                     self.without.remove(rollout)
 
-    async def _try_thrice(self, rollout: str, take: Callable[[str], Awaitable[Any]]) -> str | None:
+    async def _try_thrice(
+        self, rollout: str, take: Callable[[str], Awaitable[Any]], moment: _Moment
+    ) -> str | None:
         """Returns why it has no snapshot, if it needs one."""
-        tries, unsettled_since = 0, None
-        while True:
-            self._tries[rollout] = _Try()
-            (hold,) = await self.hold([rollout])
-            self._note(hold)
-            if hold.state in ("sending", "in_doubt"):
-                unsettled_since = unsettled_since or time.monotonic()
-                if time.monotonic() - unsettled_since > UNSETTLED_S:
-                    return f"it could not be held for {UNSETTLED_S:g} s ({hold.state})"
-            elif hold.state != "held" or not (failure := await self._snapshot(hold, take)):
+        tries = 0
+        while isinstance(hold := await self._hold_when(rollout, moment), Hold):
+            if hold.state != "held" or not (failure := await self._snapshot(hold, take)):
                 return None
-            elif (tries := tries + 1) == TRIES:
+            if (tries := tries + 1) == TRIES:
                 return f"{TRIES} snapshots failed, and the last {failure}"
-            else:
-                unsettled_since = None
             await asyncio.sleep(RETRY_S)
+        return hold
+
+    async def _hold_when(self, rollout: str, moment: _Moment) -> Hold | str:
+        """Asks until it is held or needs no hold. Otherwise it returns why it gave up."""
+        began = time.monotonic()
+        while True:
+            when, left_s = moment.when(rollout), max(0, began + moment.wait_s - time.monotonic())
+            self._tries[rollout] = _Try()
+            wait_s = min(left_s, LONGEST_ASK_S) if when == "in_call" else None
+            (hold,) = await self.hold([rollout], when=when, wait_s=wait_s)
+            self._note(hold)
+            if hold.state == "working":
+                if left_s <= LONGEST_ASK_S:
+                    return f"its agent did not call the model within {moment.wait_s:g} s"
+            elif hold.state in ("sending", "in_doubt"):
+                patience_s = max(UNSETTLED_S, moment.wait_s if when == "in_call" else 0)
+                if time.monotonic() - began > patience_s:
+                    return f"it could not be held for {patience_s:g} s ({hold.state})"
+                await asyncio.sleep(RETRY_S)
+            else:
+                return hold
 
     async def _snapshot(self, hold: Hold, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns how the try failed, if it did."""
@@ -259,7 +307,9 @@ class Roll(Attempt):
         self._note(released)
         if released.state == "ended":
             return None
-        return failure or ("took so long that its hold lapsed" if released.state == "lapsed" else None)
+        return failure or (
+            "took so long that its hold lapsed (see hold_limit_s)" if released.state == "lapsed" else None
+        )
 
 
 def _as_id(taken: Any) -> str | None:

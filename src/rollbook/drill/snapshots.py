@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from msgspec import Struct
 
 from rollbook.client import AsyncRollbook, Checkpoint, Hold, Roll
+from rollbook.client.rolling import When
 from rollbook.drill import record
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import Fleet
@@ -80,10 +81,12 @@ class RecordedRoll(Roll):
     def taken(self) -> Taken:
         return Taken(self.snapshots, self.without)
 
-    async def hold(self, rollouts: Iterable[str]) -> list[Hold]:
+    async def hold(
+        self, rollouts: Iterable[str], *, when: When = "now", wait_s: float | None = None
+    ) -> list[Hold]:
         (rollout,) = rollouts
         self._held[rollout] = noted = record.Hold(self.name, rollout, began=time.time())
-        (hold,) = await super().hold([rollout])
+        (hold,) = await super().hold([rollout], when=when, wait_s=wait_s)
         noted.answered, noted.state = time.time(), hold.state
         if hold.state != "held":
             self._writer.write(self._held.pop(rollout))

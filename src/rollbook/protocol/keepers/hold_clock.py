@@ -48,7 +48,7 @@ class Kept:
         for rollout in changed & roll.holds.keys():
             span = self._current(roll, rollout)
             if waiting := _waiting(book, rollout):
-                span = span or _Span(roll.holds[rollout].token, now(), set() if self.late else None)
+                span = span or _Span(roll.holds[rollout].first_token, now(), set() if self.late else None)
                 span.until, self._spans[rollout] = math.inf, span
                 if self.late and span.witnesses is not None:
                     span.witnesses |= waiting
@@ -57,7 +57,7 @@ class Kept:
 
     def _current(self, roll: Roll, rollout: str) -> _Span | None:
         span, hold = self._spans.get(rollout), roll.holds.get(rollout)
-        return span if span and hold and span.token == hold.token and now() < span.until else None
+        return span if span and hold and span.token == hold.first_token and now() < span.until else None
 
     def since(self, roll: Roll, rollout: str) -> float:
         return span.since if (span := self._current(roll, rollout)) else now()

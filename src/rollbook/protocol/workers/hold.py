@@ -1,6 +1,7 @@
 """A reply's wait while a rolling checkpoint holds its rollout. Only the shard knows which are held."""
 
 import asyncio
+import math
 from collections.abc import Callable, Iterator, Sized
 from contextlib import contextmanager, suppress
 
@@ -25,7 +26,10 @@ class Hold:
         self._attempt = attempt
         self._woken = False
         self._wakes = Signal()
-        self._lapses_at = self._next_look = self._sooner_s = 0.0
+        self._kept_from = self._next_look = self._sooner_s = 0.0
+        self._limit_s = timing.HOLD_LAPSE
+        self._patience_s = timing.HELD_REPLY
+        """How long the reply may wait in all, be it for holds or for a ledger that does not answer."""
         self._crowd: Sized = ()
         self._token: int | None = None
         self._since = 0.0
@@ -41,13 +45,15 @@ class Hold:
         if not isinstance(answer, commands.Withheld):
             return False
         self.note(answer)
-        self._lapses_at = min(self._lapses_at, now() + timing.HOLD_LAPSE - answer.kept_s)
+        self._kept_from = min(self._kept_from, now() - answer.kept_s)
         return True
 
     def note(self, answer: commands.Withheld) -> None:
         """Only a hold's first answer counts, so that errors of clocks do not add up between the two."""
         if answer.token != self._token:
             self._token, self._since = answer.token, now() - answer.kept_s
+        self._limit_s = answer.limit_s or timing.HOLD_LAPSE
+        self._patience_s = max(self._patience_s, self._limit_s + timing.LETTING_GO)
 
     def _waited(self, left_s: float) -> commands.Waited | None:
         return None if self._token is None else commands.Waited(self._token, now() - self._since, left_s)
@@ -76,10 +82,18 @@ class Hold:
     @contextmanager
     def keeping(self, gate: Gate, ready_at: float, give_up: Callable[[ApiError], None]) -> Iterator[None]:
         """Goes around the whole wait, which may last through several holds."""
-        self._lapses_at, self._crowd = ready_at + timing.HOLD_LAPSE, gate.withheld
-        message = "The ledger did not let this reply go within 30 s. Try again."
-        error = ApiError(503, "ledger_unavailable", message)
-        timer = asyncio.get_running_loop().call_at(ready_at + timing.HELD_REPLY, give_up, error)
+        self._kept_from, self._crowd, loop = ready_at, gate.withheld, asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def expire(after_s: float) -> None:
+            nonlocal timer
+            if after_s < self._patience_s:
+                timer = loop.call_at(ready_at + self._patience_s, expire, self._patience_s)
+            else:
+                message = f"The ledger did not let this reply go within {math.ceil(after_s)} s. Try again."
+                give_up(ApiError(503, "ledger_unavailable", message))
+
+        timer = loop.call_at(ready_at + self._patience_s, expire, self._patience_s)
         gate.withheld.add(self._attempt)
         try:
             yield
@@ -97,9 +111,9 @@ class Hold:
 
     def _allow_for_crowd(self) -> None:
         """It is not taken back as the crowd thins, since those that have gone are still being sent."""
-        lacking_s = _EACH_S * len(self._crowd) - (timing.HELD_REPLY - timing.HOLD_LAPSE)
-        self._sooner_s = max(self._sooner_s, min(lacking_s, timing.HOLD_LAPSE / 2))
+        lacking_s = _EACH_S * len(self._crowd) - (self._patience_s - self._limit_s)
+        self._sooner_s = max(self._sooner_s, min(lacking_s, self._limit_s / 2))
 
     @property
     def _left_s(self) -> float:
-        return self._lapses_at - self._sooner_s - now()
+        return self._kept_from + self._limit_s - self._sooner_s - now()

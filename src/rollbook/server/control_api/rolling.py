@@ -19,14 +19,22 @@ async def begin(request: Request) -> Checkpoint:
     roller = await request.roller(body.timeline)
     versions = await lookout.weight_versions() if (lookout := request.worker.lookout) else ()
     archived = await has_name(request.config.archive, request.checkpoint)
-    return await roller.open(request.checkpoint, body.limit_s, body.request_id, versions, archived=archived)
+    return await roller.open(
+        request.checkpoint,
+        body.limit_s,
+        body.request_id,
+        versions,
+        archived=archived,
+        hold_limit_s=body.hold_limit_s,
+    )
 
 
 async def hold(request: Request) -> dict[str, Any]:
     body = await request.body(forms.Hold)
     roller = await request.roller(body.timeline)
     rollouts = [checked_name("rollout", name) for name in body.rollouts]
-    return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, body.on_doubt))
+    how = body.on_doubt, body.wait_s, lambda: request.http.transport is None
+    return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, *how))
 
 
 async def release(request: Request) -> dict[str, Any]:

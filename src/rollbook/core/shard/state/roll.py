@@ -31,6 +31,14 @@ class Hold(Struct, array_like=True, gc=False):
     """The unconfirmed calls that were asked for again."""
     asked: list[tuple[str, int]] = []
     """The requests that have come, as in `ProofPostponed`."""
+    stage: facts.HoldStage = "now"
+    took_over: int | None = None
+    """The `first_token` of the hold whose place it took."""
+
+    @property
+    def first_token(self) -> int:
+        """It names the unbroken wait, by which a kept reply is timed."""
+        return self.token if self.took_over is None else self.took_over
 
 
 class Roll(Struct, array_like=True):
@@ -60,13 +68,13 @@ class Roll(Struct, array_like=True):
     def apply(self, fact: facts.RollFact, position: int) -> None:
         match fact:
             case facts.Held():
-                self.holds[fact.rollout] = Hold(position, fact.attempts)
+                first = earlier.first_token if (earlier := self.holds.get(fact.rollout)) else None
+                self.holds[fact.rollout] = Hold(position, fact.attempts, stage=fact.stage, took_over=first)
             case facts.Joined():
                 hold = self.holds[fact.rollout]
                 hold.attempts = [*hold.attempts, fact.attempt]
             case facts.Lapsed():
-                del self.holds[fact.rollout]
-                self.lapses += 1
+                self.lapses += self.holds.pop(fact.rollout).stage != "working"
             case facts.RolloutCut():
                 self.cuts[fact.rollout] = self.holds.pop(fact.rollout).token
                 self.uncut.discard(fact.number)
