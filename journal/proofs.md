@@ -74,3 +74,20 @@ nine faults that were planted in the rule. Entries under `bugs/` may name tests 
   But an equal key is proof, and now comes first. No sample changed.
 - **An acked reply was trained on after its agent had started afresh.** The simulated trainer had made its own word false. We thought of counting an earlier life's acks only with `one_agent` or a chain into that life.
   That masks the main line of every restored loop whose steps are fresh prompts, which looks the same. So it is an assumption, and the simulated trainer now starts no fresh agent after an ack, as it already chose no older disk.
+
+## Two findings of a record under faults
+
+**An ending erased a reply that its agent had used.** An agent that edits its replies got one as the power failed. The checkpoint kept it as unconfirmed, nothing proved it, and
+`finish` discarded it. That was a guess: an ending says nothing of what its agent had. Without a restore the call stayed readable, but the next archive lacked it too.
+
+| Option | Verdict |
+| --- | --- |
+| List it as `abandoned` at the ending | It would still be missing from the next checkpoint, and so from archives |
+| Go on counting and listing it in every checkpoint | The count would grow for good, with nothing for the trainer to settle. A checkpoint taken during a load could not know it, since ended rollouts come last |
+| Keep the flag on the call, and count it only while its rollout lives | Chosen. No stored field changes, and three special cases for ended rollouts go |
+
+**Two links of 8,346 were `unresolved`.** The record was not kept, so the cause is inferred. A core test gives that link: a restored agent's tool prints something else, beside an unconfirmed call from the same parent.
+An agent that has that reply and prunes the turn before it can send the same ids, so the link is right. The checker looked for such a sibling only among listed calls.
+
+**`"latest"` after a late request stays an assumption.** It could be refused unless the last request shows a reply that was delivered after every unproven call arrived.
+But any side call or sub-agent just before an agent's last turn would then cost it that turn, which is the one that earned the reward.

@@ -86,6 +86,21 @@ def test_an_agent_that_had_an_unconfirmed_reply_goes_on_after_a_restore(scene, o
     assert samples(agent) == ({call: "quoted", child: "acked"}, {})
 
 
+def test_an_ended_rollout_keeps_an_unconfirmed_reply_through_an_archive(scene, own_scene, tmp_path):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    call = agent.cut_off()
+    before = scene.cluster.get(f"/v1/calls/{call}?include=messages").ok()
+    scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish", last_call=None).ok()
+    checkpoint.take()
+    scene.cluster.post(f"{checkpoint.path}/save", to=str(tmp_path / "archive")).ok()
+    agent.cluster = checkpoint.cluster = own_scene.cluster
+    checkpoint.cluster.post(f"{checkpoint.path}/load", **{"from": str(tmp_path / "archive")}).ok()
+    checkpoint.restore().ok()
+    after = agent.cluster.get(f"/v1/calls/{call}?include=messages").ok()
+    assert (after["fate"], after["reply"]) == ("unconfirmed", before["reply"])
+    assert (call in unconfirmed(checkpoint), agent.rows(), bool(after["reply"])) == (False, {}, True)
+
+
 def test_a_lost_workers_doubt_can_be_kept(own_scene):
     agent, checkpoint = own_scene.agent(), own_scene.checkpoint()
     _, call = agent.in_doubt()

@@ -32,7 +32,7 @@ def test_a_reply_that_may_have_arrived_waits_through_restores_for_evidence(run, 
 
 
 @pytest.mark.parametrize("word", ["repeat", "abandon", "cancelled", "finished"])
-def test_an_unconfirmed_call_is_discarded_for_good(run, word):
+def test_an_unconfirmed_call_is_no_row_for_good(run, word):
     run.call("x", "q", outcome=UNKNOWN)
     run.round_trip()
     before = run.seal()
@@ -44,6 +44,56 @@ def test_an_unconfirmed_call_is_discarded_for_good(run, word):
     assert run.arrive("z", after="x").status == 410
     assert (run.unconfirmed(before), run.unconfirmed(run.seal())) == (["x"], [])
     assert "x" not in run.fates()
+
+
+def stored(run, id):
+    return [
+        (row.fate, row.stored is not None) for row in run.ask(commands.ReadCalls(None, [("r", id)])).items
+    ]
+
+
+@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+@pytest.mark.parametrize("ending", ["finished", "cancelled"])
+@pytest.mark.parametrize("when", ["in the send", "after the send", "after a restore"])
+def test_an_ending_erases_no_reply_that_its_agent_may_have(run, outcome, ending, when):
+    run.call("a")
+    run.arrive("x", after="a")
+    run.record("x", Stamp(1))
+    if when != "in the send":
+        run.settle("x", outcome)
+    if when == "after a restore":
+        run.round_trip()
+    run.declare(ending=ending, ack="a")
+    run.settle("x", outcome)
+    assert stored(run, "x") == [("unconfirmed" if when == "after a restore" else "abandoned", True)]
+    for _ in range(3):
+        scope = run.seal()
+        assert (run.unconfirmed(scope), [row.id for row in run.rows(scope)]) == ([], ["a"])
+        run.restore(scope)
+        assert (stored(run, "x"), run.fates()) == ([("unconfirmed", True)], {"a": "delivered"})
+        assert (run.trained(), run.ask(commands.ListDoubts()).unconfirmed) == ({"a"}, 0)
+
+
+def test_a_restore_that_cancels_a_rollout_erases_no_reply_that_its_agent_may_have(run):
+    run.call("x", outcome=UNKNOWN)
+    run.ask(commands.Exclude(epoch=1, rollouts=["r"]))
+    for counted in ["x"], [], []:
+        scope = run.seal()
+        assert run.ask(commands.FindCut(scope)).unconfirmed == len(counted)
+        run.restore(scope)
+        assert (stored(run, "x"), run.fates()) == ([("unconfirmed", True)], {})
+
+
+@pytest.mark.parametrize("word", [{"ack": "x"}, {"abandon": True}])
+def test_a_word_after_an_ending_leaves_the_counts_of_unconfirmed_calls_alone(run, word):
+    run.call("x", outcome=UNKNOWN)
+    run.declare(ending="finished")
+    run.seal()
+    run.declare(**word)
+    scope = run.seal()
+    assert (run.ask(commands.ListDoubts()).unconfirmed, run.unconfirmed(scope)) == (0, [])
+    run.restore(scope)
+    assert stored(run, "x") == ([("delivered", True)] if "ack" in word else [])
 
 
 @pytest.mark.parametrize("outcome", [CUT, UNKNOWN])

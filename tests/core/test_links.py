@@ -46,14 +46,14 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     return serve(run, id, request.fingerprint, request.mark(made), basis, outcome)
 
 
-def tokens(run, id, prompt, reply, key=None, parent=None):
+def tokens(run, id, prompt, reply, key=None, parent=None, outcome=TAKEN):
     made = Generation({"choices": [{}]}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
     if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
         known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
     request.link(known, parent)
     basis = rows.pack(b"{}", b"{}", made, None)[0]
-    return serve(run, id, request.fingerprint, request.mark(made), basis, TAKEN, key, parent)
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, key, parent)
 
 
 def said(run, kind, id, turns, reply):
@@ -298,6 +298,28 @@ def test_ids_past_a_reply_that_others_went_on_from_are_verified_only_if_they_nam
     for n in range(2, 50):
         tokens(run, f"sample {n}", [*FIRST, 1, 2, 50], [100 + n, 2])
     assert tokens(run, "next", [*FIRST, 1, 2, *rest], [1], parent=named).id == named
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"a", "next"}
+
+
+@pytest.mark.parametrize(
+    "had", ["x", pytest.param("a", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))]
+)
+def test_ids_beside_an_unconfirmed_call_are_verified_just_if_their_agent_lacks_it(run, had):
+    """Its agent pruned a result and kept the reply 51, or never got that and its tool now prints 0, 51."""
+    tokens(run, "a", FIRST, [1, 2])
+    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=CUT)
+    run.round_trip()
+    link = tokens(run, "next", [*FIRST, 1, 2, 0, 51, 52], [7])
+    assert link.link == ("unresolved" if had == "x" else "verified")
+
+
+@pytest.mark.parametrize("named", [None, "a"])
+def test_ids_beside_an_unconfirmed_call_prove_their_start_and_are_verified_if_they_name_it(run, named):
+    tokens(run, "a", FIRST, [1, 2])
+    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=CUT)
+    run.round_trip()
+    assert tokens(run, "next", [*FIRST, 1, 2, 60], [7], parent=named).id == named
     run.declare(ending="finished", ack="next")
     assert run.trained() == {"a", "next"}
 

@@ -289,12 +289,18 @@ def test_latest_is_refused_if_the_last_to_arrive_may_have_been_given_up_earlier(
     assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like two calls in their order.")
-def test_latest_is_not_a_late_request_that_continues_no_call(run):
-    run.call("read")
-    run.call("held up")
+LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both runs send the same.")
+
+
+@pytest.mark.parametrize("read", ["second", pytest.param("first", marks=LOOKS_THE_SAME)])
+@pytest.mark.parametrize("after", [None, "a"])
+def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after):
+    """The agent made them in turn. Or it gave up the one that came second, and then made the other."""
+    run.call("a")
+    run.call("first")
+    run.call("second", after=after)
     run.declare(ending="finished", latest=True)
-    assert "held up" not in run.trained()
+    assert run.trained() - {"a"} == {read}
 
 
 def test_one_unknown_call_in_used_changes_nothing(run):
@@ -344,6 +350,25 @@ def test_no_unproven_reply_is_trained_on_in_a_rollout_that_went_back(run, way, h
     for _ in range(2):
         assert at_the_users_risk(run) == set()
         run.round_trip()
+
+
+@pytest.mark.parametrize("sender", ["the new agent", pytest.param("an old agent", marks=LOOKS_THE_SAME)])
+def test_no_old_agents_reply_is_risked_in_a_rollout_that_is_first_heard_of_after_a_restore(run, sender):
+    run.round_trip()
+    run.call("stray")
+    run.call("a")
+    run.declare(ending="finished", ack="a")
+    assert run.trained() == {"a"}
+    assert at_the_users_risk(run) == ({"stray"} if sender == "the new agent" else set())
+
+
+@pytest.mark.parametrize("names", [{"timeline": 2}, {"sender": Sender(2, 1, "new")}])
+def test_a_key_or_a_url_that_names_the_timeline_keeps_an_old_agents_reply_from_being_risked(run, names):
+    run.round_trip()
+    run.call("stray")
+    run.call("a", **names)
+    run.declare(ending="finished", ack="a")
+    assert (run.trained(), at_the_users_risk(run)) == ({"a"}, set())
 
 
 @pytest.mark.parametrize("acked", ["before", "in the ending"])

@@ -72,6 +72,15 @@ class History:
         )
         return (timeline, call) not in self.delivered and any(lost)
 
+    def kept_apart(self, t, call):
+        """A checkpoint named it as unconfirmed, and the timeline still gives its reply as that."""
+        found = t["unlisted"].get(call) or {}
+        return (
+            found.get("fate") == "unconfirmed"
+            and (found["reply"] or {}).get("content") == self.got[call][0]["reply"]["text"]
+            and any(line["id"] == call for c in self.named.values() for line in c["unconfirmed"])
+        )
+
     def made(self, row):
         return self.generations.get(row["reply"]["content"], {})
 
@@ -163,7 +172,8 @@ def durable(h):
                 yield row and row["reply"] and row["reply"]["content"] == a["reply"]["text"], (a, brief(row))
         for e in (e for e in h.rewarded if e["timeline"] == t["number"] and e["ended"] < t["read_at"]):
             yield unordered(samples[e["rollout"]]) == unordered(e["samples"]), (life_of(e), "other samples")
-            yield rows.keys() >= set(e["memory"]["used"]), (life_of(e), "lacks a reply that it used")
+            lost = [call for call in e["memory"]["used"] if call not in rows and not h.kept_apart(t, call)]
+            yield not lost, (life_of(e), "lacks a reply that it used", lost)
 
 
 @forgery

@@ -254,13 +254,16 @@ def replayed(h):
 
 
 def is_fork(h, timeline, request):
-    """Another prompt had gone on from its parent, in a call that was not merely owed."""
+    """Another prompt had gone on from its parent, in an unconfirmed call or a row not merely owed."""
     owed = {call for call, r in h.inherited(timeline).items() if r["kind"] == "held"}
+    source = h.numbered[timeline]["from"]
+    unlisted = h.named[source]["unconfirmed"] if source else ()
+    unconfirmed = {call: rows[call] for rows in h.rows.values() for call in unlisted if call in rows}
     return any(
         other["parent"]["id"] == request["parent"]
         and any(piece["tag"] != request["tag"] for piece in h.parts(other))
         and (call not in owed or (timeline, call) in h.got)
-        for call, other in h.rows[timeline].items()
+        for call, other in (unconfirmed | h.rows[timeline]).items()
     )
 
 

@@ -234,6 +234,10 @@ class Lives(Run):
         note, began = self.record["timelines"][-1], time.time()
         note |= {"read_at": began, "samples": self.cluster.rows("samples")}
         note["rows"] = self.cluster.rows("calls?include=reply")
+        endings = (e for e in list(self.record["endings"]) if e["timeline"] == note["number"])
+        used = {call for e in endings if e["status"] == 200 for call in e["memory"]["used"]}
+        unlisted = used - {row["id"] for row in note["rows"]}
+        note["unlisted"] = {id: self.cluster.get(f"calls/{id}?include=messages").json for id in unlisted}
 
     def resume(self, preempted=False):
         draw, cluster, (source, snapshots) = self.random, self.cluster, self.usable[-1]

@@ -2,6 +2,9 @@
 
 import asyncio
 from functools import partial
+from types import SimpleNamespace
+
+import pytest
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.fates import Ruling
@@ -59,7 +62,7 @@ async def a_rollout_is_abandoned_while_its_reply_is_held(stage):
 def test_a_reply_that_outlasts_the_trainers_word_in_a_hold_is_noticed():
     run = partial(perform, a_rollout_is_abandoned_while_its_reply_is_held, 1, pause_limit_s=28)
     assert run() is None
-    spared = Plant(Ruling.abandon, "self.evict(", "self.book.is_held(call.rollout) or self.evict(")
+    spared = Plant(Ruling._call_off, "self.evict(", "self.book.is_held(call.rollout) or self.evict(")
     assert run(spared).check == "abandoned"
 
 
@@ -183,3 +186,17 @@ def test_a_calm_cluster_is_not_sure_of_an_unanswered_request_to_the_one_before_i
     own, inherited = (Evidence(History([exchange], founded_at=at), 0, calm=True) for at in (0, 5))
     assert own.surely_arrived(exchange, Moment(1, 2, 3, 4))
     assert not inherited.surely_arrived(exchange, Moment(1, 2, 3, 4))
+
+
+@pytest.mark.parametrize(
+    ("replayed_at", "refusal", "excused"), [(1, None, True), (3, None, False), (1, "agent_replaced", False)]
+)
+def test_an_old_agents_quote_confirms_an_owed_reply_only_once_its_replay_has_begun(
+    replayed_at, refusal, excused
+):
+    replay = Exchange(1, Prompt("r", b"", None), 2, False, "w", 0, call="owed", admitted_at=replayed_at)
+    replay.written_at, replay.seen = 4, "cut"
+    quote = Exchange(2, Prompt("r", b"next", None, parent="owed"), 2, False, "w", 0, stale=True)
+    quote.arrived_at, quote.admitted_at, quote.refusal = 2, NEVER if refusal else 2, refusal
+    evidence = Evidence(History([replay, quote]), 0, calm=True)
+    assert evidence.old_agent_may_confirm(2, SimpleNamespace(id="owed", rollout="r"), NEVER) == excused

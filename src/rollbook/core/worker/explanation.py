@@ -129,7 +129,10 @@ def summary(call: Seen) -> str:
             f"Checkpoints {effect} until it is acked, abandoned, quoted or replayed."
         )
     if call.state is UNCONFIRMED:
-        return "It was unconfirmed in the restored checkpoint, and is in no list until it is quoted or acked."
+        return (
+            "Its client may have the reply. It was unconfirmed in the restored checkpoint, and is in no list "
+            "unless it is quoted or acked before its rollout ends."
+        )
     if call.state is DISCARDED:
         return f"It was unconfirmed in the restored checkpoint, and then {_because(call.cause)}."
     if call.state is OWED:
@@ -175,7 +178,8 @@ def _told(sighting: Sighting) -> Told:
     if event is None:
         text = "Got the same request again, and took it on as a replay."
     elif cause in _REQUESTS:
-        text = _REQUESTS[cause] + {PROVEN: "", DENIED: " That settled it as not received."}.get(
+        denial = "" if cause in ("finished", "cancelled") else " That settled it as not received."
+        text = _REQUESTS[cause] + {PROVEN: "", DENIED: denial}.get(
             event, " Nothing was sent for that one." if cause == "retried" else " Nothing had been sent."
         )
     elif event is TAKEN:
@@ -213,7 +217,7 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         return "delivered", f"its reply was delivered before {words.close}."
     if call and is_set(call.unconfirmed, epoch):
         why = "sending had begun, and nobody knew whether its client had the reply."
-        return "unconfirmed", f"{why} The checkpoint names it as unconfirmed, apart from its rows."
+        return "unconfirmed", f"{why} The checkpoint keeps it as unconfirmed, apart from its rows."
     if checkpoint.loaded_from:
         return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."
     if anywhere.arrived_in > epoch:

@@ -23,8 +23,6 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
 def note_unconfirmed(entry: Entry, call: Call, epoch: int) -> None:
     if not is_set(call.unconfirmed, None):
         entry.add(facts.Unconfirmed(call.rollout, call.id, _unsealed(entry, call, epoch), on=True))
-        if ended := entry.book.branch(call.rollout).ended:
-            note_known(entry, call, ended.epoch)
 
 
 def note_known(entry: Entry, call: Call, epoch: int) -> None:

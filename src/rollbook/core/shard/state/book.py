@@ -278,9 +278,12 @@ class Book(Lookup):
         rollout.touched, rollout.buried = position, 0
         return rollout
 
-    def _end(self, branch: Branch, ended: facts.Ended) -> None:
+    def _end(self, timeline: Timeline, number: int, branch: Branch, ended: facts.Ended) -> None:
         self.summary.endings += 1
         branch.ended, branch.place = ended, self.summary.endings
+        for call in branch.calls.values():
+            if call.unconfirmed:
+                timeline.recount_unconfirmed(number, call.unconfirmed, branch.while_live(call.unconfirmed))
 
     def _note_ending(self, rollout: Rollout, branch: Branch) -> None:
         if (ending := branch.ended.epoch if branch.ended else NEVER) > self.summary.open_epoch:
@@ -305,7 +308,7 @@ class Book(Lookup):
                 continue
             branch = self._branch(rollout, fact.timeline)
             if saved.ended:
-                self._end(branch, saved.ended)
+                self._end(timeline, rollout.number, branch, saved.ended)
             rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
             branch.unanswered = saved.unanswered or branch.unanswered
             branch.unkept = saved.unkept or branch.unkept
@@ -321,7 +324,7 @@ class Book(Lookup):
             for each in saved.calls:
                 branch.calls[each.id] = each.revived(rollout.id, position)
                 self._add_row(rollout, Stored(position, each.size, each.crc))
-                timeline.count_unconfirmed(rollout.number, each.unconfirmed)
+                timeline.count_unconfirmed(rollout.number, branch.while_live(each.unconfirmed))
                 position += each.size
             self.summary.arrivals += len(saved.calls)
 
@@ -448,7 +451,7 @@ class Book(Lookup):
             case facts.Unconfirmed() | facts.LeftBehind() | facts.Used() | facts.Counted():
                 self._note_evidence(rollout, branch, fact)
             case facts.Ended():
-                self._end(branch, fact)
+                self._end(self.present, rollout.number, branch, fact)
                 for at, without in self.present.without.items():
                     if fact.epoch <= at:  # That checkpoint has it as ended, so it needs no snapshot.
                         without.discard(rollout.number)
@@ -476,11 +479,9 @@ class Book(Lookup):
         match fact:
             case facts.Unconfirmed():
                 call = branch.calls[fact.call]
-                was, call.unconfirmed = (
-                    call.unconfirmed,
-                    epochs.switched(call.unconfirmed, fact.epoch, on=fact.on),
-                )
-                self.present.recount_unconfirmed(rollout.number, was, call.unconfirmed)
+                was = branch.while_live(call.unconfirmed)
+                call.unconfirmed = epochs.switched(call.unconfirmed, fact.epoch, on=fact.on)
+                self.present.recount_unconfirmed(rollout.number, was, branch.while_live(call.unconfirmed))
                 self._note_ending(rollout, branch)
             case facts.LeftBehind():
                 for call in map(branch.calls.__getitem__, fact.calls):

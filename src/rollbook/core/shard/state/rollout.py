@@ -32,7 +32,7 @@ from rollbook.core.call import (
     Stored,
     Unanswered,
 )
-from rollbook.core.epochs import counts_as_of, flag_as_of
+from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state import legacy_calls, legacy_verdicts
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
@@ -217,6 +217,10 @@ class Branch:
         ended = self.ended
         return ended if ended and ended.epoch <= (epoch or math.inf) and not self.deleted_by(epoch) else None
 
+    def while_live(self, unconfirmed: Flag) -> Flag:
+        """A checkpoint keeps an ended rollout's unconfirmed calls, but counts only those still to settle."""
+        return switched(unconfirmed, self.ended.epoch, on=False) if self.ended else unconfirmed
+
     def calls_in(self, epoch: int | None) -> list[Call]:
         return [call for _, call in self.places_in(epoch, 0)]
 
@@ -273,11 +277,11 @@ class Branch:
             found.setdefault(request, []).append(key)
         return found
 
-    def unkept_in(self, epoch: int, *, keeps_unconfirmed: bool = True) -> tuple[Asked, ...]:
+    def unkept_in(self, epoch: int) -> tuple[Asked, ...]:
         """The checkpoint's requests whose calls a copy of it lacks. They prove as much as any."""
         found = {asked.undated: asked for asked in self.unkept}
         for call in self.calls.values():
-            if not (call.in_checkpoint(epoch) or (keeps_unconfirmed and call.unconfirmed_in(epoch))):
+            if not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)):
                 parent = (call.parent.id,) if call.parent.id else ()
                 for each in call.asked_by(epoch):
                     asked = replace(each, quoted=each.quoted + parent)
@@ -320,7 +324,7 @@ class Branch:
         if self.deleted_by(epoch):
             return self.tombstone()
         ended, place = (own, self.place) if (own := self.ended_by(epoch)) else cancel or (None, 0)
-        kept = [call for call in self.kept_in(epoch) if not (ended and call.unconfirmed_in(epoch))]
+        kept = self.kept_in(epoch)
         rows = [call for call in kept if call.in_checkpoint(epoch)]
         named = {call.quote.call for call in rows if call.quote}
         parents = {call.parent.id for call in rows}
@@ -381,7 +385,7 @@ class Branch:
             place=place,
             begun_in=begun_in,
             unanswered=unanswered,
-            unkept=self.unkept_in(epoch, keeps_unconfirmed=not ended),
+            unkept=self.unkept_in(epoch),
             lost=self.lost_in(epoch),
         )
 
