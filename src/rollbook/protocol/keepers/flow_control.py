@@ -45,7 +45,7 @@ class Credits:
 
     @property
     def _free(self) -> float:
-        return min(LEAST_BYTES + self._stored, MOST_BYTES) - self._in_shares - self._in_grants
+        return min(max(LEAST_BYTES, self._stored), MOST_BYTES) - self._in_shares - self._in_grants
 
     def share(self, worker: str, attempt: str, size: int) -> int:
         """For the answer to a row. While offers wait, shares keep just enough for the running rollouts."""
