@@ -14,7 +14,8 @@ from rollbook.adapters.control_store import etcd
 from rollbook.adapters.control_store.control import open_control
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import encode
-from rollbook.core.cluster.run import Run, set_weights
+from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.versions import set_weights
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside

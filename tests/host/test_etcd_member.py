@@ -18,7 +18,8 @@ from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import keep_note, last_seen
 from rollbook.config import ConfigError
-from rollbook.core.cluster.run import Run, set_weights
+from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.versions import set_weights
 from rollbook.host import etcd_member
 from rollbook.host.etcd_member import Member, has_data
 from rollbook.host.etcd_recovery import recover_etcd

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rollbook.core import commands
 from rollbook.core.call import UNSENT
 from rollbook.core.cluster.placement import keeper_name, shard_of
-from rollbook.core.cluster.run import set_weights
+from rollbook.core.cluster.versions import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest

@@ -28,3 +28,8 @@ class Basis(Struct, array_like=True, gc=False):
 
 
 decode_basis = msgpack.Decoder(Basis).decode
+
+
+def generated_tokens(basis: bytes) -> int:
+    asked, whole = decode_basis(basis[1:]).prefixes[-2:]
+    return whole.tokens - asked.tokens

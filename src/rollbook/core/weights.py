@@ -30,6 +30,16 @@ class Provisional(Struct, frozen=True, array_like=True, gc=False):
 Label = str | Provisional | None
 
 
+class Weights(Struct, frozen=True):
+    """What the trainer has said of one model."""
+
+    version: str | None = None
+    served_as: str | None = None
+    """The name to ask its servers for."""
+    only: bool = False
+    """It was the only trained model then."""
+
+
 class Opening(Struct, frozen=True):
     """The versions that were in use when a roll opened."""
 

@@ -7,6 +7,9 @@ from hashlib import blake2b
 
 from msgspec import msgpack
 
+from rollbook.core.models import Overrides
+from rollbook.core.weights import Weights
+
 
 @dataclass(slots=True)
 class Drawing:
@@ -16,12 +19,13 @@ class Drawing:
     """How many generations of the reply have begun, those of earlier calls included."""
     admission: Callable[[], Awaitable[None]] | None = None
     """While the gate keeps the call. It may get its request ready, but awaits this before it sends any."""
+    overrides: Overrides | None = None
 
 
 @lru_cache(1)
-def salt_for(cluster: str, timeline: int, weight_version: str | None) -> str:
+def salt_for(cluster: str, timeline: int, weight_version: str | None, *named: Weights) -> str:
     """For a rollout that starts now. After a restore, a version's name is given to other weights."""
-    return _digest(msgpack.encode((cluster, timeline, weight_version)))
+    return _digest(msgpack.encode((cluster, timeline, weight_version, *named)))
 
 
 def with_agents_salt(salt: str, own: bytes) -> str:

@@ -17,6 +17,7 @@ from msgspec import Struct
 from rollbook.core.asked import Proof
 from rollbook.core.commands import Step
 from rollbook.core.errors import ensure
+from rollbook.core.models import name_of
 
 TOKEN_BYTES = 4
 _REPLY_START = range(-16, 4)
@@ -74,7 +75,7 @@ class Delta(NamedTuple):
 class LeftOut(Struct, frozen=True, omit_defaults=True):
     call: str
     reason: str
-    """`superseded`, `unproven`, an earlier release's `left_behind`, or a fate other than `delivered`."""
+    """`superseded`, `unproven`, `not_trained`, an earlier release's `left_behind`, or an undelivered fate."""
     detail: str | None = None
     """The call that superseded it, or why it is abandoned or in doubt."""
 
@@ -82,7 +83,15 @@ class LeftOut(Struct, frozen=True, omit_defaults=True):
 class Split(Struct, frozen=True, omit_defaults=True):
     """Why `call`, the first that a sample trains on, is not trained on together with a parent."""
 
-    reason: Literal["root", "unresolved", "fork", "reasoning_dropped", "reply_rewritten", "prompt_rewritten"]
+    reason: Literal[
+        "root",
+        "unresolved",
+        "fork",
+        "reasoning_dropped",
+        "reply_rewritten",
+        "prompt_rewritten",
+        "model_changed",
+    ]
     call: str
     parent: str | None = None
     token: int | None = None
@@ -105,6 +114,7 @@ class Sample(NamedTuple):
     token_ids: bytes
     spans: list[Span]
     split: Split
+    served_by: str
 
     @property
     def media(self) -> list[bytes]:
@@ -113,9 +123,16 @@ class Sample(NamedTuple):
 
 
 def sift(steps: Sequence[Step]) -> tuple[list[Step], list[LeftOut]]:
-    """The calls that belong in samples, and why each of the others does not."""
+    """The calls whose rows the samples need, and why each call that is left out is so.
+
+    An untrained call is among both if a trained one goes on from it, since its row has part of the history.
+    """
     left_out = [LeftOut(step.id, step.left_out, step.detail) for step in steps if step.left_out]
-    return [step for step in steps if not step.left_out], left_out
+    needed = set[str | None]()
+    for step in reversed(steps):
+        if not step.left_out or step.id in needed:
+            needed.update((step.id, step.parent.id))
+    return [step for step in steps if step.id in needed], left_out
 
 
 @dataclass(slots=True)
@@ -191,10 +208,13 @@ class Builder:
             self._parents[step.id] = node
         else:
             complete.append(node)
-        return [_sample(leaf) for leaf in complete if not leaf.has_heir]
+        return [_sample(leaf) for leaf in complete if not (leaf.has_heir or leaf.step.left_out)]
 
 
 def _attach(node: _Node, parent: _Node) -> None:
+    if node.step.source != parent.step.source:
+        node.split = Split("model_changed", node.step.id, parent.step.id)
+        return
     theirs, ours = parent.tokens(node.delta.shared), node.delta.prompt
     if ours.startswith(theirs):
         node.extended = parent
@@ -221,4 +241,4 @@ def _sample(leaf: _Node) -> Sample:
         )
         split = split or node.split
     assert split
-    return Sample(leaf.tokens(), spans[::-1], split)
+    return Sample(leaf.tokens(), spans[::-1], split, name_of(leaf.step.source))

@@ -1,7 +1,9 @@
 """Passing a change in the run's record to every worker, before the trainer hears that it is made."""
 
-from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster import versions
 from rollbook.core.errors import ApiError
+from rollbook.core.models import ONLY, Role
+from rollbook.core.weights import Weights
 from rollbook.protocol import timing
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Observe, WorkerState
@@ -12,14 +14,19 @@ _NAMES_SHOWN = 8
 
 
 async def set_weights(
-    process: Process, version: str, request_id: str | None, timeline: int | None = None
-) -> str | None:
-    """Returns the run's version, once every worker in the roster labels new calls with it."""
+    process: Process,
+    version: str,
+    request_id: str | None,
+    timeline: int | None = None,
+    role: Role = ONLY,
+    served_as: str | None = None,
+) -> Weights:
+    """Returns the model's weights, once every worker in the roster labels new calls with them."""
     reading = await process.view.update(
-        lambda run, _: barrier.set_weights(run, version, request_id), timeline=timeline
+        lambda run, _: versions.set_weights(run, version, request_id, role, served_as), timeline=timeline
     )
     await tell_everyone(process, "The version is set")
-    return reading.run.weight_version
+    return versions.weights_of(reading.run, role)
 
 
 async def tell_everyone(process: Process, done: str) -> None:

@@ -23,10 +23,10 @@ from rollbook.server.control_api.request import Request
 async def set_weights(request: Request) -> dict[str, str | None]:
     body, worker = await request.body(forms.Weights), request.worker
     await worker.enrolled()
-    version = await announcements.set_weights(
+    now_set = await announcements.set_weights(
         worker.process, str(body.version), body.request_id, body.timeline
     )
-    return {"version": version}
+    return {"version": now_set.version}
 
 
 async def weights(request: Request) -> dict[str, str | None]:

@@ -112,7 +112,7 @@ async def sample_lines(
             if outline.deleted:
                 about["state"] = "deleted"
             repeated = about
-            untrained = dict.fromkeys(step.id for step in included)
+            untrained = dict.fromkeys(step.id for step in included if not step.left_out)
             reading = partial(noting_unreadable, outline.rollout, end)
             built = _build(
                 included, stored, harvest.restored_rolls, slices, reading, with_experts=with_experts
@@ -192,6 +192,7 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
     return {
         "calls": [span.call for span in sample.spans],
         "split": sample.split,
+        "served_by": sample.served_by,
         "media": [*map(Raw, sample.media)],
         "spans": [_span_json(span) for span in sample.spans],
         "weight_versions": [

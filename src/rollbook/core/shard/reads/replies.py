@@ -39,7 +39,7 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
 def _reply(call: Call, discarded: bool) -> SentReply:
     assert call.mark
     root, owed = call.parent.link == "root", call.beyond_restored_client
-    return SentReply(call.id, call.mark, call.basis, root, discarded, call.sources, owed)
+    return SentReply(call.id, call.mark, call.basis, root, discarded, call.sources, owed, call.source)
 
 
 class _Search:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from rollbook.core import limits
+from rollbook.core.basis import generated_tokens
 from rollbook.core.call import Call
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.prefix_index import PrefixIndex
@@ -24,6 +25,7 @@ class CallIndex:
         self._claimed: dict[str, Call] = {}
         self._by_mark: defaultdict[str, list[Call]] = defaultdict(list)
         self.prefixes: PrefixIndex | None = None
+        self._generated: int | None = None
         for call in calls:
             self.arrived(call)
             self.recorded(call)
@@ -42,6 +44,14 @@ class CallIndex:
             self._by_mark[mark_name(call.id)].append(call)
         if self.prefixes:
             self.prefixes.recorded(call)
+        if self._generated is not None and call.basis:
+            self._generated += generated_tokens(call.basis)
+
+    def generated(self, calls: Iterable[Call]) -> int:
+        """The tokens of all of the branch's `calls`, whatever their fates. Only a budget has them counted."""
+        if self._generated is None:
+            self._generated = sum(generated_tokens(call.basis) for call in calls if call.basis)
+        return self._generated
 
     def claimed(self, call: Call) -> None:
         if call.claim:
