@@ -9,7 +9,8 @@ from rollbook.core.call import (
 )
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES
-from rollbook.core.shard import adoption, receipts, redraws, rolling, senders
+from rollbook.core.models import is_trained
+from rollbook.core.shard import adoption, receipts, redraws, rolling, senders, starts
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
 from rollbook.core.shard.inference.divergence import explainable
@@ -88,6 +89,9 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         entry.prove(branch.calls[id], "quoted")
     asked = senders.asked(entry.book, request, epoch, shown, replay=bool(replays))
     senders.note_key(entry, request)
+    if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
+        starts.keep_proofs(entry, request.rollout, asked, parent)
+        return refusal
     if repeat and replays:
         key = request.key or b""  # Or else the client with the old key could end this request.
         entry.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry, asked))
@@ -114,11 +118,14 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             outdates=outdated_by(request, equal) if equal and not replaces else (),
             asked=asked,
             came_back=expected and not replaces,
+            source=request.source,
             unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
         )
     )
     if command.in_pause:
         entry.add(facts.Interrupted(request.rollout, attempt))
+    if equal:  # Another model's generation is of no use to it.
+        equal = [call for call in equal if call.source == request.source]
     if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
         entry.add(facts.Adopted(request.rollout, attempt, orphan.id))
     if equal or branch.lost:
@@ -144,13 +151,23 @@ def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
         return commands.Replay(call.stored, life=branch.life)
     unresolved = call.parent if call.parent.link == "unresolved" else None
     adopts = adoption.source(entry.book, call) if call.adoption else None
+    overrides = branch.settings.overrides if branch.settings and is_trained(call.source) else None
     return commands.Generate(
-        basis(entry, call), unresolved, adopts, branch.life, branch.salt, redraws.before(call)
+        basis(entry, call),
+        unresolved,
+        adopts,
+        branch.life,
+        branch.salt,
+        redraws.before(call),
+        overrides=overrides,
     )
 
 
 def basis(entry: Ruling, call: Call) -> bytes | None:
-    return entry.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
+    if not call.parent.id:
+        return None
+    parent = entry.book.branch(call.rollout).calls[call.parent.id]
+    return parent.basis if parent.source == call.source else b""
 
 
 def _too_large(entry: Ruling, rollout: str, step_bytes: int, repeat: Repeat | None) -> Refused | None:

@@ -20,6 +20,10 @@ class Drawing:
     admission: Callable[[], Awaitable[None]] | None = None
     """While the gate keeps the call. It may get its request ready, but awaits this before it sends any."""
     overrides: Overrides | None = None
+    pinned_name: str | None = None
+    """The name that its request was given in place of the agent's or the file's, if any."""
+    sent_name: str | None = None
+    """The one that its last tokens were asked for under, if that has replaced it since."""
 
 
 @lru_cache(1)

@@ -6,6 +6,7 @@ still recognised after the settings have changed.
 
 import msgspec
 
+from rollbook.core.models import Overrides
 from rollbook.wire.engine_answer import SETTINGS_END, Generation, token_limit
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
@@ -25,9 +26,15 @@ _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 class Pins:
     def __init__(self, model: str | None, sampling: Json) -> None:
+        self._given = model, sampling
         self._model: Json = {"model": model} if model else {}
         self._limit: int | None = sampling.get("max_tokens")
         self._distribution = {key: value for key, value in sampling.items() if key != "max_tokens"}
+
+    def under(self, model: str | None, overrides: Overrides | None) -> "Pins":
+        """With a name that outranks its own, and a rollout's settings, each in place of its namesake."""
+        own, sampling = self._given
+        return Pins(model or own, sampling | overrides.sampling if overrides else sampling)
 
     def on_completion(self, body: bytes, room: int | None = None) -> tuple[bytes, Json]:
         """A chat or text completion's body to send, and the changes for `noting`. None drops a setting.
@@ -55,6 +62,10 @@ class Pins:
             limit = token_limit(asked)
             changes["max_tokens"] = min(limit, most) if type(limit) in (int, float) else most
         return changes
+
+
+def renamed(body: bytes, model: str) -> bytes:
+    return Pins(model, {}).on_completion(body)[0]
 
 
 def noting(made: Generation, changes: Json) -> Generation:

@@ -102,6 +102,10 @@ class Continuation:
     def tokens(self) -> int:
         return len((self._reply or self._aborted).token_ids)
 
+    def ask_for(self, model: str) -> None:
+        """From now on. The weights that began the reply may have been unloaded."""
+        self._request["model"] = model
+
     async def finish(self, server: Server, generate: Generate) -> Generation:
         """Raises `CannotContinue`, or what `generate` does."""
         if not self._reply:

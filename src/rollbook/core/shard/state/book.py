@@ -313,6 +313,7 @@ class Book(Lookup):
             branch.unanswered = saved.unanswered or branch.unanswered
             branch.unkept = saved.unkept or branch.unkept
             branch.lost = saved.lost or branch.lost
+            branch.settings = saved.settings or branch.settings
             for asked in (*saved.unkept, *(asked for call in saved.calls for asked in call.asked)):
                 self.summary.ticks = max(self.summary.ticks, asked.tick + 1)
             if saved.without:
@@ -435,6 +436,10 @@ class Book(Lookup):
                 branch.note_draws(fact)
             case facts.Salted():
                 branch.salt = fact.salt
+            case facts.Started():
+                branch.settings = fact.settings
+            case facts.OverBudget():
+                branch.unkept += (fact.asked,)
             case facts.Rekeyed():
                 branch.rekeyed = True
             case facts.Withdrawn():
@@ -529,6 +534,7 @@ class Book(Lookup):
             arrived_in=fact.epoch,
             quote=fact.quote,
             unseen_tries=fact.unseen_tries,
+            source=fact.source,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])

@@ -33,6 +33,7 @@ from rollbook.core.call import (
     Unanswered,
 )
 from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
+from rollbook.core.models import Settings, is_trained
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state import legacy_calls, legacy_verdicts
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
@@ -66,7 +67,7 @@ class Branch:
     layout: bytes = b""
     """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
     unkept: tuple[Asked, ...] = ()
-    """The requests in the checkpoint that it was restored from, of the calls that are not."""
+    """Requests with no call: those over its budget, and those whose calls a restore has left out."""
     rekeyed: bool = False
     life: int = 1
     """It starts at 1 in each timeline, and each rewind adds one."""
@@ -77,6 +78,7 @@ class Branch:
     salt: str = ""
     lost: dict[str, LostDraws] = field(default_factory=dict)
     """By call, in the checkpoint that it was restored from."""
+    settings: Settings | None = None
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     @property
@@ -103,6 +105,7 @@ class Branch:
     def succeed(self, last: "Branch", fact: facts.Rewound) -> None:
         """Become the life after `last`."""
         self.life, self.rewound, self.begun_in = fact.life, fact, last.begun_in
+        self.settings = last.settings
         self.earlier, last.earlier, last.index = [*last.earlier, last], [], None
         if last.since == fact.epoch:  # No checkpoint can hold it, and the calls that it copied are elsewhere.
             last.calls = last.with_twins({id for id, c in last.calls.items() if c.arrived_in >= last.since})
@@ -149,6 +152,12 @@ class Branch:
         if index := self.indexed():
             return index.marked(name)
         return [c for id, c in self.calls.items() if name in id and c.mark and mark_name(id) == name]
+
+    def trains(self, call: Call) -> bool:
+        return is_trained(call.source) and (not self.settings or self.settings.train)
+
+    def unkept_by(self, epoch: int | None) -> list[Asked]:
+        return [asked for asked in self.unkept if not epoch or asked.epoch <= epoch]
 
     def was_open(self, request: bytes, key: bytes | None) -> bool:
         return key in self.unanswered.get(request, ())
@@ -279,7 +288,7 @@ class Branch:
 
     def unkept_in(self, epoch: int) -> tuple[Asked, ...]:
         """The checkpoint's requests whose calls a copy of it lacks. They prove as much as any."""
-        found = {asked.undated: asked for asked in self.unkept}
+        found = {asked.undated: asked for asked in self.unkept_by(epoch)}
         for call in self.calls.values():
             if not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)):
                 parent = (call.parent.id,) if call.parent.id else ()
@@ -387,6 +396,7 @@ class Branch:
             unanswered=unanswered,
             unkept=self.unkept_in(epoch),
             lost=self.lost_in(epoch),
+            settings=self.settings if begun_in else None,
         )
 
 
@@ -499,6 +509,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     earlier: list["_PackedBranch"] = []
     salt: str = ""
     lost: dict[str, LostDraws] = {}
+    settings: Settings | None = None
 
     @staticmethod
     def of(timeline: int, branch: Branch) -> "_PackedBranch":
@@ -520,6 +531,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             [_PackedBranch.of(timeline, life) for life in branch.earlier],
             branch.salt,
             branch.lost,
+            branch.settings,
         )
 
     def unpacked(self) -> Branch:
@@ -541,6 +553,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             *lives,
             self.salt,
             self.lost,
+            settings=self.settings,
         )
 
 

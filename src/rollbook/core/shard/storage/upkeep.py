@@ -173,7 +173,11 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
     shard, cards = decision.book.summary, list[Card]()
     for at, saved in enumerate(ended):
         branch = Branch(
-            ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in, unkept=saved.unkept
+            ended=saved.ended,
+            place=shard.endings + at + 1,
+            begun_in=saved.begun_in,
+            unkept=saved.unkept,
+            settings=saved.settings,
         )
         rollout = Rollout(
             saved.id, shard.numbered + at, {timeline: branch}, resting=True, echoes=saved.echoes

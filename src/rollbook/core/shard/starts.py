@@ -1,0 +1,86 @@
+"""A rollout's own settings, and its budget."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from rollbook.core import commands, facts
+from rollbook.core.asked import Asked
+from rollbook.core.basis import generated_tokens
+from rollbook.core.call import DELIVERED, OWED, Call
+from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Answer, Refused
+from rollbook.core.lineage import Link
+from rollbook.core.models import Settings, is_trained
+from rollbook.core.request import CallRequest
+from rollbook.core.shard import rolling
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.entry import Entry
+from rollbook.core.shard.state.rollout import Branch
+
+
+def start(entry: Entry, command: commands.Start, run: Run) -> Answer:
+    """A prepare asks every shard, so each knows of the pause before the trainer does."""
+    book, id = entry.book, command.rollout
+    branch = book.branch(id)
+    if branch.settings == command.settings and not branch.deleted_in:
+        return commands.Declared(branch.ended.ending if branch.ended else "live")
+    if (branch.begun_in or branch.calls) and not branch.deleted_in:
+        how = "was started with other settings" if branch.settings else "has begun without settings"
+        return Refused(409, "already_started", f"Rollout {id} {how}. Start a rollout before its first call.")
+    if branch.ended:
+        return commands.rollout_ended(branch.ended.ending)
+    roll = book.summary.roll
+    epoch = rolling.epoch_of(book, roll, id) if roll else run.epoch + bool(run.pause)
+    entry.add(facts.Began(id, max(epoch, book.summary.open_epoch)))
+    entry.add(facts.Started(id, command.settings))
+    return commands.Declared("live")
+
+
+def over_budget(book: Book, request: CallRequest, equal: Sequence[Call]) -> Refused | None:
+    """For a request that repeats no call by the usual rules. A judge may still be asked."""
+    branch = book.branch(request.rollout)
+    assert branch.settings
+    spent = is_trained(request.source) and _spent(branch, branch.settings)
+    if not spent or _was_admitted(branch, request, equal):
+        return None
+    return Refused(400, "budget_spent", f"This rollout has used its budget of {spent}.")
+
+
+def _spent(branch: Branch, settings: Settings) -> str | None:
+    """An agent can ask again before the ledger hears that it has a reply, so one on its way counts."""
+    most_calls, most_tokens = settings.max_calls, settings.max_tokens
+    may_lack_calls = most_calls is not None and len(branch.calls) >= most_calls
+    may_lack_tokens = most_tokens is not None and (
+        not (index := branch.indexed()) or index.generated(branch.calls.values()) >= most_tokens
+    )
+    if not (may_lack_calls or may_lack_tokens):
+        return None
+    rows = [
+        call
+        for call in branch.calls.values()
+        if (call.state in (DELIVERED, OWED) or call.sending) and is_trained(call.source)
+    ]
+    if most_calls is not None and len(rows) >= most_calls:
+        return f"{most_calls} calls"
+    if most_tokens is not None and sum(generated_tokens(call.basis) for call in rows) >= most_tokens:
+        return f"{most_tokens} generated tokens"
+    return None
+
+
+def _was_admitted(branch: Branch, request: CallRequest, equal: Sequence[Call]) -> bool:
+    """A snapshot cut off its earlier try, or a restore did."""
+    if any(call.adoption and call.adoption.orphaned for call in equal):
+        return True
+    waiting = branch.unanswered.get(request.fingerprint.request, [])
+    return len(waiting) > sum(not call.went_back for call in equal)
+
+
+def keep_proofs(entry: Entry, rollout: str, asked: Asked, parent: Link) -> None:
+    """The refused request may be all that shows the agent to have used its last reply."""
+    asked = replace(asked, quoted=asked.quoted + ((parent.id,) if parent.id else ()))
+    if (roll := entry.book.summary.roll) and rollout in roll.holds:  # Its snapshot may be from before.
+        asked = replace(asked, epoch=roll.epoch + 1)
+    known = (each.undated for each in entry.book.branch(rollout).unkept)
+    if (asked.certain or asked.echoed) and asked.undated not in known:
+        entry.add(facts.OverBudget(rollout, asked))
