@@ -32,6 +32,9 @@ Port = Annotated[
     int | None,
     Option(min=1, max=65535, help="Its first port.", show_default="from --config, or the cluster's"),
 ]
+Rack = Annotated[
+    str | None, Option(help="The rack that it stands in.", show_default="from --config, or as it was")
+]
 Wait = Annotated[bool, Option(help="Show progress until it is done. The cluster goes on either way.")]
 
 
@@ -41,18 +44,22 @@ class _Operator:
         self._directory = directory
         self._config = config
 
-    def add(self, name: str, address: str | None, port: int | None) -> None:
+    def add(self, name: str, address: str | None, port: int | None, rack: str | None) -> None:
         from rollbook.config import ConfigError, load
         from rollbook.host import local_config
 
         if self._directory:
             if address or port:
                 raise ConfigError("With --dir, `rollbook up` chooses the address and the port.")
-            config = local_config.with_host(self._directory, name)
+            config = local_config.in_rack(local_config.with_host(self._directory, name), name, rack)
             address, port = config.site(name)
-            self.book.add_host(name, address=address, port=port)
+            self.book.add_host(name, address=address, port=port, rack=rack)
             local_config.change_hosts(self._directory, config)
             return
+        if filed := self._config and load(self._config).racks().get(name):
+            if rack not in (None, filed):  # The host's next start would undo it.
+                raise ConfigError(f"{self._config} puts {name} in rack {filed}. Change it there.")
+            rack = filed
         if self._config and not (address or port):
             config = load(self._config)
             if name not in config.sites() and not self.book.hosts().find(name):
@@ -61,7 +68,7 @@ class _Operator:
                     f"`rollbook init --config {self._config}` for a certificate that names it."
                 )
             address, port = config.sites().get(name, (None, None))
-        self.book.add_host(name, address=address, port=port)
+        self.book.add_host(name, address=address, port=port, rack=rack)
 
     def remove(self, name: str) -> None:
         from rollbook.host import local_config
@@ -110,10 +117,10 @@ def _show(found: "Hosts", as_json: bool) -> None:
         print_json(found.as_json())
         return
     rows = (
-        [h.name, h.address, h.port, h.state, _yes(h.running), h.copies, h.leads, _yes(h.etcd)]
+        [h.name, h.address, h.port, h.rack, h.state, _yes(h.running), h.copies, h.leads, _yes(h.etcd)]
         for h in found.hosts
     )
-    print_table(["HOST", "ADDRESS", "PORT", "STATE", "RUNNING", "COPIES", "LEADS", "ETCD"], rows)
+    print_table(["HOST", "ADDRESS", "PORT", "RACK", "STATE", "RUNNING", "COPIES", "LEADS", "ETCD"], rows)
     for move in found.moves:
         source = f" from {move.source}" if move.source else ""
         print(plain(f"Shard {move.shard} is being copied{source} to {move.target}."))
@@ -143,10 +150,13 @@ def add(
     name: Name,
     address: Address = None,
     port: Port = None,
+    rack: Rack = None,
     wait: Wait = True,
     as_json: Json = False,
 ) -> None:
-    """Add a host, which gets its share of the copies once its node runs. For a member, end its drain.
+    """Add a host, which gets its share of the copies once its node runs.
+
+    For a member, end its drain, and put it in the rack that is given.
 
     \b
     Examples:
@@ -156,7 +166,7 @@ def add(
       rollbook host add h3 --dir run1
     """
     with _operating(target, as_json) as operator:
-        operator.add(name, address, port)
+        operator.add(name, address, port, rack)
         if wait:
             operator.wait(lambda hosts: hosts.until_added(name))
 
@@ -166,7 +176,7 @@ def add(
 def drain(target: Target, name: Name, wait: Wait = True, as_json: Json = False) -> None:
     """Move a host's copies and etcd member to the others. It may be dead.
 
-    Its workers go on serving calls, and their /healthz answers 503. `rollbook host add NAME` undoes this.
+    Its workers go on serving calls, and their /readyz answers 503. `rollbook host add NAME` undoes this.
 
     \b
     Example:
@@ -186,6 +196,7 @@ def replace(
     new: Annotated[str, Argument(metavar="NEW", help="The host to add.")],
     address: Address = None,
     port: Port = None,
+    rack: Rack = None,
     as_json: Json = False,
 ) -> None:
     """Add NEW, and drain OLD as soon as NEW runs, so that the copies go straight there.
@@ -199,7 +210,7 @@ def replace(
         if old == new or not (known.find(old) or known.find(new)):
             names = ", ".join(host.name for host in known.hosts)
             raise ValueError(f"OLD must be one of the hosts {names}, and NEW must be another host.")
-        operator.add(new, address, port)
+        operator.add(new, address, port, rack)
         operator.wait(lambda hosts: None if (h := hosts.find(new)) and h.running else hosts.until_added(new))
         operator.book.drain_host(old)
         operator.wait(lambda hosts: hosts.until_drained(old))

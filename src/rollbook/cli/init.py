@@ -20,7 +20,7 @@ def init(
     host: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="NAME[=ADDRESS][:PORT]", help="A host. Repeat it, or separate hosts with commas."
+            metavar="NAME[=ADDRESS][:PORT][@RACK]", help="A host. Repeat it, or separate hosts with commas."
         ),
     ] = None,
     upstream: Annotated[
@@ -60,6 +60,7 @@ def init(
     \b
     Examples:
       rollbook init --host policy0,policy1,policy2=10.0.0.12 --upstream http://gpu0:8000/v1
+      rollbook init --host a0@a,a1@a,b0@b,b1@b,c0@c,c1@c --upstream http://gpu0:8000/v1
       # After writing or editing the file yourself:
       rollbook init --config /etc/rollbook.toml
     """
@@ -92,11 +93,16 @@ def init(
 
 
 def _host(entry: str) -> dict[str, Any]:
-    from rollbook.config import HOST_NAME, HOST_NAME_RULE
+    from rollbook.config import HOST_NAME, HOST_NAME_RULE, RACK_NAME_RULE
 
+    entry, at, rack = entry.partition("@")
+    if at and not re.fullmatch(HOST_NAME, rack):
+        how = "Write it last, as in NAME=ADDRESS:PORT@RACK."
+        fail(f"rollbook init: {rack!r} cannot be a rack's name. {RACK_NAME_RULE} {how}", Exit.FAILED)
     port = re.fullmatch(r"([^:]*|[^:]*\[.*\]):([0-9]{1,5})", entry)  # A bare IPv6 address has no port.
     name, _, address = (port[1] if port else entry).partition("=")
     if not re.fullmatch(HOST_NAME, name):
         how = "Write NAME, NAME=ADDRESS or NAME=ADDRESS:PORT."
         fail(f"rollbook init: {name!r} cannot be a host's name. {HOST_NAME_RULE} {how}", Exit.FAILED)
-    return {"name": name, "address": address.strip("[]"), "port": int(port[2]) if port else None}
+    site = {"address": address.strip("[]"), "port": int(port[2]) if port else None}
+    return {"name": name, **site, "rack": rack or None}

@@ -111,6 +111,8 @@ def _print_summary(found: "Status") -> None:
         links = (f"{each.calls:,} {each.detail or each.reason}" for each in found.unresolved)
         print(f"links    unresolved: {', '.join(links)}")
     print(f"ledger   {sound} of {len(shards)} shards sound, {calls:,} calls")
+    if found.layout:
+        print(f"layout   {plain(found.layout)}")
 
 
 def _print_members(found: "Status") -> None:

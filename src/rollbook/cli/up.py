@@ -19,6 +19,9 @@ def up(
         Path, typer.Option("--dir", metavar="DIR", help="Where all data goes. A used one is reopened.")
     ],
     hosts: Annotated[int | None, typer.Option(min=1, help="Simulated hosts.", show_default="3")] = None,
+    racks: Annotated[
+        int | None, typer.Option(min=1, help="Divide the hosts among this many racks.", show_default="none")
+    ] = None,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Workers on each host.", show_default="2")
     ] = None,
@@ -161,6 +164,7 @@ def up(
         keepers=keepers,
         marks=marks,
         shards=shards,
+        racks=racks,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

@@ -17,7 +17,6 @@ from rollbook.client.cluster import Cluster
 FRESH_S = 0.5
 """How long an answer is good for. Rollouts start by the thousand, and then each worker is asked only once."""
 ASK_S = 1.5
-"""A worker waits up to a second for its keeper."""
 SEARCH_S = 3.0
 RECHECK_S = 2.0
 BEHIND = "Rollbook-Behind"
@@ -118,7 +117,7 @@ def _state_of(worker: str, ca: str | None) -> tuple[bool, bool]:
         connection = HTTPConnection(url.netloc, timeout=ASK_S)
     try:
         with closing(connection):
-            connection.request("GET", f"{url.path}/healthz")
+            connection.request("GET", f"{url.path}/readyz")
             with connection.getresponse() as answer:
                 answer.read(2**16)
                 return answer.status == 200, BEHIND in answer.headers

@@ -18,6 +18,7 @@ class Host(Struct):
     address: str | None = None
     port: int | None = None
     workers: list[str] = []
+    rack: str | None = None
 
 
 class Move(Struct):

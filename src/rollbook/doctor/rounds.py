@@ -9,7 +9,7 @@ from typing import NamedTuple
 from rollbook.client import RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.config import Config, ConfigError, Engine, load, public_url
-from rollbook.doctor import engine, etcd, machine, ports, proxy, router
+from rollbook.doctor import engine, etcd, layout, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.vetting import objection
 from rollbook.host.doors import require_closed
@@ -41,9 +41,7 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
             yield check.ok(f"{len(config.hosts)} x {config.workers} workers, with {config.control}.")
         except ConfigError as error:
             yield check.fail(str(error), "No node starts until that is done.")
-        if len(config.hosts) < 3:
-            found = "With under three hosts, the loss of one stops the cluster."
-            yield check.warn(found, "Use three or more for a run that matters.")
+        yield layout.survives(config)
         async for finding in _hosts(config, here, patient.rollouts):
             yield finding
         if not upstreams:

@@ -1,4 +1,4 @@
-"""Finding out that an etcd member is damaged, or holds something else than the other two.
+"""Finding out that an etcd member is damaged, or holds something else than the others.
 
 A reader passes over a damaged value, but the member would keep it, and hand it to each one that joins.
 etcd's own hash of its keys is of no use here, since the gateway of 3.4 does not serve it.
@@ -51,14 +51,16 @@ class Audit:
         self._due = -math.inf
 
     async def outvoted(self, others: list[str]) -> bool:
-        """This member is read between the other two. If they agree, nothing was written meanwhile."""
-        if now() < self._due or len(others) != 2:
+        """This member is read between the others. If they agree, nothing was written meanwhile."""
+        if now() < self._due or len(others) < 2:
             return False
         self._due = now() + RETRY_S
         if await self._peers.those_in_quorum(others) != others:
             return False
-        before, own, after = [await contents(self._config, url) for url in (others[0], self._url, others[1])]
-        if not before or before != after:
+        before, own, *after = [
+            await contents(self._config, url) for url in (others[0], self._url, *others[1:])
+        ]
+        if not before or any(each != before for each in after):
             return False
         self._due = now() + EVERY_S
         return own != before

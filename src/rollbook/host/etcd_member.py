@@ -265,7 +265,7 @@ class Member:
                 elif self._may_found() and all(state is Peer.BLANK for state in states):
                     return self._found()
                 elif self._has_data():
-                    electing = states and all(state is Peer.UNSETTLED for state in states)
+                    electing = 2 * states.count(Peer.UNSETTLED) > len(states) + 1
                     if not electing or clock() - started > ELECTION_WAIT_S:
                         return self._from_disk("the other members have no quorum")
                 elif clock() - reminded > REMINDER_S:

@@ -1,4 +1,4 @@
-"""An operator's way out when two of etcd's three disks are lost: the third founds a cluster of one."""
+"""An operator's way out when most of etcd's disks are lost: one that is left founds a cluster of one."""
 
 import shutil
 import tempfile
@@ -32,8 +32,8 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
                 for url, peer_url in seats.others.items()
                 if await peers.state(url, peer_url) is not Peer.BLANK
             ]
-        # Two members that came back with their disks would be a second cluster.
-        if len(unknown) > 1:
+        # A majority that came back with their disks would be a second cluster.
+        if len(unknown) > max(1, len(seats.others) // 2):
             raise ConfigError(
                 f"etcd at {' and '.join(unknown)} may still have data. Start a node there: with its disk, "
                 "nothing needs recovering, and with an empty one, this command can go ahead."

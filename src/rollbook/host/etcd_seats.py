@@ -1,8 +1,9 @@
 """Which hosts are to run an etcd member, and moving a member to another host.
 
 A host with no seat takes one by compare-and-set on the run's record, when the holder is draining, has
-stayed away, or runs with a member that is stuck out of the quorum, as on a hung disk. Only a host with the
-`etcd` program does, so the choice never falls on one that cannot serve.
+stayed away, shares its rack with too many others, or runs with a member that is stuck out of the quorum, as
+on a hung disk. Only a host with the `etcd` program does, so the choice never falls on one that cannot serve.
+With five seats, each count below is two more.
 
     the old member    the new one                                                  voters
     answers           joins as a learner and is promoted; the old is removed     3, 4, 3
@@ -37,6 +38,7 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import now
+from rollbook.racks import FEW_SEATS
 
 log = logging.getLogger(__name__)
 
@@ -170,7 +172,7 @@ class Seats:
         """This host must reach a worker there, or the fault may lie only between the two."""
         earlier = {host: self._out.get(host, _Out(now(), 0)) for host in hosts.running(run) if host in out}
         self._out = {host: _Out(since, looks + 1) for host, (since, looks) in earlier.items()}
-        if len(run.seats) < hosts.SEATS or len(out) != 1 or (host := out[0]) not in earlier:
+        if len(run.seats) < FEW_SEATS or len(out) != 1 or (host := out[0]) not in earlier:
             return None
         since, looks = earlier[host]
         if looks < STUCK_LOOKS or now() - since < self._config.rebuild_after_s:
@@ -199,10 +201,12 @@ class Seats:
         clients = [client for member in voters for client in member.get("clientURLs", [])]
         healthy = set(await peers.those_in_quorum(clients))
         silent = [member for member in voters if not healthy.intersection(member.get("clientURLs", []))]
+        if len(silent) > max(1, (len(voters) - 1) // 2):  # The fault is this host's own.
+            silent = []
         for member in strays:
-            if silent == [member] and member.get("name") in staying:
+            if member in silent and member.get("name") in staying:
                 clear = False
-            elif member.get("isLearner") or silent == [member]:
+            elif member.get("isLearner") or member in silent:
                 await _remove(peers, url, member)
         return clear
 
@@ -213,16 +217,18 @@ class Seats:
             await self._offer(peers, view, [url])
             return
         self._forget_looks()
+        if hosts.shed_seats(view.run):
+            await view.update(lambda run, _: hosts.shed_seats(run))
         if not view.run.unseated:
             return
         members = await peers.members(url)
         strays, seats = await self._strays(members, url), self._known.seats
         clients = [client for client, _ in self.members.values()]
-        if len(await peers.those_in_quorum(clients)) < len(seats):
-            return
-        for member in strays:
-            await _remove(peers, url, member)
-        if not strays and len(members) == len(seats):
+        if strays and len(await peers.those_in_quorum(clients)) == len(seats):
+            for member in strays:
+                await _remove(peers, url, member)
+        # Another seat's holder may be dead, as when a rack is.
+        if not strays and len(members) == len(seats) and not any(each.get("isLearner") for each in members):
             await view.update(lambda run, _: hosts.seats_moved(run, seats))
 
     async def _strays(self, members: list[Json], url: str) -> list[Json]:

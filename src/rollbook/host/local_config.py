@@ -52,6 +52,7 @@ class Wishes:
     keepers: int | None = None
     marks: bool | None = None
     shards: int | None = None
+    racks: int | None = None
 
 
 @dataclass(frozen=True)
@@ -114,9 +115,15 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
                 f"{hosts} hosts of {workers} workers need {hosts * config.ports_per_host} ports, "
                 f"and `up` has {STUB_OFFSET}"
             )
+        racks = (stored or config).racks()
+        if wishes.racks and not (racks and paths.exists(directory / _HOSTS_CHANGED)):
+            if wishes.racks > hosts:
+                raise ValueError(f"{hosts} hosts cannot fill {wishes.racks} racks")
+            racks = {name: f"r{index * wishes.racks // hosts}" for index, name in enumerate(offsets)}
         changes: dict[str, object] = {
             "hosts": [
-                Host(name, LOOPBACK, port + offset, str(directory / name)) for name, offset in offsets.items()
+                Host(name, LOOPBACK, port + offset, str(directory / name), racks.get(name))
+                for name, offset in offsets.items()
             ],
             "keepers": wishes.keepers or (stored or config).keepers,
             "shards": shards,
@@ -158,6 +165,15 @@ def with_host(directory: Path, name: str) -> Config:
     if not (free := [port for port in starts if port not in taken]):
         raise ConfigError(f"`up` has {STUB_OFFSET} ports, and none are left for {name}.")
     return replace(config, hosts=[*config.hosts, Host(name, LOOPBACK, free[0], str(directory / name))])
+
+
+def in_rack(config: Config, name: str, rack: str | None) -> Config:
+    """None leaves it where it is, and an empty name takes it out of its rack."""
+    if rack is None:
+        return config
+    return replace(
+        config, hosts=[replace(h, rack=rack or None) if h.name == name else h for h in config.hosts]
+    )
 
 
 def without_host(directory: Path, name: str) -> Config:

@@ -23,6 +23,7 @@ from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew, ask, now
+from rollbook.racks import Racks
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +77,7 @@ class Reach:
         self.listeners: list[Callable[[], None]] = []
         self._outward, self._inward = _Direction(_OUTWARD), _Direction(_INWARD)
         self._witnesses: list[str] = []
+        self._chosen_among: object = None
         self._streaks: Counter[str] = Counter()
         self._reports: dict[str, tuple[float, str]] = {}
 
@@ -108,11 +110,11 @@ class Reach:
 
     def _choose_witnesses(self) -> list[str]:
         """At first, the hosts before this one, whose keepers would evict its workers."""
-        hosts, here = self._view.run.hosts, host_of(self._name)
-        ring = [*hosts[hosts.index(here) + 1 :], *hosts[: hosts.index(here)]] if here in hosts else []
-        keepers = [keeper_name(host) for host in reversed(ring or hosts) if here in hosts]
-        if set(keepers) != set(self._witnesses):
-            self._witnesses = keepers
+        run, here = self._view.run, host_of(self._name)
+        if (run.hosts, run.racks) != self._chosen_among:
+            self._chosen_among = run.hosts, run.racks
+            ring = Racks(run.hosts, run.racks).after(here) or run.hosts
+            self._witnesses = [keeper_name(host) for host in reversed(ring) if here in run.hosts]
         return self._witnesses
 
     async def _round(self, witness: str) -> None:

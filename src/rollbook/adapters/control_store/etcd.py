@@ -220,8 +220,8 @@ class EtcdStore:
             limit.reschedule(0)
 
     async def wait(self, prefix: str, after: int) -> Snapshot | None:
-        """Watches two members, since a frozen one looks the same as a quiet store."""
-        watches = [self._watch(url, prefix, after) for url in self._urls[:2]]
+        """Watches a majority of the members, since a frozen one looks the same as a quiet store."""
+        watches = [self._watch(url, prefix, after) for url in self._urls[: len(self._urls) // 2 + 1]]
         with suppress(TimeoutError):
             async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
                 await asyncio.sleep(0)

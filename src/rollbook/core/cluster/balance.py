@@ -1,16 +1,27 @@
 """Which copy or lead to move next, so that the running hosts have equal shares and draining ones have none.
 
+Keeping a shard's copies in different racks comes before equal shares.
+
 Each shard's leader asks about its own shard. It starts the move only if no placement has changed since it
 asked, so every move is an improvement and the limit on moves holds with no planner in charge.
 """
 
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import COPIES, Placement
 from rollbook.core.cluster.run import Run
+from rollbook.racks import Racks
+
+
+class _Move(NamedTuple):
+    worth: tuple[bool, int, int]
+    """Whether it parts copies that share a rack. Or else the source's count, and minus the target's."""
+    source: str
+    target: str
 
 
 def takers(run: Run) -> list[str]:
@@ -40,48 +51,86 @@ def next_move(
     if busy >= at_once or not all(each.floor for each in placements):
         return None
     counts = copies(placements, among)
-    if move := _copy_move(run, old, counts, cramped):
+    if move := _copy_move(run, placements, old, counts, cramped):
         source, target = move
         # A leader cannot drop its own copy, so the lead goes to a voter that stays.
         staying = [host for host in old.voters if host != source]
         home = old.favourite if old.favourite in staying else min(staying, key=lambda h: h not in among)
         return replace(old, learner=target, leaving=source, home=home)
-    if busy or max(counts.values()) - min(counts.values()) > 1 or _handing_over(placements, among):
+    lead = None if busy or _handing_over(placements, among) else _lead_move(placements, among)
+    if not lead or lead[0] != shard or _worthiest(hosts.racks(run), placements, counts):
         return None
-    lead = _lead_move(placements, among)
-    return replace(old, home=lead[1]) if lead and lead[0] == shard else None
+    return replace(old, home=lead[1])
 
 
 def settled(run: Run, placements: Sequence[Placement]) -> bool:
     """Whether no copy and no lead is moving, or due to."""
-    among = takers(run)
+    among, racks = takers(run), hosts.racks(run)
     return not (
         any(each.leaving or each.learner in among for each in placements)
-        or any(_due_a_learner(each, among) for each in placements)
+        or any(_due_a_learner(each, among, racks) for each in placements)
         or _handing_over(placements, among)
         or any(next_move(run, placements, shard, 1) for shard in range(len(placements)))
     )
 
 
-def _due_a_learner(placement: Placement, among: Sequence[str]) -> bool:
+def _due_a_learner(placement: Placement, among: Sequence[str], racks: Racks) -> bool:
     """It lacks a copy that a host could take, and its leader has yet to notice."""
     short = len(placement.voters) < COPIES and not placement.learner
-    return short and any(host not in placement.voters for host in among)
+    return short and _target(racks, among, placement.voters, None) is not None
 
 
 def _copy_move(
-    run: Run, old: Placement, counts: dict[str, int], cramped: Collection[str]
+    run: Run,
+    placements: Sequence[Placement],
+    old: Placement,
+    counts: dict[str, int],
+    cramped: Collection[str],
 ) -> tuple[str, str] | None:
-    targets = (host for host in counts if host not in old.voters and host not in cramped)
-    target = min(targets, key=counts.__getitem__, default=None)
-    if not target or len(old.voters) < COPIES:
+    if len(old.voters) < COPIES:
         return None
-    if unwanted := [host for host in old.voters if host in run.draining or host not in run.hosts]:
-        return unwanted[0], target
+    racks = hosts.racks(run)
+    targets = sorted((host for host in counts if host not in cramped), key=counts.__getitem__)
+    for source in (host for host in old.voters if host not in racks.hosts):
+        if target := _target(racks, targets, old.voters, source):
+            return source, target
+    move = _best_move(racks, old, counts, targets)
+    if move and move.worth == _worthiest(racks, placements, counts):
+        return move.source, move.target
+    return None
+
+
+def _target(racks: Racks, targets: Sequence[str], voters: Sequence[str], source: str | None) -> str | None:
+    """The first that could take the place of `source`."""
+    staying = [host for host in voters if host != source]
+    return next((host for host in targets if host not in voters and racks.fits(host, staying, COPIES)), None)
+
+
+def _best_move(racks: Racks, old: Placement, counts: dict[str, int], targets: Sequence[str]) -> _Move | None:
+    """Once any move under way has ended. `targets` has the emptiest first."""
+    voters = [host for host in old.members if host != old.leaving]
+    if len(voters) < COPIES or not targets:
+        return None
+    surplus, moves = racks.surplus(voters, COPIES), []
     # Of equally full hosts, one that does not lead this shard saves a takeover.
-    source = max(old.voters, key=lambda host: (counts.get(host, -1), host != old.favourite))
-    fullest, emptiest = max(counts.values()), min(counts.values())
-    return (source, target) if counts.get(source) == fullest > 1 + emptiest == 1 + counts[target] else None
+    for source in sorted(voters, key=lambda host: (-counts.get(host, -1), host == old.favourite)):
+        count = counts.get(source, -1)
+        if source not in surplus and count <= counts[targets[0]] + 1:
+            continue
+        if (target := _target(racks, targets, voters, source)) and source in surplus:
+            return _Move((True, 0, 0), source, target)
+        if target and count > counts[target] + 1:
+            moves.append(_Move((False, count, -counts[target]), source, target))
+    return max(moves, key=lambda move: move.worth, default=None)
+
+
+def _worthiest(
+    racks: Racks, placements: Sequence[Placement], counts: dict[str, int]
+) -> tuple[bool, int, int] | None:
+    """Only the best of all the shards' moves are made, so that few are."""
+    targets = sorted(counts, key=counts.__getitem__)
+    moves = (_best_move(racks, each, counts, targets) for each in placements if len(each.voters) == COPIES)
+    return max((move.worth for move in moves if move), default=None)
 
 
 def _handing_over(placements: Sequence[Placement], among: Sequence[str]) -> bool:

@@ -13,9 +13,7 @@ from msgspec.structs import replace
 from rollbook.core.cluster.placement import COPIES, Placement, host_of
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
-
-SEATS = 3
-"""How many hosts run an etcd member."""
+from rollbook.racks import FEW_SEATS, Racks
 
 
 def active(run: Run) -> list[str]:
@@ -26,6 +24,18 @@ def running(run: Run) -> set[str]:
     return {host_of(worker) for worker in run.roster}
 
 
+def racks(run: Run) -> Racks:
+    """A rack whose hosts are all dead still counts, until they are drained."""
+    return Racks(active(run), run.racks)
+
+
+def put_in_rack(run: Run, host: str, rack: str | None) -> Change | None:
+    """None leaves it where it is, and an empty name takes it out of its rack."""
+    if rack is None or host not in run.hosts or run.racks.get(host, "") == rack:
+        return None
+    return Change(replace(run, racks={each: at for each, at in (run.racks | {host: rack}).items() if at}))
+
+
 def register(run: Run, host: str, site: Site, seats: tuple[str, ...]) -> Change | None:
     """A host that starts says where it listens. `seats` are the etcd members that its file implies."""
     if host not in run.hosts or (run.sites.get(host) == site and (run.seats or not seats)):
@@ -33,8 +43,13 @@ def register(run: Run, host: str, site: Site, seats: tuple[str, ...]) -> Change 
     return Change(replace(run, sites={**run.sites, host: site}, seats=run.seats or seats))
 
 
-def add(run: Run, host: str, site: Site | None, ports: int) -> Change | None:
+def add(run: Run, host: str, site: Site | None, ports: int, rack: str | None = None) -> Change | None:
     """`site` may be left out for a member. A host uses `ports` ports."""
+    change = _add(run, host, site, ports)
+    return put_in_rack(change.run if change and change.run else run, host, rack) or change
+
+
+def _add(run: Run, host: str, site: Site | None, ports: int) -> Change | None:
     if host in run.hosts:
         known = run.sites.get(host)
         if site and known and site != known:
@@ -90,33 +105,59 @@ def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | Non
             hosts=tuple(each for each in run.hosts if each != host),
             draining=tuple(each for each in run.draining if each != host),
             sites={each: site for each, site in run.sites.items() if each != host},
+            racks={each: rack for each, rack in run.racks.items() if each != host},
             crowded={each: level for each, level in run.crowded.items() if each != host},
         )
     )
 
 
 def seats_wanted(run: Run) -> int:
-    """Two members would stop when either did."""
-    return SEATS if run.seats and len(active(run)) >= SEATS else len(run.seats)
+    """A host that neither runs nor has a seat could not take one."""
+    layout, able = racks(run), running(run).union(run.seats)
+    if not run.seats or len(layout.hosts) < FEW_SEATS:
+        return len(run.seats)
+    return max(FEW_SEATS, len(layout.seats([host for host in layout.hosts if host in able])))
+
+
+def seats_due(run: Run) -> bool:
+    """Whether etcd's members are changing, or due to."""
+    if run.unseated or len(run.seats) != seats_wanted(run):
+        return True
+    return bool(run.seats) and any(take_seat(run, host, ()) for host in running(run))
 
 
 def take_seat(run: Run, host: str, away: Sequence[str], stuck: str | None = None) -> Change | None:
     """`host` offers to run an etcd member: an added one, or in place of one that is `away` or draining.
 
-    Or of the one that is `stuck` out of the quorum though its host runs.
+    Or of the one that is `stuck` out of the quorum though its host runs, or one whose rack has too many.
     """
-    if host not in active(run) or host in run.seats:
+    layout, wanted = racks(run), seats_wanted(run)
+    if host not in layout.hosts or host in run.seats or len(run.seats) > wanted:
         return None
     unseated = tuple(each for each in run.unseated if each != host)
-    if len(run.seats) < seats_wanted(run):
-        return Change(replace(run, seats=(*run.seats, host), unseated=unseated))
+    if len(run.seats) < wanted:
+        fits = layout.fits(host, [each for each in run.seats if each in layout.hosts], wanted)
+        return Change(replace(run, seats=(*run.seats, host), unseated=unseated)) if fits else None
     lost = [each for each in run.seats if each == stuck or (each in away and each not in running(run))]
     # A planned move waits for the last one to end, unless it is from the host that the last one waits for.
-    leaving = lost or [each for each in run.seats[-1 if run.unseated else 0 :] if each in run.draining]
-    if not leaving:
+    draining = [each for each in run.seats[-1 if run.unseated else 0 :] if each in run.draining]
+    surplus = [] if run.unseated else layout.surplus(run.seats, wanted)[::-1]
+    for leaving in (*lost, *draining, *surplus):
+        staying = [each for each in run.seats if each != leaving]
+        if layout.fits(host, staying, wanted):
+            return Change(replace(run, seats=(*staying, host), unseated=(*unseated, leaving)))
+    return None
+
+
+def shed_seats(run: Run) -> Change | None:
+    """Once too few hosts are left for them. Those that are dead or draining go first."""
+    if len(run.seats) <= (wanted := seats_wanted(run)):
         return None
-    seats = (*(each for each in run.seats if each != leaving[0]), host)
-    return Change(replace(run, seats=seats, unseated=(*unseated, leaving[0])))
+    order = sorted(run.seats, key=lambda host: (host not in running(run), host in run.draining))
+    sound = [host for host in order if host in running(run) and host not in run.draining]
+    kept = list(dict.fromkeys([*racks(run).pick(sound, wanted), *order]))[:wanted]
+    shed = (host for host in run.seats if host not in kept)
+    return Change(replace(run, seats=tuple(kept), unseated=(*run.unseated, *shed)))
 
 
 def seats_moved(run: Run, seats: tuple[str, ...]) -> Change | None:

@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from rollbook.core.cluster.run import Run
+from rollbook.racks import Racks
 
 COPIES = 3
 SHARDS_PER_HOST = 2
@@ -106,13 +107,15 @@ class Reached(Struct, frozen=True):
 
 
 def first_placement(run: Run, shard: int) -> Placement:
-    """Where a shard starts. The hosts cannot change until every shard has a record of its own.
+    """Where a shard starts. No host or rack can change until every shard has a record of its own.
 
     Two shards with one home have different followers where possible, to spread a lost host's work.
     """
-    count = len(run.hosts)
-    step = -1 if shard // count % 2 else 1
-    voters = tuple(run.hosts[(shard + step * copy) % count] for copy in range(min(COPIES, count)))
+    racks = Racks(run.hosts, run.racks)
+    ring = racks.ring()
+    lap, home = divmod(shard, len(ring))
+    order = (ring[(home + (-step if lap % 2 else step)) % len(ring)] for step in range(len(ring)))
+    voters = tuple(racks.pick(order, COPIES))
     return Placement(voters, home=voters[0])
 
 

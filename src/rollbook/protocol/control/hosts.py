@@ -18,18 +18,29 @@ from rollbook.protocol.view import View
 logger = logging.getLogger(__name__)
 
 
-async def register(process: Process, site: Site, seats: tuple[str, ...]) -> None:
-    """Tell the other hosts where this one listens, once it is a member."""
+async def register(process: Process, site: Site, seats: tuple[str, ...], rack: str | None) -> None:
+    """Tell the other hosts where this one listens and stands, once it is a member."""
     view, host = process.view, process.host
     if host not in view.run.hosts:
         logger.warning("The cluster has no host %s. Waiting for `rollbook host add %s`.", host, host)
         await view.changed.until(lambda: host in view.run.hosts)
-    trouble = Trouble(logger, "Telling the cluster of this host's address")
-    while hosts.register(view.run, host, site, seats):
+    await _insist(view, lambda run: hosts.register(run, host, site, seats))
+    await view.changed.until(lambda: _is_placed(view))
+    await _insist(view, lambda run: hosts.put_in_rack(run, host, rack))
+
+
+async def _insist(view: View, decide: Callable[[Run], Change | None]) -> None:
+    trouble = Trouble(logger, "Telling the cluster where this host is")
+    while decide(view.run):
         with trouble.catching(ControlUnavailable):
-            await view.update(lambda run, _: hosts.register(run, host, site, seats))
+            await view.update(lambda run, _: decide(run))
             continue
         await asyncio.sleep(timing.PING)
+
+
+def _is_placed(view: View) -> bool:
+    """A shard with no record yet has its place from the hosts and their racks."""
+    return bool(view.placements) and all(placement.serial for placement in view.placements)
 
 
 async def add(
@@ -39,8 +50,9 @@ async def add(
     ports: int,
     timeline: int | None = None,
     request: str | None = None,
+    rack: str | None = None,
 ) -> None:
-    await _change(view, lambda run: hosts.add(run, host, site, ports), timeline, request)
+    await _change(view, lambda run: hosts.add(run, host, site, ports, rack), timeline, request)
 
 
 async def drain(view: View, host: str, timeline: int | None = None, request: str | None = None) -> None:
@@ -55,8 +67,7 @@ async def _change(
     view: View, decide: Callable[[Run], Change | None], timeline: int | None, request: str | None
 ) -> None:
     await view.refresh()
-    # A shard with no record yet has its place from the list of hosts.
-    if not view.placements or not all(placement.serial for placement in view.placements):
+    if not _is_placed(view):
         raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
     refused, refusal = request and f"refused {request}", None
 
@@ -98,6 +109,7 @@ def describe(view: View) -> dict[str, Any]:
                 "copies": sum(host in placement.voters for placement in placements),
                 "leads": sum(host == placement.leader for placement in placements),
                 "etcd": host in (*run.seats, *run.unseated),
+                "rack": run.racks.get(host),
             }
             for host in run.hosts
         ],
@@ -107,5 +119,5 @@ def describe(view: View) -> dict[str, Any]:
             if placement.leaving or placement.learner in running
         ],
         "balanced": balance.settled(run, placements),
-        "etcd_moving": bool(run.unseated) or len(run.seats) < hosts.seats_wanted(run),
+        "etcd_moving": hosts.seats_due(run),
     }

@@ -4,15 +4,21 @@ Every step keeps this true: each confirmed entry is on two of the voters that th
 
     three voters --one is silent, slow or full--> two voters and a learner --it catches up--> three voters
         |                                         |  it stays away, is draining or has no room
-        |                                         +--> another host becomes the learner
+        |                                         +--> another host becomes the learner, and
+        |                                              at once if one of the two is silent too
         +--a move is due--> three voters and a learner --it catches up--> it replaces the one that is leaving
 
 A step that takes a voter away is checked against the new voters, and from that moment the leader does not
 count the one that goes. It confirms only what the two that stay both have, which holds under either record.
+
+A host becomes a voter only if its rack has room beside the voters that stay, and a learner never counts. So
+once three voters are in three racks, any two that confirm are in two, even while a copy moves or is rebuilt.
 """
 
 import asyncio
 import logging
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -70,7 +76,9 @@ def _note_room(tending: _Tending) -> None:
     elif placement.learner and leader.silence(placement.learner) < timing.PEER:
         was = {}
     wanting = len(placement.voters) < COPIES or not set(placement.voters).isdisjoint(run.draining)
-    if was and wanting:
+    if len(placement.voters) == 1 < leader.needed and not placement.learner and not was:
+        leader.hindrances["copies"] = "no host runs in another rack: drain those that are gone for good"
+    elif was and wanting:
         size = f"{leader.size / MIB:,.0f} MiB"
         leader.hindrances["copies"] = f"there is no room for its copy of {size} on {', '.join(sorted(was))}"
     elif not wanting or (placement.learner and leader.silence(placement.learner) < timing.PEER):
@@ -140,9 +148,10 @@ def _with_three(tending: _Tending) -> Placement | None:
         return replace(old, voters=rest, learner=learner, leaving=None)
     if not old.learner:
         return None
-    if _lost(tending, old.learner) or leader.starved(old.learner):
+    staying = [host for host in old.voters if host != old.leaving]
+    if _lost(tending, old.learner) or leader.starved(old.learner) or not _fits(tending, old.learner, staying):
         return replace(old, learner=None, leaving=None)
-    voters = (*(host for host in old.voters if host != old.leaving), old.learner)
+    voters = (*staying, old.learner)
     if old.leaving != tending.process.host and _can_swap_to(tending, voters):
         return replace(old, voters=voters, learner=None, leaving=None)
     return None
@@ -151,11 +160,19 @@ def _with_three(tending: _Tending) -> Placement | None:
 def _ailing(tending: _Tending) -> str | None:
     """The voter that the shard would be better without. A leader hands over before it is dropped."""
     leader = tending.leader
-    silent = max(leader.placement.voters, key=leader.silence)
-    if leader.silence(silent) > timing.PEER:  # The others are needed, whatever their disks are like.
-        return silent if leader.silence(silent) > timing.DROP_VOTER else None
+    if silent := _silent(leader):  # The others are needed, whatever their disks are like.
+        behind = min(silent, key=leader.durable)  # Of two, the other has all that is confirmed.
+        return behind if leader.silence(behind) > timing.DROP_VOTER else None
     others = (host for host in leader.placement.voters if host != tending.process.host)
     return next((host for host in others if host == leader.aside or leader.lags(host)), None)
+
+
+def _silent(leader: Leader) -> list[str]:
+    return [host for host in leader.placement.voters if leader.silence(host) > timing.PEER]
+
+
+def _fits(tending: _Tending, host: str, beside: Iterable[str]) -> bool:
+    return hosts.racks(tending.process.view.run).fits(host, beside, COPIES)
 
 
 def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
@@ -173,21 +190,32 @@ def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
 def _with_fewer(tending: _Tending) -> Placement | None:
     leader = tending.leader
     old = leader.placement
-    out = old.learner and (
-        leader.starved(old.learner) or space.stays_out(tending.process.view.run, old, old.learner)
-    )
-    if old.learner and leader.silence(old.learner) < timing.PEER and not out:
-        voters = (*old.voters, old.learner)
-        if _all_have(leader, voters if len(old.voters) == 1 else (old.learner,)):
-            return replace(old, voters=voters, learner=None)
-    elif (not old.learner or out or _lost(tending, old.learner)) and (spare := _spare(tending, old)):
-        return replace(old, learner=spare)
+    learner, silent = old.learner, _silent(leader)
+    heard = [host for host in old.voters if host not in silent]
+    if not learner:
+        return replace(old, learner=spare) if (spare := _spare(tending, old, heard)) else None
+    out = leader.starved(learner) or space.stays_out(tending.process.view.run, old, learner)
+    fits = _fits(tending, learner, heard)
+    if leader.silence(learner) < timing.PEER and fits and not out:
+        if _fits(tending, learner, old.voters):
+            voters = (*old.voters, learner)
+            if _all_have(leader, voters if len(old.voters) == 1 else (learner,)):
+                return replace(old, voters=voters, learner=None)
+        elif _all_have(leader, voters := (*heard, learner)):  # It is in the silent one's rack.
+            return replace(old, voters=voters, learner=silent[0])
+    elif out or not fits or _lost(tending, learner, stalled=len(heard) < leader.needed):
+        if spare := _spare(tending, old, heard):
+            return replace(old, learner=spare)
+        if not fits:
+            return replace(old, learner=None)
     return None
 
 
-def _lost(tending: _Tending, learner: str) -> bool:
+def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:
+    """A shard that is `stalled` can confirm nothing, so it does not wait for a host to come back."""
+    patience_s = min(tending.rebuild_after_s, timing.DROP_VOTER if stalled else math.inf)
     wanted = learner in hosts.active(tending.process.view.run)
-    return not wanted or tending.leader.silence(learner) > tending.rebuild_after_s
+    return not wanted or tending.leader.silence(learner) > patience_s
 
 
 def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
@@ -195,13 +223,20 @@ def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
     return all(leader.durable(host) >= max(leader.confirmed, leader.opening) for host in hosts)
 
 
-def _spare(tending: _Tending, placement: Placement) -> str | None:
-    """The running host with the fewest copies, among those with no copy of this shard.
+def _spare(tending: _Tending, placement: Placement, heard: list[str]) -> str | None:
+    """The running host with the fewest copies, among those with no copy of this shard and a rack that fits.
 
-    A copy on a host that is draining or low on space is better than none, if it fits.
+    A copy on a host that is draining or low on space is better than none, if it fits. So is one in the rack
+    of a voter that is not among the `heard`, which it then replaces.
     """
     process, run = tending.process, tending.process.view.run
-    spares = sorted(hosts.running(run).intersection(run.hosts) - {*placement.members, *tending.cramped})
+    racks = hosts.racks(run)
+    others = hosts.running(run).intersection(run.hosts) - {*placement.members, *tending.cramped}
+    spares = sorted(host for host in others if racks.fits(host, heard, COPIES))
     process.random.shuffle(spares)
     copies, takers = balance.copies(process.view.placements, spares), balance.takers(run)
-    return min(spares, key=lambda host: (host not in takers, copies[host]), default=None)
+
+    def drawbacks(host: str) -> tuple[bool, bool, int]:
+        return host not in takers, not racks.fits(host, placement.voters, COPIES), copies[host]
+
+    return min(spares, key=drawbacks, default=None)

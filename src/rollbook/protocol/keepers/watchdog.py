@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from itertools import takewhile
 from typing import Literal
 
 from rollbook.core.call import Incarnation
@@ -13,6 +14,7 @@ from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import ask, every, now, until_tick, within
+from rollbook.racks import Racks
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +26,10 @@ _AT_FULL_RATE = 48
 
 
 class Watchdog:
-    """A keeper watches the workers of its own host and of the next two hosts that have any."""
+    """A keeper watches the workers of its own host and of the next two hosts that have any.
+
+    It watches those after them too while they are all in one other rack, whose own keepers may die with it.
+    """
 
     def __init__(self, process: Process) -> None:
         self._process = process
@@ -37,7 +42,7 @@ class Watchdog:
         if run.serial == self._serial:
             return
         self._serial = run.serial
-        hosts = [self._process.host, *self._ring()[:_NEIGHBOURS]]
+        hosts = [self._process.host, *self._neighbours()]
         before = self._watched
         due = [Incarnation(*entry) for entry in run.roster.items() if host_of(entry[0]) in hosts]
         self._watched = set(due)
@@ -45,14 +50,12 @@ class Watchdog:
             if incarnation not in before:
                 self._process.crew.spawn(self._watch(incarnation))
 
-    def _ring(self) -> list[str]:
-        """The other hosts that have workers, starting after this one."""
-        run = self._process.view.run
-        if self._process.host not in run.hosts:
-            return []
-        here = run.hosts.index(self._process.host)
-        running = {host_of(worker) for worker in run.roster}
-        return [host for host in run.hosts[here + 1 :] + run.hosts[:here] if host in running]
+    def _neighbours(self) -> list[str]:
+        run, here = self._process.view.run, self._process.host
+        racks, running = Racks(run.hosts, run.racks), {host_of(worker) for worker in run.roster}
+        ring = [host for host in racks.after(here) if host in running]
+        alike = takewhile(lambda host: racks.of(host) == racks.of(ring[0]) != racks.of(here), ring)
+        return ring[: max(_NEIGHBOURS, len(list(alike)))]
 
     async def _watch(self, target: Incarnation) -> None:
         misses, since = 0, 0.0

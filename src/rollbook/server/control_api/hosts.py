@@ -4,7 +4,7 @@ import re
 from ipaddress import ip_address
 from typing import Any
 
-from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, Site, is_loopback
+from rollbook.config import HOST_NAME, HOST_NAME_RULE, RACK_NAME_RULE, Config, Site, is_loopback
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import hosts
 from rollbook.server.control_api import forms
@@ -21,9 +21,10 @@ async def add(request: Request) -> dict[str, Any]:
     member = request.host in (await request.view.read()).run.hosts
     as_it_is = member and body.address is None and body.port is None
     site = None if as_it_is else _site(config, request.host, body)
-    await hosts.add(
-        request.view, request.host, site, config.ports_per_host, body.timeline, request.identity(body)
-    )
+    if body.rack and not re.fullmatch(HOST_NAME, body.rack):
+        raise ApiError(400, "invalid_request", RACK_NAME_RULE)
+    ports, identity = config.ports_per_host, request.identity(body)
+    await hosts.add(request.view, request.host, site, ports, body.timeline, identity, body.rack)
     return _answer(request)
 
 

@@ -1,0 +1,39 @@
+"""The largest loss that the cluster would ride out now, with no stall and nothing lost."""
+
+from collections.abc import Collection, Sequence
+from typing import Literal, NamedTuple
+
+from rollbook.core.cluster.run import Run
+from rollbook.racks import ENOUGH, Racks
+
+
+class Survival(NamedTuple):
+    survives: Literal["rack", "host", "nothing"]
+    weakness: str | None
+    """Why not more."""
+
+
+def survival(run: Run, copies: Sequence[Collection[str]], absent: Collection[str]) -> Survival:
+    """`copies` are each shard's sound voters, and `absent` the hosts whose etcd member does not vote."""
+    racks, members = Racks(run.hosts, run.racks), {*run.seats, *run.unseated}
+    voting = members.difference(absent)
+
+    def harm(lost: list[str]) -> str | None:
+        for shard, hosts in enumerate(copies):
+            if (left := sum(host not in lost for host in hosts)) < 2:
+                return f"shard {shard} would have {'one copy' if left else 'no copy'}"
+        if members and 2 * len(voting.difference(lost)) <= len(members):
+            return "etcd would have no majority"
+        return None
+
+    for host in run.hosts:
+        if found := harm([host]):
+            return Survival("nothing", f"without host {host}, {found}")
+    if unnamed := [host for host in run.hosts if host not in run.racks]:
+        return Survival("host", f"host {unnamed[0]} names no rack" if run.racks else "no host names its rack")
+    if len(racks.groups) < ENOUGH:
+        return Survival("host", f"that takes {ENOUGH} racks, and there are only {len(racks.groups)}")
+    for rack, hosts in racks.groups.items():
+        if found := harm(hosts):
+            return Survival("host", f"without rack {rack}, {found}")
+    return Survival("rack", None)
