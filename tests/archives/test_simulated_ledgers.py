@@ -70,7 +70,10 @@ def restored(book, rollout, timeline, epoch):
         return branch.ended.ending, branch.deleted_in
     unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
     calls = [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
-    return branch.ended, calls, branch.unkept, branch.lost
+    ended = branch.ended
+    if ended and timeline > 0:  # An archive adds where the ending was.
+        ended = structs.replace(ended, former=facts.FormerPlace(book.numbering(timeline), branch.place))
+    return ended, calls, branch.unkept, branch.lost
 
 
 def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):

@@ -77,7 +77,9 @@ class Save:
             parts = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
-            manifest = Manifest(self._checkpoint, self._view.run.cluster, saved_at, parts, metadata)
+            manifest = Manifest(
+                self._checkpoint, self._view.run.cluster, saved_at, parts, metadata, placed=True
+            )
             await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
@@ -164,7 +166,9 @@ class Save:
         """The parts that an earlier save has written, and the jobs for the rest."""
         base, checkpoint = await self._base(), self._checkpoint
         earlier = {(part.shard, part.block): part for part in base.parts} if base else {}
-        since = base.checkpoint.epoch if base and _precedes(base.checkpoint, checkpoint) else None
+        since = (
+            base.checkpoint.epoch if base and base.placed and _precedes(base.checkpoint, checkpoint) else None
+        )
         ledger = (await self._worker.enrolled()).ledger
         query = commands.ListBlocks(checkpoint.scope, since or 0)
         unchanged, jobs = [], {}

@@ -65,6 +65,8 @@ class Manifest(Struct, frozen=True):
     parts: list[Part]
     metadata: tuple[DataFile, int] | None = None
     """The file that has what is attached to the checkpoint, and its size."""
+    placed: bool = False
+    """Its parts say where each ending was. No later save goes on using parts that do not."""
 
     @property
     def origin(self) -> str:

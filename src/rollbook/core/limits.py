@@ -8,11 +8,17 @@ BODY_BYTES = 64 * MIB
 PIECES = 2**16
 """Of a body that is sent in pieces."""
 CONTROL_BODY_BYTES = MIB
-"""Except for a commit's, which may have `BODY_BYTES`."""
+"""Except for a commit's, which may have `BODY_BYTES`, and a repartition's."""
 METADATA_BYTES = 40 * MIB
-"""Of a checkpoint's. It is room for `WITHOUT` of the longest ids, each with a snapshot id as long."""
-WITHOUT = 100_000
-"""Of the rollouts that a commit names."""
+"""Of a checkpoint's. It is room for `WITHOUT` ids of 64 bytes, each with a snapshot id as long."""
+WITHOUT = 300_000
+"""Of the rollouts that a commit names. So many of the longest ids fit in `BODY_BYTES`."""
+WORLD = 1024
+"""Of the ranks that divide the endings among them."""
+BACKLOG = 10_000
+"""Of the unread endings that one cursor lists. It then still fits in `URL_BYTES`."""
+CURSORS_BYTES = 16 * MIB
+"""Of the body of a repartition."""
 URL_BYTES = 2**16
 """Room for the most rollouts that a query may name, at their longest and percent-encoded."""
 DELETIONS = 1000
