@@ -50,6 +50,14 @@ groups:
           summary: "Some workers stay out of the roster."
           description: "`rollbook status` names them, and their host's log says why."
 
+      - alert: RollbookHostQuarantined
+        expr: max by (job, host, reason) (rollbook_cluster_quarantined{reason!="operator"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} is kept out as {{ $labels.reason }}."
+          description: "Check its CPU, memory and network. It returns by itself once it is steady."
+
       - alert: RollbookEngineDown
         expr: max by (job, engine, state) (rollbook_cluster_engine_state{state=~"hung|unreachable|failing"}) == 1
         for: 1m

@@ -88,6 +88,19 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
 
+  - name: RollbookHostQuarantined fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_quarantined{job="rollbook", host="h1", reason="slow"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookHostQuarantined", alertstate="firing", job="rollbook", host="h1", reason="slow", severity="warning"}'}]}
+  - name: RollbookHostQuarantined stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_quarantined{job="rollbook", host="h1", reason="operator"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
   - name: RollbookEngineDown fires
     interval: 1m
     input_series:

@@ -20,7 +20,7 @@ def test_every_route_is_documented_and_nothing_else():
     app = web.Application()
     routes.add_routes(app, Mock(), Mock())
     served = {f"{route.method} {route.resource.canonical}" for route in app.router.routes()}
-    served = served - {"* /v1/{rest}"} | {"GET /healthz"}
+    served = served - {"* /v1/{rest}"} | {"GET /readyz", "GET /healthz"}
     missing = [
         f'"{request}": Operation("anId", "What it does", AnswerType, body=forms.BodyType, query=QueryType),'
         for request in sorted(served - openapi.OPERATIONS.keys())
@@ -120,6 +120,8 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask("POST /v1/resume", {"timeline": 2, "request_id": "once"})
     with port_block() as port:
         ask("POST /v1/hosts/{host}/add", {"address": "127.0.0.1", "port": port})
+        ask("POST /v1/hosts/{host}/quarantine")
+        ask("POST /v1/hosts/{host}/release")
         ask("POST /v1/hosts/{host}/drain")
         ask("POST /v1/hosts/{host}/remove")
 

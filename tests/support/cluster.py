@@ -149,6 +149,7 @@ class Cluster:
 @contextmanager
 def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=()):
     with port_block() as port:
+        options = ["--quarantine", 0, *options]  # Tests share clusters, and one's faults must not outlast it.
         options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers, *options]
         cluster = Cluster(directory, [*options, *(f"--upstream={url}" for url in upstreams)])
         try:

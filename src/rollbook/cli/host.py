@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from rollbook.client import Hosts, Rollbook
 
 app = typer.Typer(
-    help="Add, drain, replace and remove the hosts of a running cluster. Every command is safe to repeat.",
+    help="Add, drain, quarantine, replace and remove hosts while it runs. Every command is safe to repeat.",
     no_args_is_help=True,
     rich_markup_mode=None,
 )
@@ -121,6 +121,8 @@ def _show(found: "Hosts", as_json: bool) -> None:
         for h in found.hosts
     )
     print_table(["HOST", "ADDRESS", "PORT", "RACK", "STATE", "RUNNING", "COPIES", "LEADS", "ETCD"], rows)
+    for name, case in (each for host in found.hosts for each in host.quarantined.items()):
+        print(plain(f"The {case.describe(name)}."))
     for move in found.moves:
         source = f" from {move.source}" if move.source else ""
         print(plain(f"Shard {move.shard} is being copied{source} to {move.target}."))
@@ -186,6 +188,36 @@ def drain(target: Target, name: Name, wait: Wait = True, as_json: Json = False) 
         operator.book.drain_host(name)
         if wait:
             operator.wait(lambda hosts: hosts.until_drained(name))
+
+
+@app.command()
+@with_target()
+def quarantine(target: Target, name: Name, wait: Wait = True, as_json: Json = False) -> None:
+    """Keep a host's workers out of every checkpoint, and move its leads, until `rollbook host release`.
+
+    Its open and new calls get a 503. It keeps its copies.
+
+    \b
+    Example:
+      rollbook host quarantine policy3 --config /etc/rollbook.toml
+    """
+    with _operating(target, as_json) as operator:
+        operator.book.quarantine_host(name)
+        if wait:
+            operator.wait(lambda hosts: hosts.until_quarantined(name))
+
+
+@app.command()
+@with_target()
+def release(target: Target, name: Name, as_json: Json = False) -> None:
+    """End any quarantine on a host, whoever began it, and forget the earlier ones.
+
+    \b
+    Example:
+      rollbook host release policy3 --config /etc/rollbook.toml
+    """
+    with _operating(target, as_json) as operator:
+        operator.book.release_host(name)
 
 
 @app.command()

@@ -55,6 +55,15 @@ def up(
             show_default="120",
         ),
     ] = None,
+    quarantine: Annotated[
+        float | None,
+        typer.Option(
+            min=0,
+            metavar="SECONDS",
+            help="How long a slow or flapping worker must be steady to serve again. 0 keeps none out.",
+            show_default="30",
+        ),
+    ] = None,
     move_mib_s: Annotated[
         float | None,
         typer.Option(min=0.001, metavar="RATE", help="How fast each new copy is filled.", show_default="64"),
@@ -160,6 +169,7 @@ def up(
         engine,
         archive and archive_location(archive),
         move_mib_s=move_mib_s,
+        quarantine_s=quarantine,
         quota_mib=disk_quota,
         keepers=keepers,
         marks=marks,

@@ -164,4 +164,6 @@ class Rollbook(ClientBase):
     hosts = _blocking(AsyncRollbook.hosts)
     add_host = _blocking(AsyncRollbook.add_host)
     drain_host = _blocking(AsyncRollbook.drain_host)
+    quarantine_host = _blocking(AsyncRollbook.quarantine_host)
+    release_host = _blocking(AsyncRollbook.release_host)
     remove_host = _blocking(AsyncRollbook.remove_host)

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from rollbook.client.records import Record
+from rollbook.client.records import Quarantine, Record
 
 
 class Host(Struct):
@@ -19,6 +19,8 @@ class Host(Struct):
     port: int | None = None
     workers: list[str] = []
     rack: str | None = None
+    quarantined: dict[str, Quarantine] = {}
+    """By worker, or for an operator's under the host's name."""
 
 
 class Move(Struct):
@@ -54,6 +56,12 @@ class Hosts(Record):
             return f"{name} has {host.copies} copies: waiting for a running host with room to take them"
         left = f"{name} has {host.copies} copies: " if host and host.copies else ""
         return left + moving if moving else None if self.balanced else "balancing"
+
+    def until_quarantined(self, name: str) -> str | None:
+        host = self.find(name)
+        if not host or name not in host.quarantined or not host.running:
+            return None
+        return f"waiting for the workers of {name} to leave, after any pause"
 
     def _moving(self) -> str | None:
         moving = [f"shard {move.shard} to {move.target}" for move in self.moves]

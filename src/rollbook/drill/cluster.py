@@ -19,6 +19,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.client import AsyncRollbook, RollbookError
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
 from rollbook.drill.matrix.disks import shim_environment
@@ -75,6 +76,7 @@ class LocalCluster:
                 f"--disk-quota={settings.quota_mib}",
                 f"--tokenizer={settings.tokenizer}",
                 f"--move-mib-s={settings.move_mib_s}",
+                f"--quarantine={settings.quarantine_s}",
                 f"--rebuild-after={settings.rebuild_after_s}",
                 f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
             ]
@@ -148,13 +150,26 @@ class LocalCluster:
             return int((await response.json())["pid"])
 
     async def until_healthy(self, urls: Iterable[str], limit_s: float = 90) -> None:
+        """It releases a host that is quarantined, as an operator would who had mended it."""
         deadline = time.monotonic() + limit_s
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
             for url in urls:
-                while not await _is_healthy(session, url):
+                while not await self._is_healthy(session, url):
                     if time.monotonic() > deadline:
                         raise DrillError(f"Worker {url} was not healthy within {limit_s:g} s.")
                     await asyncio.sleep(0.1)
+
+    async def _is_healthy(self, session: aiohttp.ClientSession, url: str) -> bool:
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with session.get(f"{url}/healthz") as response:
+                said = await response.json()
+            if "quarantined" in said.get("problem", ""):
+                with contextlib.suppress(RollbookError):
+                    await AsyncRollbook.from_dir(self.directory).release_host(
+                        said["worker"].partition("/")[0]
+                    )
+            return response.status == 200
+        return False
 
     async def _spawn(self, command: list[str]) -> asyncio.subprocess.Process:
         shim = shim_environment(self.directory, self._settings.segment_kib)
@@ -162,13 +177,6 @@ class LocalCluster:
         with self._log.open("ab") as log:
             starting = child(command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log, env=env)
             return await self._children.enter_async_context(starting)
-
-
-async def _is_healthy(session: aiohttp.ClientSession, url: str) -> bool:
-    with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-        async with session.get(f"{url}/healthz") as response:
-            return response.status == 200
-    return False
 
 
 def free_ports(count: int) -> int:

@@ -49,6 +49,7 @@ class Wishes:
     quota_mib: int | None = None
     """0 takes a stored one away."""
     move_mib_s: float | None = None
+    quarantine_s: float | None = None
     keepers: int | None = None
     marks: bool | None = None
     shards: int | None = None
@@ -131,6 +132,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             "sqlite": str(directory / "control.db") if control == "sqlite" else None,
             "rebuild_after_s": (stored or config).rebuild_after_s,
             "moves_at_once": (stored or config).moves_at_once,
+            "quarantine_s": (stored or config).quarantine_s
+            if wishes.quarantine_s is None
+            else wishes.quarantine_s,
             "move_mib_s": wishes.move_mib_s or (stored or config).move_mib_s,
             "marks": (stored or config).marks if wishes.marks is None else wishes.marks,
         }

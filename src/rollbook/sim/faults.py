@@ -2,7 +2,7 @@
 
 import asyncio
 import errno
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import product
@@ -10,7 +10,11 @@ from itertools import product
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.placement import host_of
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.control import hosts
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.view import View
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
@@ -171,6 +175,67 @@ class Faults:
             self._world.scheduler.after(self._world.random.uniform(0.05, 1.5), self._end, undo)
         return lambda: None
 
+    # Bad hosts
+
+    def _pulse(self, begin: Callable[[], Undo], bad_s: float, good_s: float) -> Undo:
+        """The fault comes and goes until it is ended."""
+        scheduler = self._world.scheduler
+        undo: Undo | None = None
+        over = False
+
+        def turn() -> None:
+            nonlocal undo
+            ending, undo = undo, None if undo or over else begin()
+            if ending:
+                ending()
+            if not over:
+                scheduler.after(bad_s if undo else good_s, turn)
+
+        def end() -> None:
+            nonlocal over
+            over = True
+            turn()
+
+        turn()
+        return end
+
+    def flap(self, name: str, bad_s: float = 0, good_s: float = 0, how: str = "") -> Undo:
+        random = self._world.random
+        fault = getattr(self, how or random.choice(("host_freeze", "isolate", "host_crash", "freeze")))
+        bad_s, good_s = (
+            bad_s or random.uniform(1.2, 1.8) * timing.WORKER_SILENCE,
+            good_s or random.uniform(0.5, 2),
+        )
+        return self._pulse(partial(fault, name), bad_s, good_s)
+
+    def slow_host(self, name: str, stopped_s: float = 0) -> Undo:
+        """It runs for a moment now and then, as under a CPU quota."""
+        stopped_s = stopped_s or self._world.random.choice((0.3, 0.6, 0.95))
+        return self._pulse(partial(self.host_freeze, name), stopped_s, 0.05)
+
+    def slow_link(self, name: str, delay_s: float = 0) -> Undo:
+        slow = self._network.slow_hosts
+        slow[host_of(name)] = delay_s or self._world.random.choice((0.06, 0.15, 0.3))
+        return partial(slow.pop, host_of(name), None)
+
+    def quarantine(self, name: str) -> Undo:
+        """An operator's, at any moment. Once it is over, the operator undoes it whenever it shows."""
+        world, cluster, host = self._world, self._cluster, host_of(name)
+
+        async def change(verb: Callable[[View], Awaitable[None]], worker: Worker) -> None:
+            with suppress(ApiError, ControlUnavailable):
+                await verb(worker.process.view)
+
+        confine = partial(hosts.quarantine_host, host=host, at=0)
+        cluster.run_on(cluster.pick_worker(), partial(change, confine))
+
+        def release() -> None:
+            if host in self._store.run.quarantined:
+                cluster.run_on(cluster.pick_worker(), partial(change, partial(hosts.release_host, host=host)))
+            world.scheduler.after(0.3, release)
+
+        return release
+
     # The network
 
     def _cut(self, links: list[tuple[str, str]]) -> Undo:
@@ -326,8 +391,8 @@ class Faults:
         return self.lost_index(name, old=True)
 
     def disaster(self, _: str) -> Undo | None:
-        hosts = self.vandal.disaster_victims()
-        undo = self.crash(*(name for host in hosts for name in self._cluster.keepers_on(host)))
-        for host in hosts:
+        victims = self.vandal.disaster_victims()
+        undo = self.crash(*(name for host in victims for name in self._cluster.keepers_on(host)))
+        for host in victims:
             self.vandal.wreck(host)
-        return undo if hosts else None
+        return undo if victims else None

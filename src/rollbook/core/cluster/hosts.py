@@ -106,6 +106,7 @@ def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | Non
             draining=tuple(each for each in run.draining if each != host),
             sites={each: site for each, site in run.sites.items() if each != host},
             racks={each: rack for each, rack in run.racks.items() if each != host},
+            quarantined={each: case for each, case in run.quarantined.items() if host_of(each) != host},
             crowded={each: level for each, level in run.crowded.items() if each != host},
         )
     )

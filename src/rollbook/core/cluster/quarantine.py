@@ -109,13 +109,14 @@ def let_back(run: Run, cases: Mapping[str, Quarantine], at: float) -> Change | N
     return Change(replace(run, quarantined=quarantined, conduct=conduct)) if due else None
 
 
-def by_hand(run: Run, host: str, why: str, at: float) -> Change | None:
+def by_hand(run: Run, host: str, at: float) -> Change | None:
     """It lasts until `release`."""
     _require_member(run, host)
     if host in run.quarantined:
         return None
     confined = _forgetting(run, host)
-    confined = replace(confined, quarantined=confined.quarantined | {host: Quarantine("operator", why, at)})
+    case = Quarantine("operator", "an operator asked for that", at)
+    confined = replace(confined, quarantined=confined.quarantined | {host: case})
     if short_handed(confined) and (left := len(serving(confined))) < len(serving(run)):
         what = f"Without {host}, {left} of {_wanted(run)} workers would be left to serve."
         raise ApiError(409, "too_few_hosts", f"{what} Add a host, or release another.")

@@ -56,6 +56,7 @@ _CAUSES = {
     "abandoned_by_trainer": "the trainer abandoned it",
     "rewound": "the trainer rewound its rollout",
     "not_admitted": "it could not be admitted within 30 s",
+    "worker_quarantined": "its worker was quarantined",
     "worker_stopping": "its worker was stopping",
     "restored": "it was held in the restored checkpoint, and its rollout had ended",
     WORKER_LOST: "its worker was lost",

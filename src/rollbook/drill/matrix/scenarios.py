@@ -6,7 +6,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from rollbook.drill.matrix import beyond, compaction, harms, host_changes, outage, probes
+from rollbook.drill.matrix import bad_hosts, beyond, compaction, harms, host_changes, outage, probes
 from rollbook.drill.matrix.disks import Disk
 from rollbook.drill.matrix.harms import Harm, bad_disk, freeze, kill, return_with
 from rollbook.drill.matrix.rounds import play_round, play_rounds
@@ -118,9 +118,27 @@ def _entries() -> list[Entry]:
             commit_target_s=inf,
             slow=True,
         ),
+        *_bad_hosts(),
         *_compacting(),
         *_changing_hosts(),
         *_beyond_one_failure(),
+    ]
+
+
+def _bad_hosts() -> list[Entry]:
+    """Their time to commit is the slowest of several checkpoints, once the host is kept out."""
+    settings = replace(LIGHT, quarantine_s=5)
+    faults = (
+        ("slow-host", "A host runs for only 50 ms in each second.", 0.95, 0.05),
+        ("flapping-host", "A host is frozen for 6 s in every 10.", 6, 4),
+    )
+    return [
+        Entry(
+            _scenario(name, about, partial(bad_hosts.stop_and_go, *times), settings),
+            commit_target_s=1,
+            phased=False,
+        )
+        for name, about, *times in faults
     ]
 
 

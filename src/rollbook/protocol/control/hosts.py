@@ -5,8 +5,9 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-from rollbook.core.cluster import balance, hosts
+from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -63,6 +64,18 @@ async def remove(view: View, host: str, timeline: int | None = None, request: st
     await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline, request)
 
 
+async def quarantine_host(
+    view: View, host: str, at: float, timeline: int | None = None, request: str | None = None
+) -> None:
+    await _change(view, lambda run: quarantine.by_hand(run, host, at), timeline, request)
+
+
+async def release_host(
+    view: View, host: str, timeline: int | None = None, request: str | None = None
+) -> None:
+    await _change(view, lambda run: quarantine.release(run, host), timeline, request)
+
+
 async def _change(
     view: View, decide: Callable[[Run], Change | None], timeline: int | None, request: str | None
 ) -> None:
@@ -106,6 +119,9 @@ def describe(view: View) -> dict[str, Any]:
                 "name": host,
                 "state": state(host),
                 "running": host in running,
+                "quarantined": {
+                    name: case for name, case in run.quarantined.items() if host_of(name) == host
+                },
                 "copies": sum(host in placement.voters for placement in placements),
                 "leads": sum(host == placement.leader for placement in placements),
                 "etcd": host in (*run.seats, *run.unseated),

@@ -6,9 +6,10 @@ from itertools import takewhile
 from typing import Literal
 
 from rollbook.core.call import Incarnation
-from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
 from rollbook.protocol import timing
+from rollbook.protocol.keepers.warden import Warden
 from rollbook.protocol.messages import Alive, Ping, Relay
 from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
@@ -34,6 +35,7 @@ class Watchdog:
     def __init__(self, process: Process) -> None:
         self._process = process
         self._watched: set[Incarnation] = set()
+        self._warden = Warden(process)
         self._serial = 0
         self._trouble = Trouble(logger, "Evicting a lost worker")
 
@@ -42,6 +44,7 @@ class Watchdog:
         if run.serial == self._serial:
             return
         self._serial = run.serial
+        self._warden.observe()
         hosts = [self._process.host, *self._neighbours()]
         before = self._watched
         due = [Incarnation(*entry) for entry in run.roster.items() if host_of(entry[0]) in hosts]
@@ -58,7 +61,7 @@ class Watchdog:
         return ring[: max(_NEIGHBOURS, len(list(alike)))]
 
     async def _watch(self, target: Incarnation) -> None:
-        misses, since = 0, 0.0
+        misses, since, known = 0, 0.0, False
         pings: list[asyncio.Task[_Sign]] = []
         while target in self._watched:
             asked = now()
@@ -68,15 +71,18 @@ class Watchdog:
             signs = [ping.result() for ping in pings if ping.done()]
             pings, refused = [ping for ping in pings if not ping.done()], "refused" in signs
             misses = 0 if "alive" in signs else misses + 1
+            known |= not misses
+            if not refused:
+                self._warden.note(target.worker, now() - asked)
             since = asked if misses == 1 else since
             # Counting misses as well as time keeps a freeze of this process from being blamed on the worker.
             silent = misses >= 3 and now() - since >= timing.WORKER_SILENCE
             if "cut off" in signs:
                 # It gets a moment to settle its sends. If all other keepers are down, it is not to blame.
                 if misses >= 3 and not self._process.reach.lonely:
-                    await self._evict(target, "was cut off")
+                    await self._evict(target, "was cut off", known=known)
             elif (silent or (refused and misses >= 2)) and await self._others_agree(target):
-                await self._evict(target, "died" if refused else "went silent")
+                await self._evict(target, "died" if refused else "went silent", known=known)
             own = host_of(target.worker) == self._process.host
             period_s = timing.PING * (1 if own else max(1, len(self._watched) / _AT_FULL_RATE))
             await asyncio.sleep(timing.PING if misses else until_tick(period_s))
@@ -100,9 +106,12 @@ class Watchdog:
         replies = await every(ask(process.network, witness, ping, timing.PING_REPLY) for witness in witnesses)
         return any(replies) and Alive(target.number) not in replies
 
-    async def _evict(self, target: Incarnation, how: str) -> None:
-        view = self._process.view
+    async def _evict(self, target: Incarnation, how: str, *, known: bool) -> None:
+        """One that this keeper has not `known` alive may have been lost with everybody, and is not blamed."""
+        view, at, base_s = self._process.view, self._process.unix_time(), self._process.quarantine_s * known
         if view.run.enrols(target) and not view.problem and not view.doubt:
             with self._trouble.catching(ControlUnavailable):
-                await view.update(lambda run, _: barrier.evict(run, target, how))
+                await view.update(lambda run, _: quarantine.evict(run, target, how, at, base_s))
                 logger.warning("Worker %s %s, and no longer counts.", target.worker, how)
+                if case := view.run.keeps_out(target.worker):
+                    logger.warning("Worker %s is quarantined: %s.", target.worker, case.detail)

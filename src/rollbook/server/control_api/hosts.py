@@ -40,6 +40,18 @@ async def remove(request: Request) -> dict[str, Any]:
     return _answer(request)
 
 
+async def quarantine(request: Request) -> dict[str, Any]:
+    body, at = await request.body(forms.Body), request.worker.process.unix_time()
+    await hosts.quarantine_host(request.view, request.host, at, body.timeline, request.identity(body))
+    return _answer(request)
+
+
+async def release(request: Request) -> dict[str, Any]:
+    body = await request.body(forms.Body)
+    await hosts.release_host(request.view, request.host, body.timeline, request.identity(body))
+    return _answer(request)
+
+
 def _answer(request: Request) -> dict[str, Any]:
     answer, sites = hosts.describe(request.view), request.config.sites() | request.view.run.sites
     for host in answer["hosts"]:

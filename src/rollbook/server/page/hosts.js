@@ -20,6 +20,7 @@ function row(host, status) {
   return [
     [span("id", host), status.silent_hosts.includes(host) && span("chip refused", "silent"),
       Object.keys(status.cut_off).some((name) => hostOf({ name }) === host) && span("chip refused", "cut off"),
+      Object.keys(status.quarantined).some((name) => hostOf({ name }) === host) && span("chip refused", "quarantined"),
       status.draining.includes(host) && chip("draining")],
     span("squares", workers.map(({ name, state }) => square(state === "missing" ? "down" : "up", `${name}: ${state}`))),
     span("squares", shards.map((shard) => copy(host, shard))),
