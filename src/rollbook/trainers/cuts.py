@@ -3,14 +3,21 @@
 import asyncio
 import heapq
 import statistics
+from dataclasses import dataclass
+from functools import partial
+from typing import get_args
 
 from rollbook.client import AsyncRollbook, TimelineEnded
 from rollbook.client.records import Checkpoint
+from rollbook.client.rolling import When
 from rollbook.trainers.saved import Progress
 from rollbook.trainers.tasks import SharedPause, Task
 
 SNAPSHOT_LIMIT_S = 20.0
-"""A slower snapshot is given up, so that it cannot take a pause or a hold to its limit."""
+"""A slower snapshot is given up by default, so that it cannot take a pause or a hold to its limit."""
+HOLD_SPARE_S = 8.0
+"""What a hold is given beyond its snapshot's limit."""
+LONGEST_SNAPSHOT_S = 890.0
 ROLL_LIMIT_S = 3600.0
 ASYNC_AT_ONCE = 64
 """In a roll that takes the place of a pause."""
@@ -20,62 +27,114 @@ class TooManyForAPause(Exception):
     """The snapshot functions that are not async need longer in all than a pause or a hold has."""
 
 
+@dataclass(frozen=True)
+class Snapshots:
+    """The job's options."""
+
+    at_once: int | None = None
+    """Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it."""
+    when: When = "now"
+    wait_s: float | None = None
+    chosen_limit_s: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.at_once is not None and self.at_once < 1:
+            raise ValueError(f"`snapshots_at_once` must be above 0, not {self.at_once}.")
+        if self.when not in get_args(When):
+            raise ValueError(f'`snapshot_when` must be "now" or "in_call", not {self.when!r}.')
+        if self.wait_s is not None and (self.when == "now" or not self.wait_s >= 0):
+            raise ValueError(
+                '`snapshot_wait_s` must be 0 or more, and goes only with `snapshot_when="in_call"`.'
+            )
+        if not 0 < self.limit_s <= LONGEST_SNAPSHOT_S:
+            raise ValueError(
+                f"`snapshot_limit_s` must be above 0 and at most {LONGEST_SNAPSHOT_S:g}, not {self.limit_s}."
+            )
+
+    @property
+    def limit_s(self) -> float:
+        return SNAPSHOT_LIMIT_S if self.chosen_limit_s is None else self.chosen_limit_s
+
+    @property
+    def hold_limit_s(self) -> float | None:
+        return self.limit_s + HOLD_SPARE_S if self.limit_s > SNAPSHOT_LIMIT_S else None
+
+    @property
+    def fit_a_pause(self) -> bool:
+        return not self.at_once and self.when == "now" and not self.hold_limit_s
+
+
 class Cutter:
     """Chooses the way for each save."""
 
-    def __init__(self, book: AsyncRollbook, tasks: dict[str, Task], at_once: int | None) -> None:
-        self._book, self._tasks = book, tasks
-        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
-        self._at_once = at_once
+    def __init__(self, book: AsyncRollbook, tasks: dict[str, Task], how: Snapshots) -> None:
+        self._book, self._tasks, self._how = book, tasks, how
         self._blocking_s = 0.0
         """The mean of the longest that would have shared a pause or a hold, when they last went in turn."""
 
     async def cut(self, name: str, *, in_turn: bool = False) -> dict[str, Progress]:
         """It raises TooManyForAPause only without `in_turn`."""
-        book, tasks, at_once = self._book, self._tasks, self._at_once
+        book, tasks, how, at_once = self._book, self._tasks, self._how, self._how.at_once
         taking = [task for task in tasks.values() if task.snapshot]
         together = min(len(taking), at_once or len(taking))
-        if not in_turn and together * self._blocking_s <= SNAPSHOT_LIMIT_S:
-            return await (rolling(book, name, tasks, at_once) if at_once else in_one_pause(book, name, tasks))
+        if not in_turn and together * self._blocking_s <= how.limit_s:
+            if how.fit_a_pause:
+                return await in_one_pause(book, name, tasks, how.limit_s)
+            return await rolling(book, name, tasks, how, at_once or len(tasks) or 1)
         try:
-            return await rolling(book, name, tasks, at_once or ASYNC_AT_ONCE, in_turn=True)
+            return await rolling(book, name, tasks, how, at_once or ASYNC_AT_ONCE, in_turn=True)
         finally:
             longest = heapq.nlargest(together, (task.blocked_s for task in taking))
             self._blocking_s = statistics.fmean(longest or [0])
 
 
-async def in_one_pause(book: AsyncRollbook, name: str, tasks: dict[str, Task]) -> dict[str, Progress]:
+async def in_one_pause(
+    book: AsyncRollbook, name: str, tasks: dict[str, Task], limit_s: float
+) -> dict[str, Progress]:
     timeline = await book.timeline()
     async with book.checkpoint(name, on_doubt="keep") as attempt:
         _check(attempt.prepared, timeline)
-        tasks, pause = dict(tasks), SharedPause(SNAPSHOT_LIMIT_S)
-        cuts = await asyncio.gather(*(task.cut(name, SNAPSHOT_LIMIT_S, pause) for task in tasks.values()))
+        tasks, pause = dict(tasks), SharedPause(limit_s)
+        cuts = await asyncio.gather(*(task.cut(name, limit_s, pause) for task in tasks.values()))
         if pause.left_s < 0:
             raise TooManyForAPause
     return {key: cut for key, cut in zip(tasks, cuts, strict=True) if cut}
 
 
 async def rolling(
-    book: AsyncRollbook, name: str, tasks: dict[str, Task], at_once: int, *, in_turn: bool = False
+    book: AsyncRollbook,
+    name: str,
+    tasks: dict[str, Task],
+    how: Snapshots,
+    at_once: int,
+    *,
+    in_turn: bool = False,
 ) -> dict[str, Progress]:
     """With `in_turn`, the async snapshots go first, and then each of the others has the only hold."""
     timeline = await book.timeline()
     inside = {task.progress.rollout for task in tasks.values() if task.progress.outcome}
     cuts: dict[str, Progress | None] = {}
-    pause = SharedPause(SNAPSHOT_LIMIT_S, at_once) if at_once > 1 and not in_turn else None
+    pause = SharedPause(how.limit_s, at_once) if at_once > 1 and not in_turn else None
 
     async def snapshot(rollout: str) -> None:
         if task := by_rollout.get(rollout):
-            cuts[rollout] = await task.cut(name, SNAPSHOT_LIMIT_S, pause)
+            cuts[rollout] = await task.cut(name, how.limit_s, pause)
 
-    async with book.rolling(name, limit_s=ROLL_LIMIT_S, on_doubt="keep") as roll:
+    def when(rollout: str) -> When:
+        """One with no snapshot to take may make no call either, as when it is restored but not started."""
+        return how.when if (task := by_rollout.get(rollout)) and task.snapshot else "now"
+
+    async with book.rolling(
+        name, limit_s=ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s, on_doubt="keep"
+    ) as roll:
         _check(roll.opened, timeline)
         inside.update(await roll.uncut())  # One that begins later is in no part of this checkpoint.
         by_rollout = {task.progress.rollout: task for task in tasks.values()}
+        each = partial(roll.each, snapshot, when=when, wait_s=how.wait_s)
         if in_turn:
             together = {rollout for rollout, task in by_rollout.items() if task.snapshot_is_async}
-            await roll.each(snapshot, at_once=at_once, only=together.__contains__)
-        await roll.each(snapshot, at_once=1 if in_turn else at_once)
+            await each(at_once=at_once, only=together.__contains__)
+        await each(at_once=1 if in_turn else at_once)
         if pause and pause.left_s < 0:
             raise TooManyForAPause
 

@@ -16,8 +16,10 @@ from typing import Any, Self, TypeVar
 
 from rollbook import paths
 from rollbook.client import AsyncRollbook
+from rollbook.client.rolling import When
 from rollbook.client.threads import private_loop, run_apart
 from rollbook.trainers import saved
+from rollbook.trainers.cuts import Snapshots
 from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.saved import Progress
 from rollbook.trainers.saving import Saver
@@ -45,13 +47,15 @@ class Runner:
         tries: int = 3,
         save_every_s: float = 600.0,
         snapshots_at_once: int | None = None,
+        snapshot_when: When = "now",
+        snapshot_wait_s: float | None = None,
+        snapshot_limit_s: float | None = None,
         keep_rollouts: bool = False,
         check: Callable[[Result], object] | None = None,
     ) -> None:
         if tries < 1 or not save_every_s > 0:
             raise ValueError(f"`tries` and `save_every_s` must be above 0, not {tries} and {save_every_s}.")
-        if snapshots_at_once is not None and snapshots_at_once < 1:
-            raise ValueError(f"`snapshots_at_once` must be above 0, not {snapshots_at_once}.")
+        snapshots = Snapshots(snapshots_at_once, snapshot_when, snapshot_wait_s, snapshot_limit_s)
         if not callable(agent):
             raise TypeError(f"The agent must be an async function, not {agent!r}.")
         self._book = cluster if isinstance(cluster, AsyncRollbook) else _connect(Path(cluster))
@@ -62,7 +66,7 @@ class Runner:
         self._tasks: dict[str, Task] = {}
         self._unfinished = 0
         self._releases: set[asyncio.Task[None]] = set()
-        self._saver = Saver(self._job, self._tasks, self._directory, save_every_s, snapshots_at_once)
+        self._saver = Saver(self._job, self._tasks, self._directory, save_every_s, snapshots)
         self._stack = ExitStack()
         self._loop = self._stack.enter_context(private_loop())
         # With a limit, agents' tools could take every thread from saves, snapshots and look-ups of names.

@@ -18,7 +18,12 @@ from rollbook.trainers.runner import Location, Runner
 from rollbook.trainers.sampling import of_trl
 from rollbook.trainers.sequences import check_text, sequences
 
-RUNNER_OPTIONS = ("tries", "save_every_s", "snapshots_at_once", "keep_rollouts")
+RUNNER_OPTIONS = (
+    "tries",
+    "save_every_s",
+    "keep_rollouts",
+    *("snapshots_at_once", "snapshot_when", "snapshot_wait_s", "snapshot_limit_s"),
+)
 
 
 def agent_reward(agent_reward: list[float | None], **_: Any) -> list[float | None]:
