@@ -124,6 +124,11 @@ class Sandbox:
 
     def restore(self, name):
         self.book.restore(name)
+        self.go_back(name)
+
+    def go_back(self, name):
+        """After a restore."""
+        self.book = Rollbook.from_dir(self.cluster.dir)
         self._go_back(name, self.book.key(self.ledger.rollout), 1)
 
     def go_back_as_a_memory_image(self):

@@ -11,6 +11,12 @@ from rollbook.drill.settings import Rolling
 from rollbook.drill.trainer import Action, Trainer
 
 ROLLING = replace(AWKWARD, rolling=Rolling(over_s=8, failing=0.04, dropping=0.3, running=0.3))
+SAFE_POINTS = replace(
+    ROLLING,
+    rolling=Rolling(
+        over_s=8, failing=0.04, slow=0.05, slow_s=35, dropping=0.3, running=0.3, wait_s=10, hold_limit_s=50
+    ),
+)
 ABANDONED_LIMIT_S = 40
 """Of a roll whose trainer is lost. It is long enough for the holds to lapse first."""
 
@@ -36,6 +42,12 @@ async def rolling_faults(trainer: Trainer) -> None:
     await trainer.play()
     await trainer.checkpoint()
     await trainer.play()
+
+
+@scenario("safe-points", SAFE_POINTS)
+async def safe_points(trainer: Trainer) -> None:
+    """As `rolling-faults`, with each snapshot taken while its agent waits for the model. Some take 35 s."""
+    await rolling_faults(trainer)
 
 
 def _sometime(trainer: Trainer, harm: Action) -> Action:

@@ -68,8 +68,11 @@ class RecordedRoll(Roll):
 
         await self._fleet.snapshot(saved_as)
         at_once = math.ceil(ROOM * settings.profile.rollouts * settings.hold_s / rolling.over_s) + 8
+        when: When = "now" if rolling.wait_s is None else "in_call"
         try:
-            await self.each(snapshot, at_once=at_once, over_s=rolling.over_s, only=only)
+            await self.each(
+                snapshot, at_once=at_once, over_s=rolling.over_s, only=only, when=when, wait_s=rolling.wait_s
+            )
         finally:
             while self._held:
                 self._writer.write(self._held.popitem()[1])
@@ -85,7 +88,9 @@ class RecordedRoll(Roll):
         self, rollouts: Iterable[str], *, when: When = "now", wait_s: float | None = None
     ) -> list[Hold]:
         (rollout,) = rollouts
-        self._held[rollout] = noted = record.Hold(self.name, rollout, began=time.time())
+        self._held[rollout] = noted = record.Hold(
+            self.name, rollout, began=time.time(), in_call=when == "in_call"
+        )
         (hold,) = await super().hold([rollout], when=when, wait_s=wait_s)
         noted.answered, noted.state = time.time(), hold.state
         if hold.state != "held":

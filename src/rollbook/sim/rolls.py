@@ -20,6 +20,7 @@ from rollbook.sim.world import World
 T = TypeVar("T")
 
 _TRIES = 3
+_STILL_UNCUT = ("held", "sending", "working", "in_doubt")
 
 
 class Over(Exception):
@@ -41,6 +42,8 @@ class RollRequests:
         self._on_doubt = on_doubt
         self.name = name
         self.epoch = 0
+        self.wait_s: float | None = None
+        """If it is set, the holds are for safe points."""
 
     async def _ask(self, what: str, work: Callable[[Roller], Awaitable[T]]) -> T:
         world, asked_at = self._world, self._world.now
@@ -55,14 +58,17 @@ class RollRequests:
                 raise Over(answer)
         return answer
 
-    async def open(self, limit_s: float) -> None:
+    async def open(self, limit_s: float, hold_limit_s: float | None = None) -> None:
         world, history = self._world, self._world.history
         if self._on_doubt == "cancel":
             history.cancelling_since = min(history.cancelling_since, world.now)
         if self._on_doubt == "keep":
             history.keeping_since = min(history.keeping_since, world.now)
         id = f"{world.random.getrandbits(64):x}" if world.tends("request_ids", 0.8) else None
-        self.epoch = (await self._ask("open", lambda roller: roller.open(self.name, limit_s, id))).epoch
+        opened = await self._ask(
+            "open", lambda roller: roller.open(self.name, limit_s, id, hold_limit_s=hold_limit_s)
+        )
+        self.epoch = opened.epoch
         self.seen = history.pauses[self.epoch]
         self.seen.prepared_at = min(self.seen.prepared_at, world.now)
         world.moment("prepared", "trainer")
@@ -79,13 +85,16 @@ class RollRequests:
             self.seen.first_holds.setdefault(rollout, world.now)
         world.history.doubted.update(rollouts if self._on_doubt == "cancel" else ())
         outcomes = await self._ask(
-            f"hold {rollouts}", lambda roller: roller.hold(self.name, self.epoch, rollouts, self._on_doubt)
+            f"hold {rollouts}",
+            lambda roller: roller.hold(self.name, self.epoch, rollouts, self._on_doubt, self.wait_s),
         )
         world.counts.update(f"hold.{each.state}" for each in outcomes)
         for each in outcomes:
             if each.token is not None:
                 self.seen.holds.setdefault(each.rollout, []).append(
-                    Hold(each.token, world.now, self.seen.timeline, each.life)
+                    Hold(
+                        each.token, world.now, self.seen.timeline, each.life, in_call=self.wait_s is not None
+                    )
                 )
         return outcomes
 
@@ -93,7 +102,7 @@ class RollRequests:
         """As a late copy of the request would, with an answer that nobody reads."""
         await self._ask(
             f"hold {rollout} again",
-            lambda roller: roller.hold(self.name, self.epoch, [rollout], self._on_doubt),
+            lambda roller: roller.hold(self.name, self.epoch, [rollout], self._on_doubt, self.wait_s),
         )
 
     async def release(self, rollouts: dict[str, bool]) -> list[str]:
@@ -153,7 +162,13 @@ class Roll:
         """None if the trainer walked away."""
         world, roll, shape = self._world, self._roll, self._world.shape
         try:
-            await roll.open(600 if shape.weather == "calm" else min(2 + 4 * shape.pause_limit_s, 35))
+            limit_s = 600 if shape.weather == "calm" else min(2 + 4 * shape.pause_limit_s, 35)
+            hold_limit_s = None
+            if world.tends("hold_limits", 0.8):
+                hold_limit_s = min(limit_s, shape.pause_limit_s * world.random.choice([0.3, 2, 4]))
+            if world.tends("safe_points", 0.8):
+                roll.wait_s = min(8, shape.think_s * world.random.choice([0, 0.5, 3]))
+            await roll.open(limit_s, hold_limit_s)
             await asyncio.sleep(self._moment_s())  # It saves its own state.
             left = await roll.uncut()
             world.random.shuffle(left)
@@ -202,7 +217,7 @@ class Roll:
         world, roll = self._world, self._roll
         for _ in range(_TRIES):
             outcomes = await roll.hold(rollouts)
-            rollouts = [each.rollout for each in outcomes if each.state in ("held", "sending", "in_doubt")]
+            rollouts = [each.rollout for each in outcomes if each.state in _STILL_UNCUT]
             if held := [each.rollout for each in outcomes if each.state == "held"]:
                 taken, failed = await self._take(held)
                 if world.tends("walk_away", 0.03):

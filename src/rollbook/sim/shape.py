@@ -38,6 +38,7 @@ PROVING_HABITS = (
 )
 REWINDING_HABITS = ("serves_old_keys", "late_rewinds", "relapses")
 ROLLING_HABITS = ("late_snapshots", "hasty_commits")
+HOLDING_HABITS = ("safe_points", "hold_limits")
 
 
 @dataclass(frozen=True)
@@ -123,6 +124,7 @@ class Shape:
         )
         shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
         shape = shape._with_rolls(Random(duration_s + 5))
+        shape = shape._with_holds(Random(duration_s + 5.5))
         shape = shape._with_proofs(Random(duration_s + 10))
         if Random(duration_s + 6).random() < 0.45:
             shape = replace(shape, habits=(*shape.habits, "drops"))
@@ -139,6 +141,10 @@ class Shape:
     def _with_rolls(self, random: Random) -> "Shape":
         habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))
         return replace(self, habits=self.habits + habits) if random.random() < 0.35 else self
+
+    def _with_holds(self, random: Random) -> "Shape":
+        habits = tuple(name for name in HOLDING_HABITS if random.random() < 0.4)
+        return replace(self, habits=self.habits + habits) if "rolls" in self.habits else self
 
     def _with_proofs(self, random: Random) -> "Shape":
         habits = tuple(name for name in PROVING_HABITS if random.random() < 0.5)

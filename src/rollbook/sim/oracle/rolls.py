@@ -3,6 +3,9 @@
 from rollbook.sim.history import Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
+_SETTLES_S, _SETTLES_DESPITE_FAULTS_S = 0.5, 10.0
+"""How long a shard may take a request to be open after its client has left."""
+
 
 def check_silence(evidence: Evidence, roll: Pause) -> None:
     """From the answer to `hold` until the release or a lapse, no reply reaches the rollout's clients."""
@@ -14,6 +17,19 @@ def check_silence(evidence: Evidence, roll: Pause) -> None:
             for exchange in evidence.by_rollout[hold.timeline, rollout]:
                 if start < exchange.taken_at < end or start < exchange.written_at < end:
                     raise Violation("silence", f"The reply to {exchange} was sent while {roll.name} held it.")
+
+
+def check_safe_points(evidence: Evidence, roll: Pause) -> None:
+    """A rollout that was cut `in_call` had a request open, and its reply had not begun to leave."""
+    if roll.began_at < evidence.history.founded_at:
+        return
+    for rollout, cut in roll.cuts.items():
+        since = roll.first_holds[rollout] - (_SETTLES_S if evidence.calm else _SETTLES_DESPITE_FAULTS_S)
+        if cut.in_call and not any(
+            each.arrived_at < cut.held_at < each.written_at and each.served_until > since
+            for each in evidence.by_rollout[cut.timeline, rollout]
+        ):
+            raise Violation("safe_point", f"{roll.name} held {rollout} while it waited for no reply.")
 
 
 def check_cuts(evidence: Evidence, roll: Pause) -> None:

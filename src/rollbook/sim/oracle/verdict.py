@@ -31,6 +31,7 @@ def _check(evidence: Evidence, counts: Counter[str]) -> None:
     for pause in evidence.history.pauses.values():
         if pause.rolling:
             rolls.check_silence(evidence, pause)
+            rolls.check_safe_points(evidence, pause)
             rolls.check_cuts(evidence, pause)
         else:
             checkpoints.check_silence(evidence, pause)
