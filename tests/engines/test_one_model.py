@@ -1,12 +1,15 @@
 """Servers of different models are never pooled."""
 
+import json
 import subprocess
 from contextlib import ExitStack
 
 import pytest
 from aiohttp import web
 
+from rollbook.config import ConfigError, load
 from rollbook.core.worker.engines import Case, Judge
+from rollbook.host.model_servers import require_right_samples
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.server import make_app
 from tests.operations.test_doctor import doctor, said
@@ -51,6 +54,36 @@ def test_the_doctor_and_the_start_refuse_them(servers, tmp_path):
         command = [ROLLBOOK, "up", f"--dir={tmp_path / 'run'}", f"--port={port}", *named]
         done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and "no model in common" in done.stderr
+
+
+def node_file(tmp_path, urls, port):
+    path = tmp_path / "rollbook.toml"
+    path.write_text(
+        f'dir = "{tmp_path}/data"\nupstreams = {json.dumps(urls)}\nport = {port}\nlisten = "127.0.0.1"\n'
+        f'token = "{"t" * 32}"\ncontrol = "sqlite"\nsqlite = "control.db"\n'
+        '[[hosts]]\nname = "h0"\naddress = "127.0.0.1"\n'
+    )
+    path.chmod(0o600)
+    return path
+
+
+def test_a_node_refuses_them(servers, tmp_path):
+    with port_block() as port:
+        file = node_file(tmp_path, [each.url for each in servers], port)
+        command = [ROLLBOOK, "node", f"--config={file}", "--host=h0"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and "no model in common" in done.stderr, done.stderr
+
+
+def test_a_node_starts_beside_a_server_that_is_down_and_asks_again_only_of_another_list(servers, tmp_path):
+    (_, judge), urls = servers, [each.url for each in servers]
+    with port_block() as port:
+        config = load(node_file(tmp_path, [*urls, f"http://127.0.0.1:{port}/v1"], port))
+        for name in None, "judge":
+            judge.name = name
+            require_right_samples(config, tmp_path)
+        with pytest.raises(ConfigError, match="no model in common"):
+            require_right_samples(load(node_file(tmp_path, urls, port)), tmp_path)
 
 
 def test_one_that_comes_up_later_gets_no_call_and_cannot_be_listed_again(servers, tmp_path):

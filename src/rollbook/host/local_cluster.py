@@ -21,6 +21,7 @@ from rollbook.engines.rendering import load_format
 from rollbook.engines.vetting import objection
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
+from rollbook.host.model_servers import note_vetted
 from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.host.readiness import listens, readiness
@@ -68,6 +69,8 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         if config.certificates:
             certificates.issue(config)
         store(directory, config)
+        for host in config.hosts:
+            note_vetted(config, config.host_dir(host.name))
         if len(config.hosts) == 1:
             say(ONE_COPY)
         cluster = _Cluster(directory, planned, stub_args, say)
