@@ -10,6 +10,7 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
+from rollbook.engines.models import Models
 from rollbook.engines.upstream import Upstreams
 from rollbook.server.calls.model_api import add_routes
 from rollbook.server.http.port import open_port
@@ -22,7 +23,7 @@ def worker(listener: socket.socket, size: int) -> None:
     async def serve() -> None:
         app, upstreams = web.Application(), Upstreams([])
         upstreams.scheduler.admits = lambda: False
-        add_routes(app, None, upstreams, "token")
+        add_routes(app, None, Models([upstreams]), "token")
         await (runner := web.AppRunner(app)).setup()
         listener.setblocking(False)
         async with open_port(runner, listener, None):

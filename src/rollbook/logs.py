@@ -95,8 +95,10 @@ class Unblocking(logging.Handler):
 
 
 def secrets_of(config: Config) -> list[str]:
-    passwords = [urlsplit(url).password or "" for url in (*config.upstreams, *config.etcd)]
-    keys = config.engine.api_key or "", config.engine.admin_api_key or ""
+    tables = config.tables().values()
+    urls = [*(url for table in tables for url in table.upstreams), *config.etcd]
+    passwords = [urlsplit(url).password or "" for url in urls]
+    keys = [key or "" for table in tables for key in (table.api_key, table.admin_api_key)]
     found = [config.token, *keys, *passwords, *map(unquote, passwords)]
     return [secret for secret in found if len(secret) >= _SHORTEST_SECRET]
 

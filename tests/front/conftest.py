@@ -13,6 +13,7 @@ from rollbook.adapters.net.client_socket import listen
 from rollbook.core.commands import Replies
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.drawing import Drawing
+from rollbook.engines.models import Models
 from rollbook.engines.upstream import Upstreams
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
@@ -126,7 +127,7 @@ async def front(start_engine, keep_alive_s):
     engine, worker, token = await start_engine(), Worker(), "the-cluster-token"
     app = web.Application(handler_args=HANDLER_ARGS)
     async with Upstreams([engine.url]) as upstreams:
-        add_routes(app, worker, upstreams, token, keep_alive_s, body_bytes=2**20)
+        add_routes(app, worker, Models([upstreams]), token, keep_alive_s, body_bytes=2**20)
         async with serving(app) as port:
             url = f"http://127.0.0.1:{port}"
             async with aiohttp.ClientSession(url) as http:

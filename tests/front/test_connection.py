@@ -15,6 +15,7 @@ from aiohttp import web
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.engines.models import Models
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.protocol.waiting import now
 from rollbook.server.calls.model_api import add_routes
@@ -75,7 +76,7 @@ async def site(*, plain=True, room=None):
         return await handler(request)
 
     app = web.Application(handler_args=HANDLER_ARGS, middlewares=[note])
-    add_routes(app, worker, Upstreams([]), "token", room=room, body_bytes=MOST)
+    add_routes(app, worker, Models([Upstreams([])]), "token", room=room, body_bytes=MOST)
     if not plain:
         del app[connection.ROUTE]
     async with asyncio.timeout(120), serving(app) as port:

@@ -11,6 +11,7 @@ import uvloop
 from aiohttp import web
 
 from rollbook.core.errors import ApiError
+from rollbook.engines.models import Models
 from rollbook.engines.upstream import Upstreams
 from rollbook.protocol.workers import scheduler
 from rollbook.server.calls.model_api import add_routes
@@ -25,7 +26,7 @@ def on_uvloop(test):
     async def run():
         worker, app = Worker(), web.Application()
         worker.error = ApiError(400, "seen", "The worker has noted it.")
-        add_routes(app, worker, Upstreams([]), "token")
+        add_routes(app, worker, Models([Upstreams([])]), "token")
         async with serving(app) as port:
             with contextlib.ExitStack() as stack:
                 await test(worker, lambda: stack.enter_context(socket.create_connection(("127.0.0.1", port))))

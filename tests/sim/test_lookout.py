@@ -82,7 +82,9 @@ class Cluster:
     def __init__(self, workers=3, servers=2):
         self.servers = [Server(f"s{number}") for number in range(servers)]
         names = [f"w{number}" for number in range(workers)]
-        self.run = SimpleNamespace(first_worker="w0", roster=names, weight_version=None, pause=None)
+        self.run = SimpleNamespace(
+            first_worker="w0", roster=names, weight_version=None, served_as=None, pause=None
+        )
         self.lookouts, view = {}, SimpleNamespace(run=self.run)
         for name in names:
             process = SimpleNamespace(name=name, view=view, network=self, crew=Crew(), random=Random(name))

@@ -48,6 +48,7 @@ def init(
         str | None,
         typer.Option(metavar="NAME", help="A name with an address for each host, for agents' URLs."),
     ] = None,
+    models: pins.Tables = None,
     model: pins.Model = None,
     sampling: pins.Sampling = None,
     as_json: Json = False,
@@ -64,6 +65,8 @@ def init(
       # After writing or editing the file yourself:
       rollbook init --config /etc/rollbook.toml
     """
+    from msgspec import to_builtins
+
     from rollbook.config import ConfigError, load
     from rollbook.host.init import initialize
 
@@ -74,6 +77,7 @@ def init(
     given = {
         "hosts": hosts or None,
         "upstreams": upstream or None,
+        "models": to_builtins(pins.tables(models)) or None,
         "dir": directory and os.path.abspath(directory),
         "workers": workers,
         "shards": shards,

@@ -1,11 +1,21 @@
-"""The options of `up` and `init` that pin the model and its sampling."""
+"""The options that name the models, and pin one's name and sampling."""
 
+from pathlib import Path
 from typing import Annotated, Any
 
 from typer import BadParameter, Option
 
+from rollbook.cli.connect import Exit, fail
 from rollbook.cli.typed import entries
 
+Tables = Annotated[
+    Path | None,
+    Option(
+        metavar="FILE",
+        help="A TOML file of [models.NAME] tables, in place of --upstream and its options.",
+        show_default=False,
+    ),
+]
 Model = Annotated[
     str | None,
     Option(
@@ -22,6 +32,15 @@ Sampling = Annotated[
         show_default=False,
     ),
 ]
+
+
+def tables(file: Path | None) -> dict[str, Any]:
+    from rollbook.config import ConfigError, load_models
+
+    try:
+        return load_models(file) if file else {}
+    except ConfigError as error:
+        fail(f"rollbook: {error}", Exit.FAILED)
 
 
 def settings(model: str | None, sampling: list[str] | None) -> dict[str, Any]:

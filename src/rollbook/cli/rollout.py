@@ -1,4 +1,4 @@
-"""`rollbook rollout finish`, `cancel`, `ack` and `abandon`, which are the trainer's word, and `key`."""
+"""`rollbook rollout start`, `finish`, `cancel`, `ack` and `abandon`, the trainer's word, and `key`."""
 
 import warnings
 from typing import TYPE_CHECKING, Annotated
@@ -7,6 +7,7 @@ import typer
 from typer import Argument, Option
 
 import rollbook
+from rollbook.cli import pins
 from rollbook.cli.checkpoint import STEP_TIMEOUT_S, metadata_in
 from rollbook.cli.connect import Json, Target, with_target
 from rollbook.cli.output import plain, print_json
@@ -14,7 +15,7 @@ from rollbook.cli.output import plain, print_json
 if TYPE_CHECKING:
     from rollbook.client import Ended, Rollout
 
-app = typer.Typer(no_args_is_help=True, help="End a rollout, look into one, or delete ended ones.")
+app = typer.Typer(no_args_is_help=True, help="Start or end a rollout, look into one, or delete ended ones.")
 
 Id = Annotated[str, Argument(metavar="ID", help="The rollout.")]
 LastCall = Annotated[
@@ -36,6 +37,41 @@ Life = Annotated[int, Option(min=1, help="The rollout's life. Each rewind adds o
 Timeline = Annotated[
     int | None, Option(min=1, help="Fail if a restore has ended this timeline.", show_default="present")
 ]
+
+
+@app.command()
+@with_target(STEP_TIMEOUT_S)
+def start(
+    target: Target,
+    rollout: Id,
+    model: Annotated[
+        str | None,
+        Option(metavar="NAME", help="Ask the trained model's servers for this.", show_default=False),
+    ] = None,
+    sampling: Annotated[
+        list[str] | None,
+        Option(metavar="KEY=VALUE,...", help="Sample the trained model with these.", show_default=False),
+    ] = None,
+    train: Annotated[bool, Option(help="Put its calls in samples.")] = True,
+    max_calls: Annotated[int | None, Option(min=1, help="Its budget of replies.", show_default=False)] = None,
+    max_tokens: Annotated[
+        int | None, Option(min=1, help="Its budget of generated tokens.", show_default=False)
+    ] = None,
+    timeline: Timeline = None,
+    as_json: Json = False,
+) -> None:
+    """Give a rollout its own settings, before its first call.
+
+    \b
+    Example:
+      rollbook rollout start val-7 --sampling temperature=0 --no-train --max-calls 50 --dir run
+    """
+    own = pins.settings(model, sampling)
+    with target.connect(as_json) as book:
+        found = book.start(
+            rollout, **own, train=train, max_calls=max_calls, max_tokens=max_tokens, timeline=timeline
+        )
+        _print(found, as_json)
 
 
 @app.command()

@@ -105,6 +105,7 @@ def up(
             show_default="by the tokenizer's name",
         ),
     ] = None,
+    models: pins.Tables = None,
     model: pins.Model = None,
     sampling: pins.Sampling = None,
     routed_experts: Annotated[
@@ -173,6 +174,7 @@ def up(
         quota_mib=disk_quota,
         keepers=keepers,
         marks=marks,
+        models=pins.tables(models),
         shards=shards,
         racks=racks,
     )

@@ -147,6 +147,7 @@ class Rollbook(ClientBase):
     set_weights = _blocking(AsyncRollbook.set_weights)
     engines = _blocking(AsyncRollbook.engines)
     set_engines = _blocking(AsyncRollbook.set_engines)
+    start = _blocking(AsyncRollbook.start)
     abandon = _blocking(AsyncRollbook.abandon)
     cancel = _blocking(AsyncRollbook.cancel)
     finish = _blocking(AsyncRollbook.finish)

@@ -44,12 +44,13 @@ _SPAN = pa.struct(
 SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
     + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
-    + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT, media=_TEXT)
+    + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT, media=_TEXT, served_by=_TEXT)
 )
 CALLS = pa.schema(
     _fields(id=_TEXT, rollout=_TEXT, epoch=_INT, worker=_TEXT, fate=_TEXT, kind=_TEXT, weight_version=_TEXT)
     + _fields(parent_link=_TEXT, parent_id=_TEXT, parent_reason=_TEXT, reply=_TEXT)
     + _fields(prompt_token_ids=_IDS, token_ids=_IDS, logprobs=_LOGPROBS)
+    + _fields(served_by=_TEXT, train=pa.bool_())
 )
 
 

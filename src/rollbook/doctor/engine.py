@@ -47,7 +47,10 @@ async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
             return check.fail(
                 found, "Set `api_key` under [engine], or ROLLBOOK_UPSTREAM_KEY with --upstream."
             )
-        return check.fail(found, "Check that the URL ends in /v1, and that it serves the --model.")
+        return check.fail(
+            found,
+            "Check that the URL ends in /v1, and that it serves the --model, or the table's name or `model`.",
+        )
     except ApiError as error:
         return check.fail(
             error.message, _ADVICE.get(error.code, "See docs/reference/engines.md for what it must send.")

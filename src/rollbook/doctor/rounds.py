@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from rollbook.client import RollbookError
 from rollbook.client.cluster import Cluster
-from rollbook.config import Config, ConfigError, Engine, load, public_url
+from rollbook.config import ANY_NAME, Config, ConfigError, Engine, Model, load, public_url
 from rollbook.doctor import engine, etcd, layout, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.vetting import objection
@@ -27,7 +27,7 @@ class Patient(NamedTuple):
 
 
 async def examine(patient: Patient) -> AsyncIterator[Finding]:
-    upstreams, settings = patient.upstreams, Engine(patient.upstream_key)
+    tables: dict[str, Model] = {}
     if patient.config:
         check = Check("config", str(patient.config))
         try:
@@ -44,17 +44,28 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
         yield layout.survives(config)
         async for finding in _hosts(config, here, patient.rollouts):
             yield finding
-        if not upstreams:
-            upstreams, settings = config.upstreams, config.engine
-    if why := await objection(upstreams, settings, patience_s=router.PATIENCE_S):
-        yield Check("servers", "all").fail(why, "Do that, and run this again.")
-    for url in upstreams:
-        if routed := await router.in_front(url, settings):
-            yield routed
-        yield await engine.tokens(url, settings, patient.model)
+        tables = {} if patient.upstreams else config.tables()
+    async for finding in _servers("all", patient.upstreams, Engine(patient.upstream_key), patient.model):
+        yield finding
+    for name, table in tables.items():
+        # As an agent would ask. `--model` is for a model that takes any name.
+        asked = patient.model if not config.models or ANY_NAME in table.aliases else table.model or name
+        async for finding in _servers(name if config.models else "all", table.upstreams, table, asked):
+            yield finding
     if patient.config:
         async for finding in _proxies(patient.config, patient.proxies):
             yield finding
+
+
+async def _servers(
+    subject: str, urls: list[str], settings: Engine, model: str | None
+) -> AsyncIterator[Finding]:
+    if why := await objection(urls, settings, patience_s=router.PATIENCE_S):
+        yield Check("servers", subject).fail(why, "Do that, and run this again.")
+    for url in urls:
+        if routed := await router.in_front(url, settings):
+            yield routed
+        yield await engine.tokens(url, settings, model)
 
 
 def _hosts_here(config: Config, named: str | None) -> list[str]:

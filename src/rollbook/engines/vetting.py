@@ -50,8 +50,8 @@ async def objection(
         examples = {models[0]: url for url, models in sorted(listings.items())}
         which = " and ".join(f"{url} serves {model[:200]!r}" for model, url in [*examples.items()][:3])
         return (
-            f"The model servers have no model in common: {which}. Any call may go to any of them, so list "
-            "only the policy's servers, and give them one --served-model-name."
+            f"The model servers have no model in common: {which}. Any call may go to any of them, so give "
+            "one model's servers one --served-model-name, and each other model a [models.NAME] table."
         )
     for url, ids in splits.items():
         if format and ids and not format.agree_with(ids):

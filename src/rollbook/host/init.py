@@ -46,8 +46,8 @@ def initialize(path: Path, settings: dict[str, Any]) -> str:
 
 
 def _new_config(settings: dict[str, Any]) -> Config:
-    if not settings.get("hosts") or not settings.get("upstreams"):
-        raise ConfigError("A new cluster needs at least one --host and one --upstream.")
+    if not settings.get("hosts") or not (settings.get("upstreams") or settings.get("models")):
+        raise ConfigError("A new cluster needs at least one --host and one --upstream, or --models.")
     try:
         config = msgspec.convert({"token": secrets.token_hex(24)} | settings, Config)
     except msgspec.ValidationError as error:

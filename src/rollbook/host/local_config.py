@@ -17,6 +17,7 @@ from rollbook.config import (
     ConfigError,
     Engine,
     Host,
+    Model,
     http_url,
     in_words,
     load,
@@ -54,6 +55,8 @@ class Wishes:
     marks: bool | None = None
     shards: int | None = None
     racks: int | None = None
+    models: dict[str, Model] = field(default_factory=dict)
+    """They take the place of stored `upstreams` and `engine`, as `upstreams` do of stored ones of these."""
 
 
 @dataclass(frozen=True)
@@ -91,7 +94,8 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         )
 
     upstreams = list(wishes.upstreams)
-    if not upstreams and stored and stored.upstreams != [_stub_url(stored.port)]:
+    models = wishes.models or (stored.models if stored and not upstreams else {})
+    if not (upstreams or models) and stored and stored.upstreams != [_stub_url(stored.port)]:
         upstreams = stored.upstreams  # Never put the stub's tokens in a real run's ledger unasked.
     tls = bool(stored and stored.https) if wishes.tls is None else wishes.tls
     try:
@@ -144,12 +148,14 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         disk = (stored or config).disk
         quota_mib = disk.quota_mib if wishes.quota_mib is None else wishes.quota_mib or None
         changes["disk"] = msgspec.to_builtins(disk) | {"quota_mib": quota_mib}
-        engine = msgspec.to_builtins(stored.engine if stored else Engine()) | wishes.engine
+        if models:
+            changes |= {"models": models, "upstreams": upstreams}
+        engine = msgspec.to_builtins(stored.engine if stored and not models else Engine()) | wishes.engine
         changes["engine"] = {key: value for key, value in engine.items() if value != ""}
         config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)
     except (ValueError, msgspec.ValidationError) as error:
         raise ConfigError(f"{in_words(error)}.") from error
-    return Plan(config, None if upstreams else port + STUB_OFFSET)
+    return Plan(config, None if upstreams or models else port + STUB_OFFSET)
 
 
 def with_host(directory: Path, name: str) -> Config:

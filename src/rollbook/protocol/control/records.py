@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from rollbook.core import commands
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
+from rollbook.core.models import Settings
 from rollbook.core.tally import Tally
 from rollbook.protocol.control.shards import ANY_TIMELINE, Shards
 from rollbook.protocol.waiting import every
@@ -22,6 +23,14 @@ async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
     answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
     assert isinstance(answer, commands.Declared)
     return answer
+
+
+async def start(shards: Shards, rollout: str, settings: Settings) -> str:
+    """Returns the rollout's state."""
+    shards.session.view.run.require_resumed()
+    answer = await shards.ask_about(rollout, commands.Start(rollout, settings))
+    assert isinstance(answer, commands.Declared)
+    return answer.state
 
 
 async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:

@@ -7,9 +7,11 @@ from typing import Any
 from aiohttp import web
 
 from rollbook.core.cluster.run import require_timeline
+from rollbook.core.cluster.versions import weights_of
 from rollbook.core.commands import ListDoubts
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
+from rollbook.core.weights import Weights
 from rollbook.protocol import timing
 from rollbook.protocol.control import announcements
 from rollbook.protocol.control import status as reports
@@ -18,20 +20,27 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import beside
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
+from rollbook.server.models import role_named
 
 
 async def set_weights(request: Request) -> dict[str, str | None]:
     body, worker = await request.body(forms.Weights), request.worker
+    role = role_named(request.config, body.model)
     await worker.enrolled()
     now_set = await announcements.set_weights(
-        worker.process, str(body.version), body.request_id, body.timeline
+        worker.process, str(body.version), body.request_id, body.timeline, role, body.served_as
     )
-    return {"version": now_set.version}
+    return _weights_json(now_set)
 
 
 async def weights(request: Request) -> dict[str, str | None]:
+    role = role_named(request.config, request.query(forms.ModelQuery).model)
     await request.worker.enrolled()
-    return {"version": (await request.view.read()).run.weight_version}
+    return _weights_json(weights_of((await request.view.read()).run, role))
+
+
+def _weights_json(found: Weights) -> dict[str, str | None]:
+    return {"version": found.version} | ({"served_as": found.served_as} if found.served_as else {})
 
 
 async def timeline(request: Request) -> dict[str, Any]:

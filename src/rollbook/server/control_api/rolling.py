@@ -10,6 +10,7 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import ROLL_OVER, HoldOutcome, Released, Uncut
 from rollbook.core.request import checked_name
 from rollbook.protocol.control.coordinator import NotReached
+from rollbook.protocol.waiting import every
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
@@ -17,7 +18,10 @@ from rollbook.server.control_api.request import Request
 async def begin(request: Request) -> Checkpoint:
     body = await request.body(forms.Open)
     roller = await request.roller(body.timeline)
-    versions = await lookout.weight_versions() if (lookout := request.worker.lookout) else ()
+    lookouts = request.worker.lookouts
+    versions = dict(
+        zip(lookouts, await every(each.weight_versions() for each in lookouts.values()), strict=True)
+    )
     archived = await has_name(request.config.archive, request.checkpoint)
     return await roller.open(
         request.checkpoint,

@@ -9,7 +9,7 @@ export function showEngines({ engines }) {
   const shown = [...engines.filter(({ state }) => state !== "ok"), ...well.slice(0, WELL_SHOWN)];
   const more = engines.length - shown.length;
   fill($("#engines"), heading("Model servers", span("soft", `${well.length} of ${engines.length} ok`)),
-    table(["Server", "State", "For#"], shown.map(({ url, state, for_s }) =>
-      [span("id", url), chip(state), for_s ? duration(Math.ceil(for_s)).replace(".0 s", " s") : "–"])),
+    table(["Server", "State", "For#"], shown.map(({ url, model, state, for_s }) =>
+      [span("id", model === "default" ? url : `${model} · ${url}`), chip(state), for_s ? duration(Math.ceil(for_s)).replace(".0 s", " s") : "–"])),
     more > 0 && note(`And ${several(more, "other that is", "others that are")} ok.`));
 }

@@ -1,0 +1,74 @@
+"""Setting a worker's models up from its file, and finding one that a trainer's request names."""
+
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+
+from rollbook.config import Config
+from rollbook.core.cluster.versions import weights_of
+from rollbook.core.errors import ApiError
+from rollbook.core.models import Role
+from rollbook.engines.models import Models
+from rollbook.engines.token_in import TokenIn
+from rollbook.engines.upstream import Upstreams
+from rollbook.protocol.workers import engine_list
+from rollbook.protocol.workers.engine_monitor import Lookout
+from rollbook.protocol.workers.worker import Worker
+from rollbook.server import meters
+
+
+def roles(config: Config) -> dict[str, Role]:
+    tables = config.tables()
+    trained = sum(table.train for table in tables.values())
+    return {name: Role(name, table.train, table.train and trained == 1) for name, table in tables.items()}
+
+
+def role_named(config: Config, name: str | None) -> Role:
+    """With no name, the only trained model."""
+    known = roles(config)
+    for role in known.values():
+        if role.name == name or (name is None and role.only):
+            return role
+    if name is None:
+        message = f"The cluster does not train exactly one model, so give `model`: {', '.join(known)}."
+        raise ApiError(400, "invalid_request", message)
+    raise ApiError(
+        404, "model_not_found", f"No model is named {name[:200]!r}. The cluster has {', '.join(known)}."
+    )
+
+
+@asynccontextmanager
+async def open_models(config: Config, worker: Worker) -> AsyncIterator[Models]:
+    async with AsyncExitStack() as stack:
+        each = [
+            await stack.enter_async_context(_upstreams(config, role, worker))
+            for role in roles(config).values()
+        ]
+        yield Models(each, {name: table.aliases for name, table in config.models.items()})
+
+
+def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
+    table, view = config.tables()[role.name], worker.process.view
+
+    def version() -> str | None:
+        return weights_of(view.run, role).version
+
+    if table.tokenizer:
+        made: Upstreams = TokenIn(table.upstreams, table, version, partial(worker.ancestry, from_parent=True))
+    else:
+        made = Upstreams(table.upstreams, table, version)
+    made.role, made.served_as = role, lambda: weights_of(view.run, role).served_as
+    made.open_roll = lambda: view.run.rolling
+    made.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
+    return made
+
+
+def watch(models: Models, config: Config, worker: Worker) -> None:
+    """Keep each in step with the run's record, and look after its servers."""
+    process, tables = worker.process, config.tables()
+    for model in models:
+        name = model.role.name
+        process.view.listeners.append(model.note_weights)
+        engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
+        worker.lookouts[name] = Lookout(process, model.pool, tables[name].update_patience_s, model.role)
+        worker.lookouts[name].start()
