@@ -2,7 +2,7 @@
 
 import importlib
 import re
-from functools import cache, partialmethod
+from functools import cache
 from pathlib import Path
 
 import rollbook
@@ -40,5 +40,5 @@ def named(name):
 
 def set_shards(shards):
     """So that a few hosts have as many copies each, or as many shards to ask, as those of a large cluster."""
-    keeper = named("Keeper")
-    keeper.__init__ = partialmethod(keeper.__init__, shards=shards)
+    start = (keeper := named("Keeper")).__init__
+    keeper.__init__ = lambda self, *given: start(self, *given[:5], shards=shards)
