@@ -119,6 +119,20 @@ def test_a_roll_and_its_restore_keep_every_promise_and_each_lie_about_them_is_ca
         assert violation in found, lie.__name__
 
 
+def test_cuts_at_safe_points_pass_and_one_in_a_tool_is_caught(tmp_path):
+    rolling = Rolling(over_s=2, dropping=0.2, running=0.3, wait_s=3, hold_limit_s=60)
+    settings = Settings(replace(TINY, turns=100), workers=1, processes=1, hold_s=0.5, rolling=rolling)
+    asyncio.run(runner.run(Scenario("test", roll_and_restore, settings), tmp_path, print))
+    report = Report.of(records.load(tmp_path))
+    assert report.passed, "\n".join(report.verdict_lines())
+
+    run = Run(tmp_path)
+    assert run.cut and all(hold.in_call for hold in run.cut.values())
+    first, hold = run.attempt(lambda each, _: each is run.history.of_rollout[each.rollout][0])
+    hold.began = hold.answered = first.arrived + 1e-6
+    assert any("no safe point" in verdict.violations for verdict in check(History(run.record)))
+
+
 def test_a_trainer_that_is_lost_in_a_roll_releases_nothing(tmp_path):
     async def walk_away(trainer):
         await trainer.play(1)

@@ -1,0 +1,51 @@
+# Safe points and long holds
+
+A hold stopped replies, but not tools. mini-swe-agent saves its history only after a tool ends, so a disk that is copied in between has the edit and not the step.
+And a hold lapsed after 28 s, where one sandbox platform needs 52 to 72 s to pause under load.
+
+## Catching an agent in a call
+
+`tests/clients/test_safe_points.py` copies the disks of six real mini-swe-agents whose tools take 2 s, restores them, and counts.
+
+| Hold | Ran a command twice |
+| --- | --- |
+| `now` | 6 of 6 |
+| `in_call` | 0 of 6 |
+
+| Design | Verdict |
+| --- | --- |
+| Poll for an open call, then hold | Not built. A call of 50 ms between tools of 2 s is nearly always missed |
+| Guess from the last reply whether a tool runs | Not built. It is a guess about the client |
+| Hold at once, and keep that hold when the call comes | Not built. What arrives in a hold is left out of the checkpoint, so the awaited reply would be no row, and its request would prove nothing |
+| Hold at once, and log a second hold when the call comes | Chosen. It needs no new rule about stamps or proofs |
+
+The second hold inherits the first one's clock, or a reply could wait through both limits. A wait that ends with no call is not counted as a lapse, since no snapshot is lost.
+
+Control requests outlive their clients. So a cancelled `each` could have left a wait that later became a hold with no owner, for up to 900 s.
+The wait now ends when its connection does, and lets go of its rollouts.
+
+The adapters ask for `in_call` only where a task has a snapshot function. A task that is restored and not yet started makes no call, and each save would have waited two minutes and then lost it.
+
+## Holds of minutes
+
+The limit is in the run's record, and the shard tells it to each reply that it withholds. A worker may not have heard of the roll yet.
+
+We expected the proxies' and the SDKs' timeouts to be the obstacle. They were not: the examples allow an hour, and the OpenAI SDK ten minutes. It was our own socket.
+A worker's kernel dropped a connection after 30 unanswered probes. A paused machine misses that reset, so its SDK goes on waiting.
+
+`tests/cluster/measure_long_holds.py` holds 14 stock SDKs that have no retries: direct and through nginx and HAProxy, bare and under `rollbook exec`, streamed and not. Two of them drop every packet during their snapshots.
+
+| Snapshots | Connections' patience | Held rows | Agents that went on |
+| --- | --- | --- | --- |
+| 45 s | 30 probes | 12 | 12, and the paused two had not after a minute |
+| 120 s | The roll's limit and 30 s | 14 | 14 |
+| 280 s | The same | 14 | 14 |
+
+A worker gives that patience to all its open calls, every 5 s while such a roll is open, because only the shards know who is held and a held rollout's call may still be generating.
+It takes `TCP_USER_TIMEOUT`, as the count of probes stops at 127. The kernel's count of unanswered ones is a byte, so after a long silence `presence` goes by the time since the last acknowledgement.
+
+The proxies still drop a paused client after 3 s, which is how they show a vanished one.
+
+## Checks
+
+The drill's `safe-points` lost a worker, a keeper, a host and the trainer among 200 rollouts. All six promises held, over 714 cuts at safe points and 42 replies that were held for over 30 s.
