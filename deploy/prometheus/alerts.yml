@@ -67,7 +67,7 @@ groups:
           description: "Restart it. Its rollouts use the others meanwhile, and return by themselves."
 
       - alert: RollbookNoEngine
-        expr: max by (job) (rollbook_cluster_engine_state{state=~"ok|paused|unknown"}) == 0
+        expr: max by (job, model) (rollbook_cluster_engine_state{state=~"ok|paused|unknown"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:

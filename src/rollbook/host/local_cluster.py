@@ -56,12 +56,12 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
             raise ConfigError(f"--stub-args has no effect: this cluster uses {_model_servers(config)}.")
         if config.etcd_members():
             machine.find_etcd()
-        # One download and one clear error, rather than one from each worker.
-        format = (
-            load_format(config.engine.tokenizer, config.engine.renderer) if config.engine.tokenizer else None
-        )
-        if why := asyncio.run(objection(config.upstreams if wishes.upstreams else (), config.engine, format)):
-            raise ConfigError(why)
+        for name, table in config.tables().items():
+            # One download and one clear error, rather than one from each worker.
+            format = load_format(table.tokenizer, table.renderer) if table.tokenizer else None
+            urls = table.upstreams if wishes.upstreams or wishes.models else ()
+            if why := asyncio.run(objection(urls, table, format)):
+                raise ConfigError(f"[models.{name}]: {why}" if config.models else why)
         ports = [port for host in config.hosts for port in machine.host_ports(config, host.name)]
         ports += [planned.stub_port] if planned.stub_port else []
         machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")
@@ -250,7 +250,7 @@ async def _retire(node: asyncio.subprocess.Process, config: Config, host: str) -
 
 
 def _model_servers(config: Config) -> str:
-    return ", ".join(map(public_url, config.upstreams))
+    return ", ".join(public_url(url) for table in config.tables().values() for url in table.upstreams)
 
 
 @cache
