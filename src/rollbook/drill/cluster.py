@@ -73,6 +73,7 @@ class LocalCluster:
                     f"--workers={settings.workers}",
                     f"--control={settings.control}",
                 ),
+                *([f"--racks={settings.racks}"] if settings.racks else ()),
                 f"--disk-quota={settings.quota_mib}",
                 f"--tokenizer={settings.tokenizer}",
                 f"--move-mib-s={settings.move_mib_s}",

@@ -1,4 +1,4 @@
-"""Damage to what disks hold, rationed to what the design tolerates: one bad disk until it has caught up."""
+"""Damage to what disks hold, rationed to what the design tolerates: one bad disk or rack at a time."""
 
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import reading
@@ -31,8 +31,9 @@ class Vandal:
         ]
         return self._bad
 
-    def may_damage(self, host: str) -> bool:
-        return len(self._cluster.hosts) > 1 and not self._wrecked and self._still_bad() in ([], [host])
+    def may_damage(self, *hosts: str) -> bool:
+        """Several must be of one rack, and so share no shard."""
+        return len(self._cluster.hosts) > 1 and not self._wrecked and set(self._still_bad()) <= set(hosts)
 
     def scrub_s(self) -> float:
         """How long a keeper needs to read back a disk that has flipped bits, at a full chunk each time."""

@@ -175,6 +175,32 @@ class Faults:
             self._world.scheduler.after(self._world.random.uniform(0.05, 1.5), self._end, undo)
         return lambda: None
 
+    # Racks
+
+    def _in_rack(self, name: str) -> list[str]:
+        return [each for host in self._cluster.rack_with(host_of(name)) for each in self._cluster.on(host)]
+
+    def rack_off(self, name: str) -> Undo:
+        return _each([self.host_off(host) for host in self._cluster.rack_with(host_of(name))])
+
+    def rack_freeze(self, name: str) -> Undo:
+        return self.freeze(*self._in_rack(name))
+
+    def rack_cut(self, name: str) -> Undo:
+        """Its hosts still reach one another, and clients."""
+        inside = self._in_rack(name)
+        links = list(product(inside, [other for other in self._cluster.processes if other not in inside]))
+        return self._perhaps_with_control(inside, self._cut(links + [(b, a) for a, b in links]))
+
+    def rack_wiped(self, name: str) -> Undo | None:
+        rack = self._cluster.rack_with(host_of(name))
+        if not self._world.racks_apart or not self.vandal.may_damage(*rack):
+            return None
+        undo = self.rack_off(name)
+        for host in rack:
+            self.vandal.empty(host)
+        return undo
+
     # Bad hosts
 
     def _pulse(self, begin: Callable[[], Undo], bad_s: float, good_s: float) -> Undo:

@@ -21,12 +21,23 @@ class Operator:
         while world.shape.changes_hosts:
             await asyncio.sleep(world.about(world.shape.duration_s / 12))
             host, run = world.random.choice(cluster.hosts), cluster.store.run
-            if host not in run.draining:
+            if unnamed := self._unnamed():
+                self.ask("add", world.random.choice(unnamed))
+            elif host not in run.draining:
                 self.ask("drain" if host in run.hosts else "add", host)
             elif world.chance(0.2):
                 self.ask("add", host)
             elif not any(host in placement.members for placement in cluster.store.placements.values()):
                 await self._retire(host)
+
+    def _unnamed(self) -> list[str]:
+        run = self._cluster.store.run
+        return [host for host in run.hosts if host in self._world.shape.rack_names and host not in run.racks]
+
+    async def name_racks(self) -> None:
+        while unnamed := self._unnamed():
+            self.ask("add", unnamed[0])
+            await asyncio.sleep(0.3)
 
     def ask(self, verb: str, host: str) -> None:
         """Once, on any worker. It may be refused, lost, or take effect much later."""
@@ -35,9 +46,10 @@ class Operator:
         async def request(worker: Worker) -> None:
             view = worker.process.view
             with suppress(ApiError, ControlUnavailable):
-                await (
-                    hosts.add(view, host, (host, 1), 1) if verb == "add" else getattr(hosts, verb)(view, host)
-                )
+                if verb == "add":
+                    await hosts.add(view, host, (host, 1), 1, rack=world.shape.rack_names.get(host))
+                else:
+                    await getattr(hosts, verb)(view, host)
                 world.counts[f"operator.{verb}"] += 1
 
         world.note("operator", "%s %s", verb, host)

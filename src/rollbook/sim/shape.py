@@ -1,6 +1,7 @@
 """What a seed decides before its run starts. Each seed turns on its own few kinds of trouble."""
 
 from dataclasses import dataclass, replace
+from functools import cached_property
 from random import Random
 from typing import Literal
 
@@ -14,6 +15,7 @@ NETWORK_FAULTS = (
     *("isolate", "partition", "one_way", "lossy", "delays"),
     *("undialable", "cannot_dial", "blocked_port", "large_in", "large_out"),
 )
+RACK_FAULTS = ("rack_off", "rack_freeze", "rack_cut", "rack_wiped")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = (
     *("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit"),
@@ -83,6 +85,14 @@ class Shape:
     """If it churns, the trainer deletes everything at the end."""
     archive_s: float = 0.0
     """How long a request to an archive's storage takes."""
+    racks: str = ""
+    """A letter for each host. After healing, a rack is then lost for good, if there are three."""
+    names_racks_late: bool = False
+    """The cluster is founded with none, and the operator names them one host at a time."""
+
+    @cached_property
+    def rack_names(self) -> dict[str, str]:
+        return {f"h{index}": rack for index, rack in enumerate(self.racks[: self.hosts])}
 
     @staticmethod
     def draw(random: Random) -> "Shape":
@@ -123,6 +133,7 @@ class Shape:
             purges=random.random() < 0.4,
         )
         shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
+        shape = shape._with_racks(Random(duration_s + 0.25))
         shape = shape._with_rolls(Random(duration_s + 5))
         shape = shape._with_holds(Random(duration_s + 5.5))
         shape = shape._with_proofs(Random(duration_s + 10))
@@ -137,6 +148,23 @@ class Shape:
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
+
+    def _with_racks(self, random: Random) -> "Shape":
+        if self.hosts < 4 or self.weather == "disaster" or random.random() > 0.35:
+            return self
+        racks = random.choice(("aabbcc", "abcabc", "aabbc", "aabc", "aabbccd", "aaabbc", "abcab", "aaabb"))
+        late, changes = random.random() < 0.3, self.changes_hosts or random.random() < 0.3
+        return replace(
+            self,
+            hosts=len(racks),
+            racks=racks,
+            shards=max(self.shards, random.choice((2, 3, 5))),
+            faults=self.faults and (*self.faults, *(random.choice(RACK_FAULTS) for _ in self.faults)),
+            names_racks_late=late,
+            changes_hosts=changes or late,
+            spares=random.randint(0, 1) if changes else 0,
+            loses_host=False,
+        )
 
     def _with_rolls(self, random: Random) -> "Shape":
         habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))

@@ -12,9 +12,11 @@ from rollbook.sim.history import NEVER, Listing
 from rollbook.sim.inspector import Inspector
 from rollbook.sim.loop import Timer
 from rollbook.sim.operator import Operator
+from rollbook.sim.oracle import racks
 from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
 from rollbook.sim.purge import Purge
+from rollbook.sim.rack_loss import RackLoss
 from rollbook.sim.requests import Requests
 from rollbook.sim.trainer import Trainer
 from rollbook.sim.world import World
@@ -63,8 +65,11 @@ class Story:
         self._goal = "the trainer is not answered"
         await self._trainer.stop()
         await self._health()
-        if shape.changes_hosts:
+        if shape.changes_hosts or shape.racks:
+            await Operator(world, self._cluster).name_racks()
             await self._balance()
+        if shape.racks and shape.weather == "faulty":
+            await self._lose_rack()
         if shape.loses_host:
             self._set_deadline()
             await self._lose_host()
@@ -148,6 +153,20 @@ class Story:
         self._fleet.stop()
         await self._health()
 
+    async def _lose_rack(self) -> None:
+        world, cluster = self._world, self._cluster
+        await asyncio.sleep(_STALL_S)  # What the faults delayed has yet to land.
+        await self._balance()
+        self._goal = "a disk stays bad, or a checkpoint open"
+        while not self._faults.vandal.may_damage() or cluster.store.run.attempt or cluster.problem():
+            await asyncio.sleep(0.1)
+        if racks.rack_count(cluster.store.run) >= 3:
+            self._set_deadline()
+            self._goal, world.racks_apart = "the loss of a rack is not got over", True
+            lost = cluster.rack_with(world.random.choice(cluster.members))
+            await RackLoss(world, cluster, self._faults, self._fleet).run(self._trainer, lost)
+            await self._health()
+
     async def _progress(self) -> None:
         """Every worker serves a call, each continuing the last, and a checkpoint commits."""
         fleet, dark = self._fleet, self._cluster.network.dark
@@ -202,7 +221,9 @@ class Story:
             await asyncio.sleep(0.1)
         self._goal = "verifying does not find every copy sound"
         while (
-            "verifies" in world.shape.habits and not world.shape.loses_host and await self._inspector.verify()
+            "verifies" in world.shape.habits
+            and not self._cluster.network.dark
+            and await self._inspector.verify()
         ):
             await asyncio.sleep(0.1)
 

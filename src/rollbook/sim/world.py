@@ -38,6 +38,8 @@ class World:
         """The longest prefix of each shard's log that any copy has called confirmed."""
         self.heirloom: Pause | None = None
         """Another cluster's checkpoint, from which this run starts."""
+        self.racks_apart = False
+        """The cluster has promised to keep each shard's voters in different racks."""
         self.tracing = tracing
         self.trace: list[str] = []
         self.failure: Failure | None = None

@@ -6,7 +6,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from rollbook.drill.matrix import bad_hosts, beyond, compaction, harms, host_changes, outage, probes
+from rollbook.drill.matrix import bad_hosts, beyond, compaction, harms, host_changes, outage, probes, racks
 from rollbook.drill.matrix.disks import Disk
 from rollbook.drill.matrix.harms import Harm, bad_disk, freeze, kill, return_with
 from rollbook.drill.matrix.rounds import play_round, play_rounds
@@ -23,6 +23,7 @@ _PEAK = Settings(FULL_SIZE, hosts=16, workers=4, play_s=8, hold_s=1)
 _STORES = ("sqlite", "etcd")
 _FREEZES = "is frozen, and woken at some phase after it has been replaced."
 RESET_S, SILENT_S = 1.0, 3.0
+RACK_COMMIT_S = 15.0
 
 
 @dataclass(frozen=True)
@@ -103,7 +104,7 @@ def _entries() -> list[Entry]:
     )
     for name, behaviour, about in behaviours:
         entries.append(Entry(_rounds(name, about, partial(bad_disk, behaviour), _SHIMMED), RESET_S))
-    roomy = replace(LIGHT, hosts=5, workers=1, rebuild_after_s=3)
+    roomy = replace(LIGHT, hosts=6, workers=1, rebuild_after_s=3)
     about = "A host dies, its copies are rebuilt elsewhere, and then another dies."
     return [
         *entries,
@@ -119,6 +120,7 @@ def _entries() -> list[Entry]:
             slow=True,
         ),
         *_bad_hosts(),
+        *_several_hosts(),
         *_compacting(),
         *_changing_hosts(),
         *_beyond_one_failure(),
@@ -176,6 +178,21 @@ def _changing_hosts() -> list[Entry]:
     return [Entry(_rounds(name, about, harm, slowly), RESET_S, slow=True) for name, about, harm in changes]
 
 
+def _several_hosts() -> list[Entry]:
+    six = replace(LIGHT, hosts=6, workers=1)
+    racked = replace(six, racks=3)
+    faults: tuple[tuple[str, str, Harm, Settings], ...] = (
+        ("rack-gone", "One of three racks is lost, disks and all.", racks.lose, racked),
+        ("freeze-rack", f"A rack {_FREEZES}", racks.freeze, racked),
+        ("name-racks", "The hosts are put in new racks, and then one is lost.", racks.regroup_then_lose, six),
+    )
+    about = "A second host is lost, long before the first one's copies are due to be rebuilt."
+    return [
+        *(Entry(_rounds(*fault), SILENT_S, RACK_COMMIT_S) for fault in faults),
+        Entry(_rounds("second-loss", about, racks.second_loss, six), commit_target_s=RACK_COMMIT_S),
+    ]
+
+
 def _beyond_one_failure() -> list[Entry]:
     scripts: tuple[tuple[str, str, Action], ...] = (
         ("two-hosts", "Two of three hosts die together.", partial(beyond.two_hosts, None)),
@@ -206,6 +223,17 @@ PEAK = {
     for name, about, harm, target_s in (
         ("peak-reset", "Hosts are killed at full size, one at a time.", harms.kill_host, RESET_S),
         ("peak-silent", "Hosts are frozen at full size, one at a time.", harms.freeze_host, SILENT_S),
+    )
+} | {
+    name: Entry(
+        _scenario(name, about, partial(_at_peak, harm), replace(_PEAK, racks=3)),
+        SILENT_S,
+        RACK_COMMIT_S,
+        phased=False,
+    )
+    for name, about, harm in (
+        ("peak-rack-gone", "Racks are lost at full size, disks and all.", racks.lose),
+        ("peak-rack-silent", "Racks are frozen at full size.", racks.freeze),
     )
 }
 """These need the machine to themselves, so they run only when named."""

@@ -17,7 +17,6 @@ once three voters are in three racks, any two that confirm are in two, even whil
 
 import asyncio
 import logging
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -213,9 +212,10 @@ def _with_fewer(tending: _Tending) -> Placement | None:
 
 def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:
     """A shard that is `stalled` can confirm nothing, so it does not wait for a host to come back."""
-    patience_s = min(tending.rebuild_after_s, timing.DROP_VOTER if stalled else math.inf)
-    wanted = learner in hosts.active(tending.process.view.run)
-    return not wanted or tending.leader.silence(learner) > patience_s
+    run, silence = tending.process.view.run, tending.leader.silence(learner)
+    if stalled and silence > (timing.DROP_VOTER if learner in hosts.running(run) else timing.PEER):
+        return True
+    return learner not in hosts.active(run) or silence > tending.rebuild_after_s
 
 
 def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:

@@ -6,6 +6,7 @@ from rollbook.core.cluster.placement import Placement, shard_of
 from rollbook.core.cluster.run import Run
 from rollbook.sim.disk import Drive
 from rollbook.sim.history import NEVER
+from rollbook.sim.oracle.racks import misplaced
 from rollbook.sim.world import World
 
 _LOOK_S = 0.5
@@ -62,8 +63,10 @@ def imbalance(run: Run, placements: Mapping[int, Placement]) -> str | None:
         if placement.learner or not set(placement.voters) <= set(active):
             return f"shard {shard} is still on {placement.members}, and the active hosts are {active}"
     copies = [sum(host in placement.voters for placement in placements.values()) for host in active]
-    if max(copies) > min(copies) + 1:
+    if max(copies) > min(copies) + 1 and not run.racks:
         return f"the hosts {active} have {copies} copies"
+    if problem := misplaced(run, placements):
+        return problem
     leads = {host: sum(host == placement.leader for placement in placements.values()) for host in active}
     for shard, placement in placements.items():
         if leads.get(placement.leader or "", 0) > 1 + min(leads[host] for host in placement.voters):
