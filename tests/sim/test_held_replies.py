@@ -338,7 +338,7 @@ async def retried_after_a_crash(stage, first, *keepers, restart):
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Waiters.withhold, "first -= timing.HOLD_LAPSE", "pass"), "started again")
+@script(Plant(Waiters.withhold, "first -= answer.limit_s or timing.HOLD_LAPSE", "pass"), "started again")
 async def its_worker_restarts_with_every_keeper(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     await retried_after_a_crash(stage, first, *map(keeper_name, stage.cluster.store.run.hosts), restart=True)
