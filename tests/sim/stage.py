@@ -20,7 +20,7 @@ from rollbook.sim.world import World
 LONGEST_S = 300
 QUIET = {"weather": "faulty", "hosts": 3, "workers": 1, "shards": 1, "generate_s": 0.05, "hasty": False}
 QUIET |= {"changes_hosts": False, "spares": 0, "move_bytes_per_s": 1e9, "keepers": 1}
-QUIET |= {"racks": "", "long_turns": False}
+QUIET |= {"racks": "", "long_turns": False, "quarantine_s": 0}
 
 
 class KnownBug(AssertionError):

@@ -16,6 +16,7 @@ NETWORK_FAULTS = (
     *("undialable", "cannot_dial", "blocked_port", "large_in", "large_out"),
 )
 RACK_FAULTS = ("rack_off", "rack_freeze", "rack_cut", "rack_wiped")
+BAD_HOST_FAULTS = ("flap", "slow_host", "slow_link", "quarantine")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = (
     *("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit"),
@@ -85,6 +86,7 @@ class Shape:
     """If it churns, the trainer deletes everything at the end."""
     archive_s: float = 0.0
     """How long a request to an archive's storage takes."""
+    quarantine_s: float = 0.0
     racks: str = ""
     """A letter for each host. After healing, a rack is then lost for good, if there are three."""
     names_racks_late: bool = False
@@ -137,6 +139,7 @@ class Shape:
         shape = shape._with_rolls(Random(duration_s + 5))
         shape = shape._with_holds(Random(duration_s + 5.5))
         shape = shape._with_proofs(Random(duration_s + 10))
+        shape = shape._with_bad_hosts(Random(duration_s + 31))
         if Random(duration_s + 6).random() < 0.45:
             shape = replace(shape, habits=(*shape.habits, "drops"))
         if Random(duration_s + 8).random() < 0.3:
@@ -165,6 +168,14 @@ class Shape:
             spares=random.randint(0, 1) if changes else 0,
             loses_host=False,
         )
+
+    def _with_bad_hosts(self, random: Random) -> "Shape":
+        if self.weather == "calm":
+            return replace(self, quarantine_s=30)
+        if random.random() > 0.3:
+            return self
+        faults = self.faults + tuple(name for name in BAD_HOST_FAULTS if random.random() < 0.6)
+        return replace(self, faults=faults, quarantine_s=random.choice([0.3, 1]))
 
     def _with_rolls(self, random: Random) -> "Shape":
         habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))

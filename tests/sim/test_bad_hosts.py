@@ -1,0 +1,177 @@
+"""A slow or flapping host must cost no more than a dead one, and a sound one is never taken for either."""
+
+import asyncio
+from itertools import count
+
+import pytest
+
+from rollbook.core.cluster.placement import host_of
+from rollbook.protocol.control import hosts
+from tests.sim.stage import perform
+
+SHAPE = {"hosts": 5, "shards": 5, "quarantine_s": 30, "clock_skew": 0, "churns": False}
+SHAPE |= {"small_buffers": False, "latency_s": 0.002, "sync_s": 0.004, "lag_s": 0}
+FAULTS = {
+    "starved": lambda faults: faults.slow_host("h1/k", 0.95),
+    "stuttering": lambda faults: faults.slow_host("h1/k", 0.3),
+    "far": lambda faults: faults.slow_link("h1/k", 0.15),
+    "frozen": lambda faults: faults.flap("h1/k", 6, 12, "host_freeze"),
+    "crashing": lambda faults: faults.flap("h1/k", 2, 8, "host_crash"),
+}
+_names = count()
+
+
+def play(script, seed=0, plant=None, **shape):
+    return perform(script, seed, plant, **SHAPE | shape)
+
+
+def run_of(stage):
+    return stage.cluster.store.run
+
+
+def is_out(stage, host):
+    leaders = (each.leader for each in stage.cluster.store.placements.values())
+    return run_of(stage).keeps_out(f"{host}/w0") and host not in (
+        *leaders,
+        *map(host_of, run_of(stage).roster),
+    )
+
+
+async def checkpoint(stage, hold_s=0):
+    """Returns how long it took beyond its hold."""
+    stage.cluster.pick_worker, began = lambda: "h0/w0", stage.world.now
+    prepared = await stage.prepare("h0/w0", name := f"c{next(_names)}")
+    assert prepared.state == "prepared", prepared.detail
+    await asyncio.sleep(hold_s)
+    committed = await stage.requests.commit(name, prepared.epoch)
+    assert committed.state == "committed", committed.detail
+    return stage.world.now - began - hold_s
+
+
+async def keep_calling(stage, worker):
+    while True:
+        await stage.send(worker).over
+        await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_bad_host_is_kept_out_while_it_is_bad_and_for_longer_the_next_time(fault, seed):
+    async def script(stage):
+        world = stage.world
+        usual_s = max([await checkpoint(stage) for _ in range(3)])
+        for steady_s in 30, 60:
+            end, began = FAULTS[fault](stage.faults), world.now
+            await stage.until(lambda: is_out(stage, "h1"))
+            assert world.now - began < 30 and list(run_of(stage).quarantined) == ["h1/w0"]
+            await asyncio.sleep(1)
+            for _ in range(2):
+                assert await checkpoint(stage, 20) < 2 * usual_s
+            assert is_out(stage, "h1")
+            end()
+            began = world.now
+            await stage.health()
+            assert steady_s - 15 < world.now - began < steady_s + 10
+            await stage.call("h1/w0")
+            await asyncio.sleep(1)  # Or the next fault would leave that call in doubt.
+
+    assert play(script, seed) is None
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_calls_on_a_slow_worker_leave_no_doubt_as_it_goes(seed):
+    async def script(stage):
+        calling = [stage.world.spawn(keep_calling(stage, "h1/w0")) for _ in range(6)]
+        end = stage.faults.slow_host("h1/k", 0.6)
+        await stage.until(lambda: is_out(stage, "h1"))
+        await checkpoint(stage)
+        await (late := stage.send("h1/w0")).over
+        assert late.exchange.error == "worker_quarantined"
+        for each in calling:
+            each.cancel()
+        end()
+        await stage.health()
+
+    assert play(script, seed, generate_s=0.5) is None
+
+
+def test_an_operators_quarantine_lets_the_open_pause_commit_with_its_held_reply():
+    async def script(stage):
+        view = stage.program("h0/w0").process.view
+        held = stage.send("h1/w0")
+        await asyncio.sleep(0.05)
+        prepared = await stage.prepare("h0/w0", "c")
+        await stage.start("h0/w0", hosts.quarantine_host(view, "h1", 0))
+        await stage.until(lambda: stage.program("h1/w0").session.gate.report(prepared.epoch).held)
+        await asyncio.sleep(6)
+        assert (await stage.requests.commit("c", prepared.epoch)).counts.held == 1
+        await held.over
+        await stage.until(lambda: is_out(stage, "h1"))
+        await asyncio.sleep(100)
+        assert held.exchange.read and is_out(stage, "h1")
+        await stage.start("h0/w0", hosts.release_host(view, "h1"))
+        await stage.health()
+
+    assert play(script, generate_s=3) is None
+
+
+def all_starved(stage):
+    return [stage.faults.slow_host(f"{host}/k", 0.3) for host in stage.cluster.hosts]
+
+
+def all_far(stage):
+    return [stage.faults.slow_link(f"{host}/k", 0.06) for host in stage.cluster.hosts]
+
+
+def work(stage, worker, share):
+    stage.program(worker).process.cpu_s = lambda: share * stage.world.now
+
+
+def busy_itself(stage):
+    work(stage, "h1/w0", 0.5)
+    return [stage.faults.slow_host("h1/k", 0.3)]
+
+
+def rest_nearly_full(stage):
+    for worker in set(stage.workers) - {"h1/w0"}:
+        work(stage, worker, 0.7)
+    return [stage.faults.slow_host("h1/k", 0.6)]
+
+
+def one_stall(stage):
+    stage.world.scheduler.after(2.5, stage.faults.host_freeze("h1/k"))
+    return []
+
+
+@pytest.mark.parametrize("trouble", [all_starved, all_far, busy_itself, rest_nearly_full, one_stall])
+def test_nobody_is_quarantined(trouble):
+    async def script(stage):
+        ends = trouble(stage)
+        await asyncio.sleep(60)
+        assert not run_of(stage).conduct
+        for end in ends:
+            end()
+        await stage.health()
+
+    assert play(script) is None
+
+
+@pytest.mark.parametrize("need", ["load", "losses"])
+def test_a_slow_worker_comes_back_when_the_rest_need_it(need):
+    async def script(stage):
+        ends = [stage.faults.slow_host("h1/k", 0.3)]
+        await stage.until(lambda: is_out(stage, "h1"))
+        if need == "losses":
+            ends.append(stage.faults.crash("h3/w0", "h4/w0"))
+        for worker in stage.workers if need == "load" else ():
+            work(stage, worker, 1)
+        began = stage.world.now
+        await stage.until(lambda: "h1/w0" in run_of(stage).roster)
+        assert stage.world.now - began < 20
+        await asyncio.sleep(40)
+        assert not run_of(stage).quarantined
+        for end in ends:
+            end()
+        await stage.health()
+
+    assert play(script) is None
