@@ -6,7 +6,7 @@ Thousands at once would use up the process's descriptors, and slow the loop unti
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Hashable, Iterator
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
@@ -42,16 +42,17 @@ class Lane:
         def extend() -> None:
             patience.deadline = deadline + max(0, self._answered_at - began)
 
-        def look() -> None:
+        def look(again: Callable[..., None]) -> None:
+            """A closure that named itself would be a cycle, and keep the task's answer alive with it."""
             nonlocal timer
             extend()
             if patience.left_s > 0:
-                timer = loop.call_later(patience.left_s, look)
+                timer = loop.call_later(patience.left_s, again, again)
             else:
                 limit.reschedule(0)
 
         loop = asyncio.get_running_loop()
-        timer = loop.call_later(patience.left_s, look)
+        timer = loop.call_later(patience.left_s, look, look)
         try:
             async with asyncio.timeout(None) as limit, self._room:
                 timer.cancel()
