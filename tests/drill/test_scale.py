@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import dataclasses
 import json
 import subprocess
 import time
@@ -10,13 +11,14 @@ from rollbook.drill import record
 from rollbook.drill.checks import History, check
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.record import Link, Listing, Row, Start, Writer
-from rollbook.drill.scale import clock
+from rollbook.drill.scale import clock, followed
 from rollbook.drill.scale.readings import as_changes
 from rollbook.drill.scale.session import judge
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
 SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 5 --audit 8 --routing base-url --save-to archive"
+READERS = "--readers 4 --read-on 127.0.0.1,a,host"
 
 
 @pytest.fixture(scope="module")
@@ -36,7 +38,7 @@ def spread_run(tmp_path_factory):
             time.sleep(0.1)
         shared = f"--dir cluster --machines 127.0.0.1,a,b --port {free_ports(1)} --start {time.time() + 15}"
         parts = [
-            start(f"drill scale {SMALL} {SHORT} {shared} --me {me} --out on-{me}")
+            start(f"drill scale {SMALL} {SHORT} {READERS} {shared} --me {me} --out on-{me}")
             for me in ("127.0.0.1", "a", "b", "host")
         ]
         assert [part.wait() for part in parts] == [0, 0, 0, 0]
@@ -60,10 +62,24 @@ def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
 
 def test_the_trainer_follows_deletes_and_saves_while_each_rollout_keeps_to_one_worker(spread_run):
     figures, merged = json.loads((spread_run / "result.json").read_text())["figures"], record.load(spread_run)
-    assert figures["followed_calls"] and figures["saves"] and figures["ended_to_deleted_p50_ms"] > 0
+    assert figures["followed_calls"] and figures["saves"] == 3 and figures["ended_to_deleted_p50_ms"] > 0
     assert {each.timeline for each in merged.deletions if each.rollouts} == {1, 2}
     routes = {(attempt.rollout, attempt.worker) for attempt in merged.attempts}
     assert len(routes) == len(dict(routes)) and len(set(dict(routes).values())) == 3
+
+
+def test_the_ranks_read_each_ending_once_and_that_check_bites(spread_run):
+    merged = record.load(spread_run)
+    assert {each.rank for each in merged.followed if each.rollouts} == set(range(4))
+    assert not [*followed.problems(merged)]
+    ended = {word.rollout for word in merged.words if word.verb == "finish" and word.timeline == 1}
+    read = next(each for each in merged.followed if each.timeline == 1 and ended & each.rollouts.keys())
+    for changed, problem in (
+        ([*merged.followed, read], "was read 2 times"),
+        ([each for each in merged.followed if each is not read], "No rank was given"),
+        ([each for each in merged.followed if each.rank != 2], "never caught up"),
+    ):
+        assert problem in next(followed.problems(dataclasses.replace(merged, followed=changed)))
 
 
 def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):

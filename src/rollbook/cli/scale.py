@@ -33,6 +33,10 @@ from rollbook.cli.output import plain, print_json
 CALLERS_PER_WORKER = 64
 
 
+def _names(listed: str | None) -> tuple[str, ...]:
+    return tuple(each.strip() for each in (listed or "").split(",") if each.strip())
+
+
 def scale(
     name: Annotated[Literal["today", "tenfold", "reach", "saturated"], Argument(help="The load.")] = "today",
     out: Annotated[Path | None, Option(metavar="DIR", help="Where this machine keeps its record.")] = None,
@@ -54,11 +58,18 @@ def scale(
         Literal["random", "base-url"],
         Option(help="Send each call to any worker, or to the one that the client's `base_url` names."),
     ] = "random",
+    readers: Annotated[
+        int | None, Option(min=0, max=1024, help="Ranks that read, check and delete the ended rollouts.")
+    ] = None,
+    read_on: Annotated[
+        str | None,
+        Option(metavar="A,B", help="The machines that share those ranks.", show_default="the trainer's"),
+    ] = None,
     follow: Annotated[
-        bool | None, Option(help="Read and delete each ended rollout. On by default, but for `saturated`.")
+        bool | None, Option(help="Have readers. On by default, but for `saturated`.", show_default=False)
     ] = None,
     save_to: Annotated[
-        str | None, Option(metavar="LOCATION", help="Where a trainer that follows saves its checkpoints.")
+        str | None, Option(metavar="LOCATION", help="Where the trainer saves each checkpoint.")
     ] = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
@@ -82,9 +93,10 @@ def scale(
 ) -> None:
     """Time checkpoints, a restore and calls under a load that may come from many machines, and check the run.
 
-    `today` has 4,000 rollouts, `tenfold` 40,000 and `reach` 100,000. `saturated` has 64 callers a worker that
-    never wait. Run the same command on every machine, changing only --me. Without --machines all of it runs
-    here, and so does the cluster unless one is named. A restore rolls back the whole cluster.
+    `today` has 4,000 rollouts, `tenfold` 40,000 and `reach` 100,000, with 1, 4 and 8 readers. `saturated` has
+    64 callers a worker that never wait. Run the same command on every machine, changing only --me. Without
+    --machines all of it runs here, and so does the cluster unless one is named. A restore rolls back the
+    whole cluster.
 
     \b
     Examples:
@@ -107,13 +119,15 @@ def scale(
     )
     if target and (hosts or control):
         fail("--hosts and --control are for a cluster that the drill starts.", Exit.USAGE)
-    if machines or me or start:
-        names = tuple(each.strip() for each in (machines or "").split(",") if each.strip())
+    if machines or me or start or read_on:
+        names = _names(machines)
         if not (me and start and target and len(set(names)) == len(names) > 1):
             fail("Give --me, --start, a cluster, and two or more different --machines.", Exit.USAGE)
         if start < time.time():
             fail(f"--start was {time.time() - start:.0f} s ago.", Exit.USAGE)
-        plan = replace(plan, machines=names, start=start, port=port)
+        plan = replace(
+            plan, machines=names, reading_on=tuple(dict.fromkeys(_names(read_on))), start=start, port=port
+        )
     settings = replace(
         plan.settings,
         **given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes),
@@ -125,7 +139,9 @@ def scale(
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
     settings = replace(settings, profile=replace(settings.profile, at_home=routing == "base-url", **shape))
     plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
-    plan = replace(plan, **given(follows=follow, save_to=save_to))
+    if follow is not None and readers is None:
+        readers = max(plan.readers, 1) if follow else 0
+    plan = replace(plan, **given(readers=readers, save_to=save_to))
     with drill_errors():
         result = perform(plan, me, target, claim_directory(out))
     if not result:

@@ -12,6 +12,7 @@ _KINDS = {
     "rollbook.server.worker": "worker",
     "rollbook.server.keeper": "keeper",
     "rollbook.drill.traffic.generator": "generator",
+    "rollbook.drill.scale.reader": "reader",
     "stub": "stub",
 }
 

@@ -6,12 +6,13 @@ from rollbook.drill.record import Pause
 
 
 def check(history: History, verdict: Verdict) -> None:
+    audits = [(each, {row.rollout for row in each.rows}) for each in history.listings("audit")]
     for deletion in history.record.deletions:
         rollouts = set(deletion.rollouts)
         verdict.count("rollouts deleted", len(rollouts))
-        for listing in history.listings("audit"):
+        for listing, listed in audits:
             if listing.timeline == deletion.timeline and listing.at > deletion.ended:
-                for rollout in rollouts.intersection(row.rollout for row in listing.rows):
+                for rollout in rollouts & listed:
                     verdict.violate("not deleted", f"timeline {listing.timeline} still lists {rollout}")
     for restore in history.record.restores:
         earlier = (each for each in history.record.deletions if each.timeline < restore.timeline)

@@ -9,6 +9,7 @@ from rollbook.drill import roll_figures
 from rollbook.drill.checks import History
 from rollbook.drill.figures import stall_s
 from rollbook.drill.record import Attempt, Pause, Record, Usage
+from rollbook.drill.scale import followed
 from rollbook.drill.spread import Spread
 
 SETTLING_S = 5.0
@@ -61,7 +62,7 @@ def _rate_and_cost(history: History) -> Figures:
             cores = sum(fmean(each.cores for each in usages) for usages in machines.values())
             yield f"{kind}_cpu_ms_per_call", 1000 * cores / max(1, rate)
         yield f"busiest_{kind}", max(fmean(each.busiest for each in usages) for usages in machines.values())
-    for kind in ("worker", "keeper"):
+    for kind in ("worker", "keeper", "reader"):
         if sizes := [usage.most_mb for usage in record.usages if usage.kind == kind]:
             yield f"{kind}_memory_max_mb", max(sizes)
 
@@ -124,10 +125,9 @@ def _restore(history: History) -> Figures:
 
 def _learning(record: Record) -> Figures:
     yield "followed_calls", sum(len(each.rows) for each in record.listings if each.of == "ended")
-    words = (word for word in reversed(record.words) if word.verb != "ack" and word.status == 200)
-    ended = {(word.timeline, word.rollout): word.ended for word in words}
-    deleted = (((each.timeline, name), each.ended) for each in record.deletions for name in each.rollouts)
-    yield from _spread("ended_to_deleted", [at - ended[key] for key, at in deleted if key in ended])
+    yield "readers", record.start.settings.get("readers", 0)
+    for name, lags_s in zip(("ended_to_read", "ended_to_deleted"), followed.lags_s(record), strict=True):
+        yield from _spread(name, lags_s)
     yield "saves", len(record.saves)
     yield "save_worst_ms", 1000 * max((each.ended - each.began for each in record.saves), default=0)
 

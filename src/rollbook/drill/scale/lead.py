@@ -22,13 +22,13 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
-from rollbook.drill.readings import few_at_a_time
-from rollbook.drill.record import End, Pause, Restore, Row, Start, Writer
+from rollbook.drill.readings import few_at_a_time, insist
+from rollbook.drill.record import End, Pause, Restore, Row, Save, Start, Writer
 from rollbook.drill.samples import MOST_KB
 from rollbook.drill.scale import member
 from rollbook.drill.scale.clock import Teller
-from rollbook.drill.scale.learner import learning
 from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
+from rollbook.drill.scale.reader import CATCH_UP_S, reading
 from rollbook.drill.scale.readings import BulkReadings
 from rollbook.drill.snapshots import Taken
 from rollbook.drill.traffic.episode import is_outlined
@@ -66,7 +66,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
         if alone := not plan.machines:
             start = time.time() + LOCAL_START_S
             plan = replace(plan, start=start, machines=("127.0.0.1", "agents"), port=free_ports(1))
-            if cluster and not plan.save_to:
+            if cluster and plan.readers and not plan.save_to:
                 plan = replace(plan, save_to=str(directory.absolute() / "archive"))
         inbox = _Inbox(plan, target, directory)
         await stack.enter_async_context(inbox.open("127.0.0.1" if alone else "0.0.0.0"))
@@ -79,7 +79,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
 
         writer = stack.enter_context(contextlib.closing(Writer(directory / record.TRAINER_FILE)))
         hosts = len({host for shard in (await book.status()).shards for host in shard.copies})
-        size = {"hosts": hosts, "workers": len(setup.workers) // max(1, hosts)}
+        size = {"hosts": hosts, "workers": len(setup.workers) // max(1, hosts), "readers": plan.readers}
         described = msgspec.to_builtins(plan.settings) | size
         writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described, False))
         failure = None
@@ -98,7 +98,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
             )
             trainer.inbox = inbox
             try:
-                await _Run(plan, trainer, BulkReadings(plan.run, target, writer), inbox).perform()
+                await _Run(plan, trainer, BulkReadings(plan.run, target, writer), inbox, directory).perform()
             except* (DrillError, RollbookError) as errors:
                 failure = runner.first_error(errors)
         writer.write(End(time.time(), failure))
@@ -111,8 +111,10 @@ class _Inbox:
 
     def __init__(self, plan: Plan, target: Cluster, directory: Path) -> None:
         self._plan, self._key, self._directory = plan, target.key(plan.run), directory
+        self.target = target
         self.clock = Teller(plan.run)
         self.received: set[str] = set()
+        self._read: dict[int, set[str]] = defaultdict(set)
         self._taken: dict[str, dict[str, Taken]] = defaultdict(dict)
 
     @contextlib.asynccontextmanager
@@ -120,6 +122,7 @@ class _Inbox:
         app, port = web.Application(), self._plan.port
         app.router.add_put(f"/{self._plan.run}/record", self._receive)
         app.router.add_put(f"/{self._plan.run}/snapshots", self._receive_snapshots)
+        app.router.add_put(f"/{self._plan.run}/read", self._receive_read)
         server, loop = web.AppRunner(app, access_log=None, shutdown_timeout=1), asyncio.get_running_loop()
         async with AsyncExitStack() as stack:
             await server.setup()
@@ -146,6 +149,19 @@ class _Inbox:
             [rollout for report in reports.values() for rollout in report.without],
         )
 
+    async def until_read(self, timeline: int) -> None:
+        """Until the other machines' ranks have stopped, so that nothing is deleted during an audit."""
+        deadline = time.monotonic() + 2 * CATCH_UP_S
+        while silent := set(self._plan.reading_on) - {self._plan.machines[0]} - self._read[timeline]:
+            if time.monotonic() > deadline:
+                raise DrillError(f"The ranks on {', '.join(sorted(silent))} never stopped.")
+            await asyncio.sleep(0.05)
+
+    async def _receive_read(self, request: web.Request) -> web.Response:
+        machine = self._sender(request)
+        self._read[int(request.query["timeline"])].add(machine)
+        return web.Response()
+
     def _sender(self, request: web.Request) -> str:
         machine, key = request.query.get("machine", ""), request.headers.get("Authorization", "")
         if not key.isascii() or not hmac.compare_digest(key, self._key) or machine not in self.clock.machines:
@@ -170,18 +186,33 @@ class _Inbox:
 
 
 class _Run:
-    def __init__(self, plan: Plan, trainer: Trainer, readings: BulkReadings, inbox: _Inbox) -> None:
+    def __init__(
+        self, plan: Plan, trainer: Trainer, readings: BulkReadings, inbox: _Inbox, directory: Path
+    ) -> None:
         self._plan, self._trainer, self._readings, self._inbox = plan, trainer, readings, inbox
+        self._directory = directory
 
     async def perform(self) -> None:
         plan, trainer = self._plan, self._trainer
         trainer.say(f"Agents start in {plan.start - time.time():.0f} s, for {plan.end - plan.start:.0f} s")
         await asyncio.sleep(plan.start - time.time())
-        if silent := set(plan.machines[1:]) - self._inbox.clock.machines:
+        if silent := {*plan.machines, *plan.reading_on} - {plan.machines[0]} - self._inbox.clock.machines:
             raise DrillError(f"Not ready at the start, or given other options: {', '.join(sorted(silent))}.")
+        async with asyncio.TaskGroup() as tasks:
+            playing = tasks.create_task(self._play())
+            if plan.save_to:
+                await self._save_each(plan.save_to, playing)
+        await self._collect()
+        await self._read_back()
+        await trainer.readings.catalogue()
+        if len(trainer.committed) < len(plan.pauses) + bool(plan.settings.restores):
+            raise DrillError("Some checkpoints were refused, or had no time left.")
+
+    async def _play(self) -> None:
+        plan, trainer = self._plan, self._trainer
         if plan.settings.restores:
             await self._restore()
-        async with self._learning(plan.save_to):
+        async with self._ranks():
             for due in plan.pauses:
                 await asyncio.sleep(due - time.time())
                 if plan.settings.rolling:
@@ -190,16 +221,23 @@ class _Run:
                 elif time.time() + plan.settings.hold_s < plan.end:
                     await trainer.try_checkpoint()
             await asyncio.sleep(plan.end - time.time())
-        await self._collect()
-        await self._read_back()
-        await trainer.readings.catalogue()
-        if len(trainer.committed) < len(plan.pauses) + bool(plan.settings.restores):
-            raise DrillError("Some checkpoints were refused, or had no time left.")
 
-    def _learning(self, save_to: str | None = None) -> contextlib.AbstractAsyncContextManager[None]:
-        if not self._plan.follows:
-            return contextlib.nullcontext()
-        return learning(self._trainer, self._readings, save_to)
+    @contextlib.asynccontextmanager
+    async def _ranks(self) -> AsyncIterator[None]:
+        plan, timeline = self._plan, self._trainer.timeline
+        async with reading(plan, plan.machines[0], self._inbox.target, timeline, self._directory):
+            yield
+        await self._inbox.until_read(timeline)
+
+    async def _save_each(self, location: str, playing: asyncio.Task[None]) -> None:
+        """One at a time, in order."""
+        trainer, saved = self._trainer, 0
+        while saved < len(trainer.committed) or not playing.done():
+            for pause in trainer.committed[saved:]:
+                began, saved = time.time(), saved + 1
+                await insist(partial(trainer.book.save, pause.name, location))
+                trainer.writer.write(Save(pause.name, began, time.time()))
+            await asyncio.wait([playing], timeout=0.2)
 
     async def _checkpoint_to_restore(self) -> Pause:
         plan, trainer = self._plan, self._trainer
@@ -218,7 +256,7 @@ class _Run:
 
     async def _restore(self) -> None:
         plan, trainer = self._plan, self._trainer
-        async with self._learning():
+        async with self._ranks():
             pause = await self._checkpoint_to_restore()
             await asyncio.sleep(plan.first_stop - time.time())
         await asyncio.sleep(plan.first_stop + 1 - time.time())

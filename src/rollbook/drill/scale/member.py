@@ -5,6 +5,7 @@ import contextlib
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,9 +18,22 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
-from rollbook.drill.record import Attempt, Clock, Doubt, Hold, Lag, Usage, Word, Writer
+from rollbook.drill.record import (
+    Attempt,
+    Clock,
+    Deletion,
+    Doubt,
+    Followed,
+    Hold,
+    Lag,
+    Listing,
+    Usage,
+    Word,
+    Writer,
+)
 from rollbook.drill.scale.clock import Asker
 from rollbook.drill.scale.plan import LEAVING_PER_S, SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
+from rollbook.drill.scale.reader import reading
 from rollbook.drill.scale.usage import note_usage
 from rollbook.drill.snapshots import RecordedRoll
 from rollbook.drill.traffic.fleet import Fleet, open_fleet
@@ -35,7 +49,7 @@ Part = tuple[Plan, str, list[str], str, str]
 async def take_part(
     plan: Plan, me: str, target: Cluster, directory: Path, ancestor: int | None = None
 ) -> None:
-    """A machine that the plan does not name plays no agents, and only reports what its processes use."""
+    """A machine that the plan does not name plays no agents. It may have ranks, and reports its usage."""
     settings, players, clock = plan.settings, plan.machines[1:], Asker(plan.run, me)
     first = settings.processes * players.index(me) if me in players else 0
     indexes = range(first, first + settings.processes * (me in players))
@@ -50,6 +64,13 @@ async def take_part(
         except (aiohttp.ClientError, TimeoutError) as error:
             raise DrillError(f"The trainer did not take this machine's {what}: {error}") from error
 
+    @contextlib.asynccontextmanager
+    async def ranks(timeline: int) -> AsyncIterator[None]:
+        async with reading(plan, me, target, timeline, directory):
+            yield
+        if me in plan.reading_on:
+            await put("read", b"", timeline=str(timeline))
+
     async with (
         runner.stage(settings, directory, print, target) as (setup, book, _),
         asyncio.TaskGroup() as tasks,
@@ -61,7 +82,7 @@ async def take_part(
                 noting = tasks.create_task(note_usage(me, writer, ancestor))
                 doubts = Doubts(plan.run, book, fleet, writer, fleet.plays) if indexes else None
                 rolls = _Rolls(plan, book, fleet, writer, put, plays=bool(indexes))
-                await _Agents(plan, fleet, clock, doubts, rolls).play(setup.timeline)
+                await _Agents(plan, fleet, clock, doubts, rolls).play(setup.timeline, ranks)
             asking.cancel()
             noting.cancel()
     await put("record", _on_trainers_clock(directory, me, clock))
@@ -111,7 +132,7 @@ class _Agents:
     def __init__(self, plan: Plan, fleet: Fleet, clock: Asker, doubts: Doubts | None, rolls: _Rolls) -> None:
         self._plan, self._fleet, self._clock, self._doubts, self._rolls = plan, fleet, clock, doubts, rolls
 
-    async def play(self, timeline: int) -> None:
+    async def play(self, timeline: int, ranks: Callable[[int], AbstractAsyncContextManager[None]]) -> None:
         plan, fleet = self._plan, self._fleet
         await self._until(plan.start)
         if self._clock.offset_s is None:
@@ -121,15 +142,23 @@ class _Agents:
             )
         await fleet.start(within_s=plan.settings.profile.cycle_s if plan.ramp_s is None else plan.ramp_s)
         if plan.settings.restores:
-            listed = await self._snapshot_to_restore()
-            await self._until(plan.first_stop)
-            await fleet.stop()
-            await self._settle_doubts()
+            async with ranks(timeline):
+                listed = await self._snapshot_to_restore()
+                await self._until(plan.first_stop)
+                await fleet.stop()
+                await self._settle_doubts()
             await self._until(plan.resume)
-            await fleet.restore("restored", timeline + 1, listed, None if plan.settings.rolling else ())
+            await fleet.restore(
+                "restored", timeline := timeline + 1, listed, None if plan.settings.rolling else ()
+            )
             if self._doubts:
                 self._doubts.hear_of_restore()
             await fleet.start(within_s=0)
+        async with ranks(timeline):
+            await self._play_timed()
+
+    async def _play_timed(self) -> None:
+        plan, fleet = self._plan, self._fleet
         for due in plan.pauses:
             if plan.settings.rolling:
                 await self._until(due)
@@ -186,14 +215,17 @@ def _converted(event: record.Event, convert: Callable[[float], float]) -> record
     if isinstance(event, Attempt):
         times = event.sent, event.ended, event.gave_up, event.arrived
         event.sent, event.ended, event.gave_up, event.arrived = map(convert, times)
-    elif isinstance(event, Word):
+    elif isinstance(event, Word | Deletion):
         event.began, event.ended = convert(event.began), convert(event.ended)
     elif isinstance(event, Hold):
         times = event.began, event.answered, event.released, event.ended
         event.began, event.answered, event.released, event.ended = map(convert, times)
     elif isinstance(event, Doubt):
         event.seen, event.gone = convert(event.seen), convert(event.gone)
-    elif isinstance(event, Lag | Usage):
+    elif isinstance(event, Followed):
+        event.rollouts = {rollout: convert(at) for rollout, at in event.rollouts.items()}
+        event.caught_up = convert(event.caught_up)
+    elif isinstance(event, Lag | Listing | Usage):
         event.at = convert(event.at)
     return event
 

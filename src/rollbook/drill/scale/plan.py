@@ -32,10 +32,12 @@ class Plan(Struct, frozen=True):
     ramp_s: float | None = None
     """The agents' first calls are spread over this long, or over one cycle. Each stores a whole history."""
     audit_s: float = 30
-    follows: bool = True
-    """The trainer reads each rollout's samples as it ends, and deletes it."""
+    readers: int = 1
+    """How many ranks read each rollout's samples as it ends, and delete it."""
+    reading_on: tuple[str, ...] = ()
+    """The machines that share them. With none, the trainer's has them all."""
     save_to: str | None = None
-    """Where it also saves the timed checkpoints. On one machine, the default is beside the record."""
+    """Where the trainer saves each checkpoint. On one machine, the default is beside the record."""
     start: float = 0
     machines: tuple[str, ...] = ()
     """The trainer's address, and then the names of those that play agents."""
@@ -47,6 +49,12 @@ class Plan(Struct, frozen=True):
         """Machines that were given different options disagree on it."""
         typed = json.decode(json.encode(self), type=Plan)  # So that 30 and 30.0 are equal.
         return f"scale{digest(typed)[:8]}"
+
+    def ranks_on(self, machine: str) -> range:
+        machines = self.reading_on or self.machines[:1]
+        return (
+            range(machines.index(machine), self.readers, len(machines)) if machine in machines else range(0)
+        )
 
     @property
     def snapshot_pause(self) -> float:
@@ -95,19 +103,20 @@ def _cheap(profile: Profile) -> Profile:
     return replace(profile, outlined=0.99, token_sample=0)
 
 
-def _agents(name: str, rollouts: int) -> Plan:
+def _agents(name: str, rollouts: int, readers: int) -> Plan:
     """One call a second for every 8 rollouts, and 250 KB a request on average."""
     profile = Profile(rollouts, first_kb=50, last_kb=450, latency_s=3.6, think_s=2.8)
-    return Plan(name, Settings(_cheap(profile), hosts=16, workers=4, checkpoints=20, hold_s=0, play_s=12))
+    settings = Settings(_cheap(profile), hosts=16, workers=4, checkpoints=20, hold_s=0, play_s=12)
+    return Plan(name, settings, readers=readers)
 
 
 _SATURATED = Settings(_cheap(SATURATING), checkpoints=1, restores=0, hold_s=1, play_s=3)
 PLANS = {
     plan.name: plan
     for plan in (
-        _agents("today", 4000),
-        _agents("tenfold", 40_000),
-        _agents("reach", 100_000),
-        Plan("saturated", _SATURATED, follows=False),
+        _agents("today", 4000, 1),
+        _agents("tenfold", 40_000, 4),
+        _agents("reach", 100_000, 8),
+        Plan("saturated", _SATURATED, readers=0),
     )
 }

@@ -47,25 +47,6 @@ class BulkReadings:
                 return listing
             await asyncio.sleep(0.5)
 
-    async def ended(self, timeline: int, rollouts: list[str]) -> dict[str, list[Row]]:
-        """Record the rows of those ended rollouts whose calls all have an outcome, and return them."""
-
-        async def read(rollout: str) -> list[Row]:
-            path = f"/v1/rollouts/{rollout}/calls?timeline={timeline}"
-            return await insist(lambda: self._rows(session, next(self._workers) + path, _Parsed()))
-
-        at = time.time()
-        async with _session() as session:
-            found = await few_at_a_time([partial(read, each) for each in rollouts], LISTINGS_AT_ONCE)
-        settled = {
-            rollout: rows
-            for rollout, rows in zip(rollouts, found, strict=True)
-            if all(row.fate not in ("open", "in_doubt") for row in rows)
-        }
-        rows = list(itertools.chain.from_iterable(settled.values()))
-        self._writer.write(Listing("ended", timeline, at, rows, bare=True))
-        return settled
-
     async def checkpoints(self, pauses: Sequence[Pause]) -> None:
         parsed = _Parsed()
 

@@ -12,7 +12,7 @@ from rollbook.drill import record
 from rollbook.drill.checks import PROMISES, History, Verdict
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
-from rollbook.drill.scale import figures
+from rollbook.drill.scale import figures, followed
 from rollbook.drill.scale.forks import in_a_fork
 from rollbook.drill.scale.lead import lead
 from rollbook.drill.scale.member import take_part
@@ -23,6 +23,8 @@ from rollbook.host.process import run_until_signalled
 RESULT_FILE = "result.json"
 CHECKERS = slice(0, 1), slice(1, 3), slice(3, None)
 """Which promises share a process. Each process comes to copy much of the record."""
+YOUNG_OBJECTS = 100_000
+"""Reading the ledger makes millions of rows, which the cycle collector would walk again and again."""
 
 
 def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path) -> dict[str, Any] | None:
@@ -37,7 +39,7 @@ def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path)
             await lead(plan, target, directory, say)
         finished = True
 
-    gc.disable()  # Millions of rows, and no cycles among them.
+    gc.set_threshold(YOUNG_OBJECTS)
     try:
         run_until_signalled(run())
     except* DrillError as errors:
@@ -47,6 +49,7 @@ def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path)
     if not leads:
         return None
     say("Checking the record")
+    gc.disable()  # Millions of rows, and no cycles among them.
     result = judge(directory)
     say(f"The record and {RESULT_FILE} are in {directory}")
     return result
@@ -56,6 +59,7 @@ def judge(directory: Path) -> dict[str, Any]:
     found = record.load(directory)
     history = History(found)
     failure = found.end.failure if found.end else "The run was interrupted."
+    failure = failure or next(followed.problems(found), None)
     waits = [in_a_fork(partial(_check, history, promises)) for promises in CHECKERS]
     measured = {name: round(value, 3) for name, value in figures.measure(history)}
     verdicts = [verdict for wait in waits for verdict in wait()]
