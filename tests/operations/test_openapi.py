@@ -107,6 +107,7 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask("GET /v1/calls", query="?include=reply,tokens,routed_experts")
     ask("GET /v1/calls/{call}", query="?checkpoint=step-1&include=messages")
     ask("GET /v1/samples", query="?state=finished&include=routed_experts")
+    ask("POST /v1/endings/repartition", {"cursors": [None, None], "world": 3, "group_until": "."})
     ask("POST /v1/verify", {"mib_s": 100})
     ask(f"POST {checkpoint}/save", {"to": str(tmp_path / "archive")})
     ask(f"POST {checkpoint}/load", {"from": str(tmp_path / "archive")})

@@ -14,6 +14,7 @@ from rollbook.cli import (
     demo,
     doctor,
     drill,
+    endings,
     engine,
     explain,
     export,
@@ -106,6 +107,8 @@ checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(rollout.app, name="rollout")
 rollout.app.command("delete")(delete.rollouts)
 rollout.app.command()(explain.show)
+rollout.app.command()(endings.endings)
+rollout.app.command()(endings.repartition)
 app.add_typer(host.app, name="host")
 app.add_typer(engine.app, name="engine")
 app.add_typer(archive.app, name="archive")

@@ -144,6 +144,7 @@ class Rollbook(ClientBase):
     samples = _blocking(AsyncRollbook.samples)
     all_samples = _iterating(AsyncRollbook.all_samples)
     follow = _iterating(AsyncRollbook.follow)
+    repartition = _blocking(AsyncRollbook.repartition)
     set_weights = _blocking(AsyncRollbook.set_weights)
     engines = _blocking(AsyncRollbook.engines)
     set_engines = _blocking(AsyncRollbook.set_engines)

@@ -11,11 +11,12 @@ from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
 from rollbook.core.errors import ApiError
-from rollbook.protocol.control import records, restoring
+from rollbook.core.parts import Part
+from rollbook.protocol.control import feed, records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
-from rollbook.protocol.control.sample_reader import Harvest, Places
+from rollbook.protocol.control.sample_reader import Harvest
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every
@@ -59,7 +60,7 @@ class Requests:
         self.lives: dict[tuple[int, str], int] = {}
         """By timeline and rollout, once it has been rewound."""
         self._metadata: dict[int, list[bytes]] = {}
-        self._places: dict[int, Places] = {}
+        self._places: dict[int, str] = {}
 
     @property
     def rolling(self) -> bool:
@@ -223,14 +224,12 @@ class Requests:
         timeline, more = self.timeline, True
 
         async def read(worker: Worker, session: Session) -> Any:
-            shards = Shards(session)
-            await shards.require_timeline(timeline)
-            places = self._places.get(timeline) or (0,) * self._world.shape.shards
-            return await Harvest(shards).endings(places, wait_s)
+            return await feed.read(Shards(session), self._places.get(timeline, ""), Part(), timeline, wait_s)
 
         while timeline and more:
             try:
-                found, self._places[timeline], more = await self.ask("follow endings", read)
+                found, self._places[timeline], more, silent = await self.ask("follow endings", read)
+                more = more or bool(silent)
             except ApiError:
                 return  # A restore has ended the timeline. Any other error has failed the run.
             self._history.endings.setdefault(timeline, []).extend(ended.rollout for ended, _ in found)

@@ -1,4 +1,4 @@
-"""Reading what a trainer learns from: rollouts as they end, and the calls that make their samples."""
+"""Reading what a trainer learns from: the calls that make rollouts' samples."""
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
@@ -9,16 +9,12 @@ from rollbook.core.batches import batches
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
-from rollbook.core.facts import Ended
 from rollbook.core.shard.reads.queries import PAGE_BYTES, PAGE_CALLS
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.records import all_seen, require_sealed
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every, now
-
-Places = tuple[int, ...]
-"""How far a follower has read in each shard's list of endings."""
 
 
 class Harvest:
@@ -86,23 +82,3 @@ class Harvest:
             for row in page.items:
                 assert row.data
                 yield row.data
-
-    async def endings(
-        self, places: Places, wait_s: float, read_in: int = 0
-    ) -> tuple[list[tuple[Ended, Places]], Places, bool]:
-        """Rollouts that ended after `places`, each with the places after it; the last places; and whether
-        more are ready. It waits up to `wait_s` for the first. Timeline `read_in` gave out the places."""
-        shards, deadline, lazy = self._shards, now() + wait_s, False
-        reached, found, more = list(places), list[tuple[Ended, Places]](), False
-        while True:
-            queries = [commands.ListEndings(place, lazy, read_in) for place in reached]
-            pages = await every(shards.ask(at, query, shards.timeline) for at, query in enumerate(queries))
-            for shard, page in enumerate(pages):
-                if isinstance(page, commands.EndingPage):
-                    for reached[shard], ended in page.items:
-                        found.append((ended, tuple(reached)))
-                    reached[shard], more = page.next, more or page.more
-            if found or more or now() >= deadline:
-                return found, tuple(reached), more
-            await asyncio.sleep(timing.FOLLOW)
-            lazy = True

@@ -42,12 +42,12 @@ class Request:
         self.rollout = names.get("rollout", "")
         self.host = names.get("host", "")
 
-    async def body(self, kind: type[forms.B]) -> forms.B:
-        body = await self._body(kind)
+    async def body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
+        body = await self._body(kind, most_bytes)
         return replace(body, timeline=self.named_timeline(body.timeline))
 
-    async def _body(self, kind: type[forms.B]) -> forms.B:
-        return forms.parse(await intake.read(self.http, limits.CONTROL_BODY_BYTES), kind)
+    async def _body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
+        return forms.parse(await intake.read(self.http, most_bytes), kind)
 
     def identity(self, body: forms.Body) -> str | None:
         """Equal for the copies of one request, if it has a `request_id`."""

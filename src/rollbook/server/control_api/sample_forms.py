@@ -1,4 +1,4 @@
-"""Samples, as JSON or with packed arrays, and the feed of ended rollouts."""
+"""Samples, as JSON or with packed arrays."""
 
 import asyncio
 import struct
@@ -12,21 +12,17 @@ from typing import Annotated, Any, Literal, Protocol
 from msgspec import Meta, Raw, Struct
 
 from rollbook.core import weights
-from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.request import checked_name
 from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
-from rollbook.protocol.control.sample_reader import Harvest, Places
-from rollbook.protocol.control.shards import Shards
 from rollbook.server.control_api.forms import experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
 from rollbook.wire.parsing.jsontext import dumps
 
-MAX_WAIT_S = 25
 MOST_CHOSEN = 100
 CHOSEN_TOKENS = 2**20
 """An answer about chosen rollouts ends with the one that takes it to this many tokens. Media count
@@ -69,11 +65,6 @@ class RunSamplesQuery(SamplesQuery):
         return [checked_name("rollout", name) for name in dict.fromkeys(names)]
 
 
-class FeedQuery(Query):
-    cursor: str = ""
-    wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0
-
-
 class RowSource(Protocol):
     """The ledger, or an archive."""
 
@@ -108,7 +99,7 @@ async def sample_lines(
         chosen = [(o, *sift(o.steps if o.rollout in wanted else [])) for o in covered]
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
-            about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
+            about = rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
             if outline.deleted:
                 about["state"] = "deleted"
             repeated = about
@@ -183,7 +174,7 @@ def _state(ended: Ended | None) -> str:
     return ended.ending if ended else "live"
 
 
-def _rollout_json(rollout: str, ended: Ended | None) -> dict[str, Any]:
+def rollout_json(rollout: str, ended: Ended | None) -> dict[str, Any]:
     metadata = ended.metadata if ended else b""
     return {"rollout": rollout, "state": _state(ended), "metadata": Raw(metadata or b"{}")}
 
@@ -248,26 +239,3 @@ def _arrays_packed(sample: Sample, experts: Experts | None, with_experts: bool) 
         "float_bytes": [4 if len(each.logprobs) == len(each.reply) else 8 for each in trained],
         "arrays": [*(each.logprobs for each in trained), sample.token_ids, experts.data if experts else b""],
     } | ({"routed_experts": layout} if with_experts else {})
-
-
-async def ending_lines(shards: Shards, query: FeedQuery, end: dict[str, Any]) -> Lines:
-    run = shards.session.view.run
-    timeline, places = _read_cursor(query.cursor, run) if query.cursor else (None, (0,) * run.shards)
-    await shards.require_timeline(query.timeline or timeline)
-    found, places, more = await Harvest(shards).endings(places, query.wait_s, timeline or 0)
-
-    def position(places: Places) -> dict[str, Any]:
-        cursor = ".".join(["1", run.cluster, *map(str, (shards.timeline, *places))])
-        return {"timeline": shards.timeline, "cursor": cursor}
-
-    end |= position(places) | {"more": more}
-    yield [_rollout_json(ended.rollout, ended) | position(after) for ended, after in found]
-
-
-def _read_cursor(cursor: str, run: Run) -> tuple[int, Places]:
-    """A cursor is its format's version, the cluster, the timeline and a place for each shard."""
-    numbers = cursor.removeprefix(f"1.{run.cluster}.").split(".")
-    sound = all(number.isascii() and number.isdigit() and len(number) < 19 for number in numbers)
-    if not (sound and len(numbers) == 1 + run.shards and cursor.startswith(f"1.{run.cluster}.")):
-        raise ApiError(400, "invalid_cursor", "This cluster did not give out that cursor.")
-    return int(numbers[0]), tuple(map(int, numbers[1:]))

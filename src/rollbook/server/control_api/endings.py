@@ -1,0 +1,66 @@
+"""The feed of ended rollouts."""
+
+import re
+from collections.abc import AsyncIterator
+from typing import Annotated, Any
+
+from aiohttp import web
+from msgspec import Meta
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.core.parts import Part
+from rollbook.protocol.control import feed
+from rollbook.server.control_api import forms, sample_forms
+from rollbook.server.control_api.request import Request
+
+MAX_WAIT_S = 25
+GroupUntil = Annotated[
+    str,
+    Meta(pattern=r"^[ -~]?\Z", description="Ids that are equal up to this character have one rank."),
+]
+
+
+class FeedQuery(sample_forms.Query):
+    cursor: str = ""
+    wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0
+    part: Annotated[str, Meta(description="`RANK/WORLD`: only that rank's endings.")] = "0/1"
+    group_until: GroupUntil = ""
+
+    def own_part(self) -> Part:
+        match = re.fullmatch("([0-9]{1,4})/([0-9]{1,4})", self.part)
+        if not match or not int(match[1]) < int(match[2]) <= limits.WORLD:
+            message = (
+                f"`part` is RANK/WORLD, such as 0/8: ranks count from 0, among at most {limits.WORLD:,}."
+            )
+            raise ApiError(400, "invalid_request", message)
+        return Part(int(match[1]), int(match[2]), self.group_until)
+
+
+class Repartition(forms.Body, kw_only=True):
+    cursors: Annotated[
+        list[str | None], Meta(description="Each old rank's in order, or null if it has none.")
+    ]
+    world: Annotated[int, Meta(ge=1, le=limits.WORLD)]
+    group_until: GroupUntil | None = None
+
+
+async def listing(request: Request) -> web.StreamResponse:
+    query, shards = request.query(FeedQuery), await request.shards()
+    found = await feed.read(shards, query.cursor, query.own_part(), query.timeline, query.wait_s)
+
+    async def lines() -> AsyncIterator[list[dict[str, Any]]]:
+        yield [
+            sample_forms.rollout_json(ended.rollout, ended) | {"timeline": shards.timeline, "cursor": cursor}
+            for ended, cursor in found.items
+        ]
+
+    end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
+    return await request.stream(lines(), end | {"unanswered": found.unanswered})
+
+
+async def repartition(request: Request) -> dict[str, Any]:
+    body = await request.body(Repartition, limits.CURSORS_BYTES)
+    shards = await request.shards_in(body.timeline)
+    cursors = await feed.repartition(shards, body.cursors, body.world, body.group_until or "")
+    return {"cursors": cursors, "timeline": shards.timeline}
