@@ -17,11 +17,9 @@ from rollbook import tls
 from rollbook.adapters.control_store.control import open_control
 from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.durable import open_private, sync_directory, write_private
-from rollbook.engines.rendering import load_format
-from rollbook.engines.vetting import objection
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
-from rollbook.host.model_servers import note_vetted
+from rollbook.host.model_servers import note_vetted, vet
 from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.host.readiness import listens, readiness
@@ -56,12 +54,8 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
             raise ConfigError(f"--stub-args has no effect: this cluster uses {_model_servers(config)}.")
         if config.etcd_members():
             machine.find_etcd()
-        for name, table in config.tables().items():
-            # One download and one clear error, rather than one from each worker.
-            format = load_format(table.tokenizer, table.renderer) if table.tokenizer else None
-            urls = table.upstreams if wishes.upstreams or wishes.models else ()
-            if why := asyncio.run(objection(urls, table, format)):
-                raise ConfigError(f"[models.{name}]: {why}" if config.models else why)
+        # One download and one clear error, rather than one from each worker.
+        vet(config, ask=bool(wishes.upstreams or wishes.models))
         ports = [port for host in config.hosts for port in machine.host_ports(config, host.name)]
         ports += [planned.stub_port] if planned.stub_port else []
         machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")

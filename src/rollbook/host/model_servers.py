@@ -19,14 +19,19 @@ def require_right_samples(config: Config, directory: Path) -> None:
     note = directory / _VETTED
     if note.exists() and note.read_bytes() == _name(config):
         return
+    vet(config)
+    note_vetted(config, directory)
+
+
+def vet(config: Config, *, ask: bool = True) -> None:
+    """Without `ask`, only each model's tokenizer is tried."""
     from rollbook.engines.rendering import load_format  # Slow to import.
     from rollbook.engines.vetting import objection
 
-    engine = config.engine
-    format = load_format(engine.tokenizer, engine.renderer) if engine.tokenizer else None
-    if why := asyncio.run(objection(config.upstreams, engine, format)):
-        raise ConfigError(why)
-    note_vetted(config, directory)
+    for name, table in config.tables().items():
+        format = load_format(table.tokenizer, table.renderer) if table.tokenizer else None
+        if why := asyncio.run(objection(table.upstreams if ask else (), table, format)):
+            raise ConfigError(f"[models.{name}]: {why}" if config.models else why)
 
 
 def note_vetted(config: Config, directory: Path) -> None:
@@ -37,4 +42,5 @@ def note_vetted(config: Config, directory: Path) -> None:
 
 
 def _name(config: Config) -> bytes:
-    return digest([*config.upstreams, config.engine.tokenizer or ""]).hex().encode()
+    tables = config.tables().values()
+    return b" ".join(digest([*each.upstreams, each.tokenizer or ""]).hex().encode() for each in tables)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from rollbook.core.request import Sender
+from rollbook.sim import starts
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Birth, Exchange, Image, Prompt
@@ -214,6 +215,7 @@ class Fleet(Prompter):
 
     async def _live(self, agent: Agent) -> None:
         world, sandbox = self._world, agent.sandbox
+        await starts.start(world, self._cluster, agent, sandbox.timeline)
         while True:
             await asyncio.sleep(world.about(world.shape.think_s))
             if world.tends("side_calls", 0.08):  # As for a title, which it never sends back.
@@ -297,7 +299,7 @@ class Fleet(Prompter):
             await connection.over
             timer.cancel()
             agent.outbox.note(exchange)
-            if exchange.final and exchange.error in _FINAL_ERRORS:
+            if (exchange.final and exchange.error in _FINAL_ERRORS) or exchange.error == "budget_spent":
                 return None
             if exchange.read or (may_give_up and world.tends("gives_up", 0.3)):
                 return exchange

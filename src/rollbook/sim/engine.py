@@ -2,13 +2,16 @@
 
 import struct
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from rollbook.core.basis import Basis, Prefix, decode_basis
 from rollbook.core.lineage import Mark
 from rollbook.core.worker.samples import TOKEN_BYTES, Delta
 from rollbook.sim.history import Exchange, Generated, Prompt
 from rollbook.sim.world import World, digest
 
+_VERSION = b"\x03"
 _SIZES = struct.Struct("<HHB")
 
 
@@ -22,7 +25,7 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     telling = "long_replies" in world.habits and bool(chain[3] % 4)
     mark = Mark(chain, _ids(prompt, name), b"", whole=(words,), telling=telling)
     asked, reply = _render(prompt, calls), mark.chain[:TOKEN_BYTES] * (1 + mark.chain[-1] % 2)
-    base = calls.get(basis.decode()) if basis else None
+    base = calls.get(call_in(basis)) if basis else None
     known = base.prompt + base.reply if base else b""
     shared = len(known) // TOKEN_BYTES
     while not asked.startswith(known[: shared * TOKEN_BYTES]):
@@ -50,6 +53,18 @@ def _render(prompt: Prompt, calls: dict[str, Generated]) -> bytes:
     parent = calls.get(prompt.parent or "")
     before = parent.prompt + parent.reply if parent else b""
     return (before if prompt.digest[2] % 8 else before[:-TOKEN_BYTES]) + prompt.digest[:TOKEN_BYTES]
+
+
+def basis_of(made: Generated, call: str) -> bytes:
+    """It names the call. A budget counts tokens by it, so there it has a real one's form."""
+    if not made.exchange.overrides:
+        return call.encode()
+    prefixes = [Prefix(0, 0, b""), Prefix(len(made.reply) // TOKEN_BYTES, 0, call.encode())]
+    return _VERSION + msgpack.encode(Basis(prefixes, ""))
+
+
+def call_in(basis: bytes) -> str:
+    return (decode_basis(basis[1:]).prefixes[-1].digest if basis[:1] == _VERSION else basis).decode()
 
 
 def call_of(row: bytes) -> str:

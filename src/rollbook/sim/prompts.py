@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from rollbook.sim.history import Exchange, Prompt
+from rollbook.sim.models import id_prefix
 from rollbook.sim.world import World, digest
 
 _KEPT_TURNS = 3
@@ -20,7 +21,9 @@ class Prompter:
         return self.name("k").encode() if self._world.tends("keys", 0.5) else None
 
     def first_prompt(self, rollout: str | None = None) -> Prompt:
-        return Prompt(rollout or self.name("r"), digest(self.name("task").encode()), self._key())
+        return Prompt(
+            rollout or self.name(id_prefix(self._world)), digest(self.name("task").encode()), self._key()
+        )
 
     def again(self, prompt: Prompt) -> Prompt:
         """Another draw."""

@@ -148,6 +148,9 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "streams"))
         if Random(duration_s + 11).random() < 0.3:
             shape = replace(shape, habits=(*shape.habits, "generates_ahead"))
+        for offset, habit in enumerate(("models", "starts"), 30):
+            if Random(duration_s + offset).random() < 0.25:
+                shape = replace(shape, habits=(*shape.habits, habit))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

@@ -4,9 +4,12 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from rollbook.core.models import name_of
 from rollbook.sim.history import NEVER, Yield
+from rollbook.sim.models import source_of
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.oracle.proofs import Proofs
+from rollbook.sim.oracle.settings import is_untrained
 
 _TOKEN_BYTES = 4
 
@@ -23,6 +26,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
     for name, moment, rollouts, train_unproven, last in _readings(evidence):
         for rollout, found in rollouts.items():
             trained = _check_tokens(evidence, name, found)
+            untrained = _check_models(evidence, name, found)
             if not _is_known(evidence, moment.timeline):
                 continue
             proofs = Proofs(evidence, moment, rollout, found.parents)
@@ -30,7 +34,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
             proven = {call: proof for call, proof in trained.items() if call not in risked}
             had = proofs.had()
             twins = _check_nothing_lacked(evidence, name, had, proven)
-            _check_proofs(name, proofs, proven)
+            _check_proofs(name, proofs, proven, untrained)
             _check_reasons(evidence, name, found, proven, trained)
             if train_unproven:
                 _check_risked(evidence, name, rollout, proofs, found, proven, risked)
@@ -39,7 +43,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
             counts["sample.trained"] += len(trained)
             counts["sample.twins"] += twins
             if last:
-                used, ending = had & found.parents.keys(), proofs.ending()
+                used, ending = had & found.parents.keys() - untrained, proofs.ending()
                 named = ending and (ending.ack or ending.latest)
                 for group in ("all", "with_last_call")[: 2 if named else 1]:
                     counts[f"replies.{group}.used"] += len(used)
@@ -100,6 +104,18 @@ def _check_tokens(evidence: Evidence, name: str, found: Yield) -> dict[str, str]
     return {span.call: span.proof for each in found.samples for span in each.spans if span.trained}
 
 
+def _check_models(evidence: Evidence, name: str, found: Yield) -> set[str]:
+    """No sample has two models' replies, or an untrained one. Returns the calls that are untrained."""
+    made = {call: evidence.history.calls[call].exchange for call in found.parents}
+    untrained = {call for call, each in made.items() if is_untrained(each)}
+    if odd := untrained ^ {each.call for each in found.left_out if each.reason == "not_trained"}:
+        raise Violation("left_out", f"{name} is wrong about whether {max(odd)} is `not_trained`.")
+    for sample in found.samples:
+        if {name_of(source_of(made[span.call].prompt)) for span in sample.spans} != {sample.served_by}:
+            raise Violation("samples", f"{name} has another model's reply in a sample of {sample.served_by}.")
+    return untrained
+
+
 def _check_nothing_lacked(evidence: Evidence, name: str, had: set[str], trained: dict[str, str]) -> int:
     """Returns how many of them only have the very prompt and reply of a call that the agent used."""
     calls = evidence.history.calls
@@ -110,8 +126,8 @@ def _check_nothing_lacked(evidence: Evidence, name: str, had: set[str], trained:
     return len(lacked)
 
 
-def _check_proofs(name: str, proofs: Proofs, trained: dict[str, str]) -> None:
-    if masked := proofs.proven() - trained.keys():
+def _check_proofs(name: str, proofs: Proofs, trained: dict[str, str], untrained: set[str]) -> None:
+    if masked := proofs.proven() - trained.keys() - untrained:
         raise Violation("left_out", f"{name} does not train on {max(masked)}, which has a proof.")
     for call, proof in trained.items():
         if proof not in proofs.offered(call):
@@ -126,7 +142,7 @@ def _check_reasons(
     for each in (each for each in found.left_out if each.call in found.parents):
         equal = {call for call in trained if request[call] == request[each.call]}
         right = {"superseded": each.detail in equal, "unproven": equal.isdisjoint(proven)}
-        if not right.get(each.reason):
+        if each.reason != "not_trained" and not right.get(each.reason):
             raise Violation("left_out", f"{name} wrongly leaves out {each.call} as {each.reason}.")
 
 
@@ -152,5 +168,5 @@ def _check_risked(
             raise Violation("seen", f"{name} trains on {made[call]}, which `unproven=train` does not cover.")
     draws = Counter(each.prompt.digest for each in made.values())
     for each in found.left_out if not earlier and not closed.may else ():
-        if each.call in made and draws[made[each.call].prompt.digest] == 1:
+        if each.call in made and each.reason != "not_trained" and draws[made[each.call].prompt.digest] == 1:
             raise Violation("left_out", f"{name} leaves out {each.call}, despite `unproven=train`.")

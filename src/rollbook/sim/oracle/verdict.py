@@ -2,7 +2,17 @@
 
 from collections import Counter
 
-from rollbook.sim.oracle import adoption, calls, checkpoints, deletions, lives, rewinds, rolls, samples
+from rollbook.sim.oracle import (
+    adoption,
+    calls,
+    checkpoints,
+    deletions,
+    lives,
+    rewinds,
+    rolls,
+    samples,
+    settings,
+)
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
@@ -50,4 +60,5 @@ def _check(evidence: Evidence, counts: Counter[str]) -> None:
     deletions.check_late_calls(evidence)
     deletions.check_endings(evidence)
     rewinds.check_endings(evidence)
+    settings.check_settings(evidence, counts)
     samples.check_samples(evidence, counts)

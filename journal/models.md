@@ -1,0 +1,46 @@
+# Several models, and a rollout's own settings
+
+## The problem
+
+A cluster had one pool of servers, one set of pins and one weight version. With a judge's server in the list, the judge answered 13 of 20 policy calls,
+and their spans said `policy`. A user simulator became a trained sample with the policy's reward. Validation could not have its own temperature, an adapter
+named by its step got a 404 after the swap, and a budget meant polling and killing the sandbox.
+
+## Choices
+
+**One `Upstreams` for each model, picked before the call arrives.** Pools, health checks and token-in caches needed no change. They share the worker's scheduler.
+
+**A call stores `Source(name, trained)`, or nothing for the default model.** Two plain fields would add the word `default` to every stored call of every run.
+It is fixed at arrival, so an archive gives the same samples in a cluster with other tables.
+
+**Another model's parent gives an empty basis.** No basis at all was the first thought. But that means "no parent", so the row would hold the whole
+history again and `previous_response_id` would repeat it. An empty one shares the messages and no tokens, and token-in mode renders afresh.
+
+**An untrained call still passes through the sample builder,** if a trained one descends from it. Its row has the images that came in that turn.
+
+**The only trained model's weights stay in the run's old fields.** Keying everything by name loses the policy's version on the day that a judge is added, or
+when an archive goes to a cluster with no tables. Giving the old fields to whichever model is trained mislabels a run whose trained model changes. So named models
+have entries as well, and only a model with no entry inherits.
+
+**An alias stands for the table's name.** `aliases = ["gpt-5"]` exists because an agent insists on that name, and no server has it. `"*"` passes the agent's name on, as
+a cluster with no tables does.
+
+**`served_as` is read for each request to a server,** in the same step as the weight version. Pins are applied once, and a call that waits out a pause gets its
+request ready before the gate opens: it would ask for the adapter that the pause has just unloaded. Such a call gives up that head start. One that goes on
+after an abort asks for the new name, and one that is refused under an old name tries the new.
+
+**Settings have no date of their own.** `Started` follows `Began`, and never changes, so a checkpoint has the settings just when it has the rollout. A rewind to
+before the start keeps them, or a validation rollout would come back as training data.
+
+**A budget is counted, not stored.** Restores, rewinds and archives then need no rule for it. A reply that is being sent counts: an agent can ask again
+before the shard hears of the delivery, and a sequential agent would otherwise get one call more, at random. A long rollout's index keeps an upper bound
+on its tokens, so the calls are walked only near the limit.
+
+**A refused request keeps its proofs.** It makes no call, but it is often all that shows the agent to have used its last reply, since an agent that is refused
+does not exit cleanly and so gives no `"latest"`. Without that, every truncated episode lost its last turn.
+
+## What failed
+
+**Making `"latest"` skip untrained calls.** With a user simulator the last reply is the simulator's, so it seemed helpful to ack the policy's last instead.
+The simulator's oracle refused it within 200 seeds, as an ack that nobody gave. It was right: an agent may give up on a reply, ask the judge and exit cleanly.
+The guide says to pass the id.
