@@ -23,8 +23,9 @@ from rollbook.client import AsyncRollbook, RollbookError
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
 from rollbook.drill.matrix.disks import shim_environment
+from rollbook.drill.record import JUDGE
 from rollbook.drill.settings import Settings
-from rollbook.host.local_config import CONFIG_NAME
+from rollbook.host.local_config import CONFIG_NAME, STUB_OFFSET
 from rollbook.host.process import child
 
 START_LIMIT_S = 180.0
@@ -75,11 +76,10 @@ class LocalCluster:
                 ),
                 *([f"--racks={settings.racks}"] if settings.racks else ()),
                 f"--disk-quota={settings.quota_mib}",
-                f"--tokenizer={settings.tokenizer}",
                 f"--move-mib-s={settings.move_mib_s}",
                 f"--quarantine={settings.quarantine_s}",
                 f"--rebuild-after={settings.rebuild_after_s}",
-                f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
+                *await self._models(),
             ]
         )
         deadline = time.monotonic() + START_LIMIT_S
@@ -90,6 +90,20 @@ class LocalCluster:
             await asyncio.sleep(0.05)
         self.pid = up.pid
         self.hosts = self._described()
+
+    async def _models(self) -> list[str]:
+        """The options for them. A judge is the same stub, so that the checks can foretell its tokens."""
+        settings, port = self._settings, self._port + STUB_OFFSET
+        stub = f"--processes {settings.process_count} --seed {settings.stub_seed}"
+        if not settings.profile.judged:
+            return [f"--tokenizer={settings.tokenizer}", f"--stub-args={stub}"]
+        await self._spawn([sys.executable, "-m", "rollbook", "stub", f"--port={port}", *stub.split()])
+        servers = {"upstreams": [f"http://127.0.0.1:{port}/v1"]}
+        tables = self.directory.with_name("models.toml")
+        tables.write_bytes(
+            msgspec.toml.encode({"models": {"stub": servers, JUDGE: servers | {"train": False}}})
+        )
+        return [f"--models={tables}"]
 
     async def stop(self) -> None:
         await self._children.aclose()

@@ -15,18 +15,18 @@ async def new_cluster(trainer: Trainer) -> None:
     """Saves under load. Twice, the cluster is destroyed and a larger one goes on from the archive."""
     for _ in range(2):
         await trainer.play()
-        await _saved_checkpoint(trainer)
-    await _move(trainer)
+        await saved_checkpoint(trainer)
+    await move(trainer)
     await trainer.play()
     name = await trainer.checkpoint()
     await asyncio.gather(_save(trainer, name), kill_worker(trainer), trainer.play())
-    await _saved_checkpoint(trainer, within_s=RECOVERY_LIMIT_S)
-    await _move(trainer)
+    await saved_checkpoint(trainer, within_s=RECOVERY_LIMIT_S)
+    await move(trainer)
     await trainer.play()
     await trainer.checkpoint()
 
 
-async def _saved_checkpoint(trainer: Trainer, within_s: float = 0) -> None:
+async def saved_checkpoint(trainer: Trainer, within_s: float = 0) -> None:
     await asyncio.gather(_save(trainer, await trainer.checkpoint(within_s=within_s)), trainer.play())
 
 
@@ -41,7 +41,7 @@ async def _save(trainer: Trainer, name: str) -> None:
     trainer.say(f"Saved {name} in {time.time() - began:.2f} s: {sizes}")
 
 
-async def _move(trainer: Trainer) -> None:
+async def move(trainer: Trainer) -> None:
     await trainer.audit()
     book, cluster = trainer.book, trainer.cluster
     *earlier, last = trainer.committed

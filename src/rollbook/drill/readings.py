@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
 from rollbook.drill.record import (
+    JUDGE,
     Catalogue,
     Endings,
     Link,
@@ -168,6 +169,8 @@ def _row(call: Call) -> Row:
         call.fate,
         Link(call.parent.link, call.parent.id, call.parent.reason),
         call.kind,
+        judged=call.served_by == JUDGE,
+        train=call.train,
     )
     if call.reply:
         row.reply = reply_digest(call.reply)

@@ -92,7 +92,7 @@ def _check_displaced(history: History, attempt: Attempt, verdict: Verdict) -> No
         words = Moment(history, attempt.timeline, attempt.ended, attempt.ended).words(
             attempt.rollout, surely=False
         )
-        if all(word.verb == "ack" for word in words):
+        if all(word.verb in ("start", "ack") for word in words):
             verdict.violate("wrongly turned away", history.describe(attempt))
 
 

@@ -67,6 +67,9 @@ class Moment:
             if (word.status == 200 and word.ended < until.surely) if surely else word.began < until.possibly:
                 yield word
 
+    def started(self, rollout: str, *, surely: bool) -> bool:
+        return any(word.verb == "start" for word in self.words(rollout, surely=surely))
+
     def acked(self, rollout: str, *, surely: bool) -> set[str]:
         return {word.call for word in self.words(rollout, surely=surely) if word.call}
 

@@ -40,6 +40,11 @@ def _check_listing(history: History, pause: Pause, verdict: Verdict) -> None:
     begun = {
         *calls,
         *(a.rollout for a in history.attempts[pause.timeline] if history.surely_arrived(a, pause.began)),
+        *(
+            w.rollout
+            for w in history.record.words
+            if w.settings and w.timeline == pause.timeline and w.status == 200 and w.ended < pause.began
+        ),
         *history.listed(history.origins.get(pause.timeline)),
     }
     for rollout in begun - listed.keys() - set(pause.without):
@@ -48,7 +53,11 @@ def _check_listing(history: History, pause: Pause, verdict: Verdict) -> None:
                 "rollout not listed", f"{pause.name} lacks {rollout}, which began before the close"
             )
     for rollout, last_call in listed.items():
-        if rollout in pause.without or moment.ended(rollout, surely=True) or not moment.attempts(rollout):
+        if (
+            rollout in pause.without
+            or moment.ended(rollout, surely=True)
+            or not (moment.attempts(rollout) or moment.started(rollout, surely=False))
+        ):
             verdict.violate("rollout wrongly listed", f"{pause.name} has {rollout}, which cannot be resumed")
         elif last_call not in calls.get(rollout, [None]):
             verdict.violate(

@@ -85,10 +85,12 @@ def _play_again(history: History, rollout: str) -> Truth:
 class _Rollout:
     def __init__(self, name: str, rows: list[Row], truth: Truth, verdict: Verdict) -> None:
         self._name, self._truth, self._verdict = name, truth, verdict
+        judged = {row.id for row in rows if row.judged}
         self._extends = {
             row.id: row.parent.id
             for row in rows
             if row.id in truth
+            and (row.id in judged) == (row.parent.id in judged)
             and (parent := truth.get(row.parent.id or ""))
             and truth[row.id].rendered_prompt.startswith(parent.rendered_prompt + parent.rendered_reply)
         }

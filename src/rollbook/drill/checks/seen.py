@@ -5,6 +5,7 @@ The drill knows which replies each agent read, and what its requests and its tra
 
 from collections import Counter, defaultdict
 
+from rollbook.drill.checks import models
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
@@ -13,6 +14,7 @@ from rollbook.drill.record import Account, Attempt, Row, Samples
 
 def check(history: History) -> Verdict:
     verdict = Verdict("Seen", needs="replies read and trained on")
+    models.check_requests(history, verdict)
     pauses = {pause.name: pause for pause in history.committed}
     for reading in history.record.samples:
         if reading.checkpoint:
@@ -31,6 +33,7 @@ def _check_reading(reading: Samples, ledger: dict[str, Row], moment: Moment, ver
         rows[row.rollout].append(row)
     where = reading.checkpoint or f"timeline {reading.timeline}"
     for rollout in sorted({*reading.accounts, *(rows if reading.checkpoint else ())}):
+        models.check_rows(moment.history, rollout, rows[rollout], verdict)
         if any(row.fate in ("open", "in_doubt") for row in rows[rollout]):
             verdict.count("rollouts with a call still undecided, not judged")
         else:
@@ -65,7 +68,9 @@ class _Rollout:
                 self._check_trained(call, proof)
         proven = self._proven()
         for call in self._rows.keys() - self._trained.keys():
-            if call in proven:
+            if not self._rows[call].train:
+                self._check_untrained(call)
+            elif call in proven:
                 self._violate("proven reply not trained on", call, f"is named as {self._reasons.get(call)}")
             else:
                 self._check_left_out(call)
@@ -81,7 +86,9 @@ class _Rollout:
     def _check_trained(self, call: str, proof: str | None) -> None:
         alike = self._history.twins(call)  # They have the same tokens, and train alike.
         shown = self._acked if proof == "acked" else self._sent_back if proof != "socket" else set()
-        if self._trained[call] > 1:
+        if call in self._rows and not self._rows[call].train:
+            self._violate("untrained call trained on", call)
+        elif self._trained[call] > 1:
             self._violate("trained on twice", call)
         elif call in self._reasons:
             self._violate("wrong reason", call, f"is trained on, and named as {self._reasons[call]}")
@@ -92,6 +99,11 @@ class _Rollout:
         else:
             self._verdict.count(f"spans with proof {proof}")
             self._verdict.count("replies read and trained on" if call in self._had else "twins trained on")
+
+    def _check_untrained(self, call: str) -> None:
+        if self._told and self._reasons.get(call) != "not_trained":
+            self._violate("wrong reason", call, f"is named as {self._reasons.get(call)}, not not_trained")
+        self._verdict.count("left out as not_trained")
 
     def _check_left_out(self, call: str) -> None:
         reason = self._reasons.get(call)

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from rollbook.drill.record import Role, digest, reply_digest
+from rollbook.drill.record import JUDGE, OwnSettings, Role, digest, reply_digest
 from rollbook.drill.traffic.connection import Piece
 from rollbook.drill.traffic.profile import Profile
 from rollbook.stub import outline
@@ -96,6 +96,7 @@ class Request:
     role: Role
     latency_s: float
     varied: bool
+    model: str = "stub"
 
     def parts(self, *, stream: bool) -> list[Piece]:
         return [*self.body, b',"stream":true}' if stream else b"}"]
@@ -153,6 +154,12 @@ class Script:
         parts = outline.part(task, int(1000 * size_kb)) if is_outlined(rollout, profile) else ""
         return Episode(number, rollout, turn, messages, digest(task, turn), outline=parts)
 
+    def own_settings(self, episode: Episode) -> OwnSettings | None:
+        share = self._profile.started
+        if not share or (rng := random.Random(f"{self._seed}/{episode.rollout}/start")).random() >= share:
+            return None
+        return OwnSettings(train=rng.random() > 1 / 3, max_calls=rng.randint(1, 8))
+
     def roles(self, episode: Episode) -> list[Role]:
         """One for each reply that the agent wants to this turn."""
         profile, draw = self._profile, _first_draw(self._purpose(episode, "second"))
@@ -188,9 +195,11 @@ class Script:
             b',"stub":' + _encode(steering)
         )
         messages, history = episode.transcript()
-        body = [b'{"model":"stub","messages":[', *messages, rest]
+        judged = profile.judged and _first_draw(self._purpose(episode, "model")) < profile.judged
+        model = JUDGE if judged else "stub"
+        body = [b'{"model":"%b","messages":[' % model.encode(), *messages, rest]
         identity = digest(episode.rollout, history, seed)
-        return Request(body, identity, f"{identity}-{role}", role, round(latency_s, 4), varied)
+        return Request(body, identity, f"{identity}-{role}", role, round(latency_s, 4), varied, model)
 
     def advance(self, episode: Episode, reply: Reply) -> Episode:
         """Take a reply. With the last that this turn wants, go on from one of them."""

@@ -68,6 +68,10 @@ class Profile(Struct, frozen=True):
     failed_snapshots: float = 0
     notice_s: float = 0
     """The longest that the trainer takes to notice a dead agent and end its rollout. 0 is never."""
+    judged: float = 0
+    """The share of turns that go to a second model, which is not trained."""
+    started: float = 0
+    """The share of rollouts with a budget of calls. A third of them are for validation."""
 
     @property
     def cycle_s(self) -> float:
