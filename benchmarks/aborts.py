@@ -53,9 +53,9 @@ class Sampler:
 class Meter(Updates):
     busy_s = 0.0
 
-    async def generate(self, seconds: float) -> bool:
+    async def generate(self, seconds: float, name: str | None = None) -> bool:
         began = time.monotonic()
-        finished = await super().generate(seconds)
+        finished = await super().generate(seconds, name)
         self.busy_s += min(seconds, time.monotonic() - began)
         return finished
 

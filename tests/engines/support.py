@@ -30,11 +30,11 @@ class Gpu(Updates):
     endless = busy = False
     started = 0
 
-    async def generate(self, seconds):
+    async def generate(self, seconds, name=None):
         self.started += 1
         while self.busy:
             await asyncio.sleep(0.01)
-        return await super().generate(86_400 if self.endless else seconds)
+        return await super().generate(86_400 if self.endless else seconds, name)
 
 
 class Served:

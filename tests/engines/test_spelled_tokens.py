@@ -127,7 +127,9 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
 async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, tokenises):
     engine = Chat("vllm", tokenizer, tokenises=tokenises)
     await engine.prompt(messages)
-    assert engine.requests == [{"model": "m", "messages": messages, "tools": TOOLS, "rid": ANY} | ASK_FOR]
+    assert engine.requests == [
+        {"model": "m", "messages": messages, "tools": TOOLS, "rid": ANY, "request_id": ANY} | ASK_FOR
+    ]
 
 
 async def right_prompt(tokenizer, text=FILE):

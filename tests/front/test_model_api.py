@@ -171,7 +171,7 @@ async def test_a_count_asks_for_one_token_whatever_else_the_request_says(front):
     headers = {"Authorization": f"Bearer {front.token}"}
     async with front.http.post("/r/a/v1/messages/count_tokens", json=prompt | more, headers=headers) as got:
         assert await got.json() == {"input_tokens": 3}
-    assert front.engine.seen[0][1] == prompt | {"max_tokens": 1, "rid": ANY} | ASK_FOR
+    assert front.engine.seen[0][1] == prompt | {"max_tokens": 1, "rid": ANY, "request_id": ANY} | ASK_FOR
 
 
 async def test_a_null_top_logprobs_does_not_reach_the_engine(front):

@@ -119,6 +119,14 @@ def up(
             show_default="300",
         ),
     ] = None,
+    save_every: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SECONDS",
+            help="How often to save a long generation's tokens. 0 turns that off.",
+            show_default="30",
+        ),
+    ] = None,
     marks: Annotated[
         bool | None, typer.Option(help="Mark each tool call's id, to prove its reply.", show_default="yes")
     ] = None,
@@ -155,6 +163,7 @@ def up(
         "renderer": "" if tokenizer == "" and renderer is None else renderer,
         "routed_experts": routed_experts,
         "update_patience_s": update_patience,
+        "save_every_s": save_every,
     }
     engine = {key: value for key, value in given.items() if value is not None} | pins.settings(
         model, sampling

@@ -21,6 +21,10 @@ _WHY_NOT = {
     "no_parser": "the server parses no continued reply. Give vLLM --enable-scale-out, or use token-in mode",
     "unsupported": "the server gave no tokens to go on from, or did not take them back",
 }
+_WHY_UNSAVED = _WHY_NOT | {
+    "no_abort": "it aborts no single request. Give vLLM --enable-scale-out, or rollbook SGLang's admin key",
+    "media": "it has images",
+}
 
 
 class Tally:
@@ -29,7 +33,9 @@ class Tally:
     def __init__(self) -> None:
         self.count: Callable[[str], None] = lambda outcome: None
         self.count_abort: Callable[[str], None] = lambda outcome: None
+        self.count_saving: Callable[[str], None] = lambda outcome: None
         self._logged: TTLCache[tuple[str, str], bool] = TTLCache(1024, _QUIET_S)
+        self._unsaved: TTLCache[str, bool] = TTLCache(len(_WHY_UNSAVED), 60 * _QUIET_S)
 
     def failed(self, server: str, rollout: str, outcome: str, what: object) -> None:
         self.count(outcome)
@@ -38,6 +44,12 @@ class Tally:
     def restarted(self, server: str, rollout: str, why: str) -> None:
         self.count_abort(why)
         self._log(server, rollout, f"a restart ({why})", _WHY_NOT[why])
+
+    def unsaved(self, server: str, why: str) -> None:
+        self.count_saving(why)
+        if why not in self._unsaved:
+            self._unsaved[why] = True
+            log.warning("A long reply at model server %r is not being saved: %s", server, _WHY_UNSAVED[why])
 
     def _log(self, server: str, rollout: str, outcome: str, what: object) -> None:
         if (server, outcome) not in self._logged:
@@ -54,10 +66,12 @@ class Tries:
         self._tally, self._rollout = tally, rollout
         self.restarts = 0
         """How many of them may have lost tokens."""
+        self.has_tokens = False
+        """The reply goes on from some, whatever becomes of a try."""
 
     def restart(self, server: str, why: str) -> None:
         """An aborted reply's tokens are thrown away."""
-        self.restarts += 1
+        self.restarts, self.has_tokens = self.restarts + 1, False
         self._tally.restarted(server, self._rollout, why)
 
     @contextmanager
@@ -69,10 +83,11 @@ class Tries:
             self._tally.count("unreached")
             raise
         except Setback as setback:
-            if isinstance(setback, Aborted) and setback.loses_tokens:
-                self.restart(server, "unsupported")
-            else:
-                self.restarts += setback.loses_tokens
+            if setback.loses_tokens and not self.has_tokens:
+                if isinstance(setback, Aborted):
+                    self.restart(server, "unsupported")
+                else:
+                    self.restarts += 1
             self._tally.failed(server, self._rollout, setback.outcome, setback)
             raise
         except ApiError as error:

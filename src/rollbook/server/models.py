@@ -59,6 +59,8 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
         made = Upstreams(table.upstreams, table, version)
     made.role, made.served_as = role, lambda: weights_of(view.run, role).served_as
     made.open_roll = lambda: view.run.rolling
+    made.savers.restored_rolls = lambda: view.run.restored_rolls
+    made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
     made.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
     return made
 

@@ -61,6 +61,10 @@ class Request(Struct, dict=True):
     return_routed_experts: bool = False
     routed_experts_start_len: Annotated[int, Meta(ge=0)] = 0
     routed_experts_prompt_start: Annotated[int, Meta(ge=0)] = 0
+    request_id: str | None = None
+    rid: str | None = None
+    """SGLang's word for that."""
+    user: Any = None
     stub: Steering | None = None
 
     def __post_init__(self) -> None:

@@ -132,10 +132,12 @@ async def _answer(
         return error(503, "Generation is paused.")
 
     version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
+    if request.user == "rollbook-saving":  # A worker's look at the queue, which takes an engine one step.
+        latency_s = 0
     began = time.monotonic()
     counts.add("generating")
     try:
-        finished = await updates.generate(latency_s)
+        finished = await updates.generate(latency_s, request.rid if engine.sglang else request.request_id)
     finally:
         counts.add("generating", -1)
     if request.stub and request.stub.status != 200:

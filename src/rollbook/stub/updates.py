@@ -2,6 +2,8 @@
 
 import asyncio
 import mmap
+import multiprocessing
+import re
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from typing import Any
@@ -12,6 +14,9 @@ _POLL_S = 0.01
 _VERSION_BYTES = 200
 # Places in the shared memory.
 _NEW, _FROZEN, _ABORTS, _VERSION = range(4)
+_NAMES, _NAME_BYTES = 2**14, 64
+"""Requests that are to be aborted one by one are listed in a ring."""
+_VLLM_NAME = re.compile(r"chatcmpl-(.+)|cmpl-(.+)-0")
 _SERVE, _REFUSE, _QUEUE = range(3)
 
 
@@ -20,7 +25,11 @@ class Updates:
 
     def __init__(self) -> None:
         self._state = mmap.mmap(-1, _VERSION + _VERSION_BYTES)
-        self._running: set[asyncio.Future[bool]] = set()
+        self._running: dict[asyncio.Future[bool], str | None] = {}
+        self._named, self._names = (
+            multiprocessing.get_context("fork").Value("q"),
+            mmap.mmap(-1, _NAMES * _NAME_BYTES),
+        )
         self._set_version("default")
 
     @property
@@ -30,34 +39,48 @@ class Updates:
     def _set_version(self, version: str) -> None:
         self._state[_VERSION:] = version.encode().ljust(_VERSION_BYTES, b"\0")
 
+    def _name(self, number: int) -> str:
+        at = number % _NAMES * _NAME_BYTES
+        return self._names[at : at + _NAME_BYTES].rstrip(b"\0").decode(errors="replace")
+
+    def _abort(self, name: str) -> None:
+        with self._named.get_lock():
+            at = self._named.value % _NAMES * _NAME_BYTES
+            self._names[at : at + _NAME_BYTES] = name.encode()[:_NAME_BYTES].ljust(_NAME_BYTES, b"\0")
+            self._named.value += 1
+
     async def admit(self) -> bool:
         """False means a 503."""
         while self._state[_NEW] == _QUEUE:
             await asyncio.sleep(_POLL_S)
         return self._state[_NEW] == _SERVE
 
-    async def generate(self, seconds: float) -> bool:
+    async def generate(self, seconds: float, name: str | None = None) -> bool:
         """Takes that long, or longer if it is frozen. False means that it was aborted."""
         loop = asyncio.get_running_loop()
         finished: asyncio.Future[bool] = loop.create_future()
         timer = loop.call_later(seconds, _settle, finished, True)
-        self._running.add(finished)
+        self._running[finished] = name
         try:
             await finished
         finally:
             timer.cancel()
-            self._running.remove(finished)
+            del self._running[finished]
         while finished.result() and self._state[_FROZEN]:
             await asyncio.sleep(_POLL_S)
         return finished.result()
 
     async def watch(self, _: web.Application) -> AsyncIterator[None]:
         async def abort_when_told() -> None:
-            seen = self._state[_ABORTS]
+            seen, read = self._state[_ABORTS], 0
             while True:
                 await asyncio.sleep(_POLL_S)
                 if seen != (seen := self._state[_ABORTS]):
                     for finished in self._running:
+                        _settle(finished, False)
+                if new := range(read, self._named.value):
+                    names, read = set(map(self._name, new)), new.stop
+                    for finished in (each for each, name in self._running.items() if name in names):
                         _settle(finished, False)
 
         task = asyncio.create_task(abort_when_told())
@@ -91,6 +114,17 @@ class Updates:
             self._set_version(version)
             return web.json_response({"success": True, "new_version": version})
 
+        async def abort(http: web.Request) -> web.Response:
+            match await _fields(http):
+                case {"rid": str(name)} if sglang:
+                    self._abort(name)
+                case {"request_ids": list(ids)} if not sglang:
+                    for found in filter(None, map(_VLLM_NAME.fullmatch, map(str, ids))):
+                        self._abort(found[1] or found[2])
+                case _:
+                    raise web.HTTPBadRequest(text="The body must name a request.")
+            return web.Response()
+
         async def is_paused(_: web.Request) -> web.Response:
             paused = self._state[_NEW] != _SERVE
             return (
@@ -106,6 +140,7 @@ class Updates:
         app.router.add_get("/ready" if sglang else "/is_paused", is_paused)
         app.router.add_post("/pause_generation" if sglang else "/pause", pause)
         app.router.add_post("/continue_generation" if sglang else "/resume", resume)
+        app.router.add_post("/abort_request" if sglang else "/inference/v1/abort_requests", abort)
         app.router.add_post("/update_weight_version", update)
         app.cleanup_ctx.append(self.watch)
 

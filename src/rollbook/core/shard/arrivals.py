@@ -10,7 +10,7 @@ from rollbook.core.call import (
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES
 from rollbook.core.models import is_trained
-from rollbook.core.shard import adoption, receipts, redraws, rolling, senders, starts
+from rollbook.core.shard import adoption, receipts, redraws, rolling, saving, senders, starts
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
 from rollbook.core.shard.inference.divergence import explainable
@@ -128,8 +128,9 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         equal = [call for call in equal if call.source == request.source]
     if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
         entry.add(facts.Adopted(request.rollout, attempt, orphan.id))
-    if equal or branch.lost:
-        redraws.inherit(entry, entry.book.branch(request.rollout).calls[attempt], equal, replaces)
+    if equal or branch.lost or branch.tokens:
+        call = entry.book.branch(request.rollout).calls[attempt]
+        redraws.inherit(entry, call, equal, replaces, saving.take_over(entry, call, replaces))
     if command.salt and not branch.salt:
         entry.add(facts.Salted(request.rollout, command.salt))
     return next_step(entry, request.rollout, attempt)
@@ -160,6 +161,7 @@ def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
         branch.salt,
         redraws.before(call),
         overrides=overrides,
+        inherits=bool(branch.tokens) and saving.has_taken(branch, call),
     )
 
 

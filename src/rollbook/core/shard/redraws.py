@@ -11,11 +11,16 @@ from rollbook.core.call import DISCARDED, DROPPED, OPEN, Call
 from rollbook.core.shard.state.entry import Entry
 
 
-def inherit(entry: Entry, new: Call, equal: Sequence[Call], replaces: str | None) -> None:
-    """From the calls that it replaces or adopts, or else another that is lost, or one that a restore lost."""
+def inherit(
+    entry: Entry, new: Call, equal: Sequence[Call], replaces: str | None, goes_on: str | None
+) -> None:
+    """From the calls that it replaces or adopts, or else another that is lost, or one that a restore lost.
+
+    With `goes_on`, it has the saved tokens of that call, and so begins no generation of its own.
+    """
     adopts = new.adoption and new.adoption.source
     lost = [call for call in equal if call.state in (DROPPED, DISCARDED) and not call.redrawn_in]
-    taken = [(call.id, call.draws) for call in lost if call.id in (replaces, adopts)]
+    taken = [(call.id, call.draws) for call in lost if call.id in (replaces, adopts, goes_on)]
     if not taken:
         before = entry.book.branch(new.rollout).lost.items()
         others = [
@@ -24,7 +29,8 @@ def inherit(entry: Entry, new: Call, equal: Sequence[Call], replaces: str | None
         others += [(call.id, call.draws) for call in lost if call.draws and not _is_anothers(call, new)]
         taken = others[-1:]
     if taken:
-        draws = sum(count for _, count in taken) + (not adopts)
+        draws = sum(count for _, count in taken)
+        draws = draws + (not adopts) if goes_on is None else max(draws, 1)
         entry.add(facts.Drawn(new.rollout, new.id, draws, tuple(id for id, _ in taken)))
 
 

@@ -4,11 +4,22 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import blake2b
+from typing import Protocol
 
 from msgspec import msgpack
 
 from rollbook.core.models import Overrides
 from rollbook.core.weights import Weights
+
+
+class Saves(Protocol):
+    """The tokens that a call's shard keeps of its generation."""
+
+    async def take_up(self) -> list[bytes]:
+        """The chunks that it is to go on from, if any. Its saves add to them as draw 0."""
+
+    async def save(self, draw: int, index: int, data: bytes) -> bool:
+        """One at a time, in order. False if the shard wants no more of that draw."""
 
 
 @dataclass(slots=True)
@@ -24,6 +35,12 @@ class Drawing:
     """The name that its request was given in place of the agent's or the file's, if any."""
     sent_name: str | None = None
     """The one that its last tokens were asked for under, if that has replaced it since."""
+    saves: Saves | None = None
+    inherits: bool = False
+    """An earlier generation, which is not among the `draws`, may have saved tokens. Going on clears this."""
+    saved: list[bytes] | None = None
+    """Those, once they have been asked for."""
+    saved_draws: int = 0
 
 
 @lru_cache(1)

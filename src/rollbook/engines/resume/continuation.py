@@ -26,6 +26,7 @@ from rollbook.engines.forms.partial import (
 )
 from rollbook.engines.resume import reply_parsers, split_chat
 from rollbook.engines.resume.call_ids import CallIds
+from rollbook.engines.resume.chunks import Piece
 from rollbook.engines.resume.default_penalty import DefaultPenalty
 from rollbook.engines.resume.last_step import LastSteps
 from rollbook.engines.servers import questions
@@ -76,10 +77,12 @@ class Continuation:
     """It keeps what it has through any setback, so `finish` can be tried again, on any server."""
 
     def __init__(
-        self, body: bytes, aborted: Generation, habits: Habits, *, chat: bool, experts: bool
+        self, body: bytes, pieces: list[Piece], habits: Habits, *, chat: bool, experts: bool = False
     ) -> None:
-        """With `experts`, the reply must have its routed experts."""
-        self._body, self._aborted, self._habits = body, aborted, habits
+        """The last of the `pieces` was aborted. With `experts`, the reply must have its routed experts."""
+        self._body, self._aborted, self._habits = body, pieces[0].made, habits
+        self.pieces = pieces
+        """All so far. Only the first has its prompt."""
         self._chat, self._experts = chat, experts
         self._request: Json = loads(body)
         self._request.pop("prompt", None)
@@ -100,7 +103,7 @@ class Continuation:
 
     @property
     def tokens(self) -> int:
-        return len((self._reply or self._aborted).token_ids)
+        return sum(len(each.made.token_ids) for each in self.pieces)
 
     def ask_for(self, model: str) -> None:
         """From now on. The weights that began the reply may have been unloaded."""
@@ -113,6 +116,9 @@ class Continuation:
                 self._reply = await self._begin(server)
             except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
                 raise CannotContinue("unsupported") from None
+            for each in self.pieces[1:]:
+                self._torn |= each.torn
+                self._join(self._reply, each)
         reply = self._reply
         await self._retell(server, reply)
         while not self._ended:
@@ -142,6 +148,26 @@ class Continuation:
         if self._experts and not reply.has_experts:
             raise CannotContinue("unsupported")
         return await self._as_chat(server, reply) if self._chat else reply.whole()
+
+    async def require_it_goes_on_anywhere(self, server: Server) -> None:
+        """Raises `CannotContinue` unless the request's reply could go on, at full speed, after any token.
+
+        Its one piece need only be the server's answer to some request of the same kind.
+        """
+        if self._keeps_tools:
+            raise self._needs_more_than_ids()
+        reply, request = await self._begin(server), self._request
+        if self._grammar:
+            raise CannotContinue("grammar")
+        if counts_tokens(request):  # A bias stands in for that, and has limits of its own.
+            raise CannotContinue("sampling")
+        await self._check_penalty(server, reply)
+        if await self._text_of(server, reply.token_ids) is None:
+            raise CannotContinue("unsupported")
+        if self._chat and not reply.sglang and reply_parsers.may_call(request):
+            settled = await split_chat.settled(server, _given(request), reply.token_ids)
+            if not settled or split_chat.grammar_of(settled):
+                raise CannotContinue("grammar")
 
     async def _ends_at_step(self, server: Server, reply: Partial) -> bool:
         """Some releases of SGLang say `length` for an end token at the limit, which is one token here."""
@@ -299,8 +325,12 @@ class Continuation:
 
     def _add(self, reply: Partial, piece: Generation) -> None:
         self._check_prompt(reply, piece)
-        choice, self._unsearched = piece.completion["choices"][0], self._stepped
-        reply.add(piece, str(choice.get("text") or mapping(choice, "message").get("content") or ""))
+        self.pieces.append(Piece(piece._replace(prompt=b""), self._stepped, self._torn))
+        self._join(reply, self.pieces[-1])
+
+    def _join(self, reply: Partial, piece: Piece) -> None:
+        choice, self._unsearched = piece.made.completion["choices"][0], piece.stepped
+        reply.add(piece.made, str(choice.get("text") or mapping(choice, "message").get("content") or ""))
         self._text_is_parsed = reply.sglang and self._keeps_tools and reply_parsers.may_call(self._request)
 
     @property

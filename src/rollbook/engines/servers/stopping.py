@@ -3,31 +3,62 @@
 vLLM stops when the connection closes. SGLang looks only every 4 s, and even begins a request whose client
 left during a pause. So each generation has a name, by which SGLang can be told to drop it. Release
 1.0.1 takes that only with its admin key.
+
+Either engine can also be told to end a generation and answer with its tokens so far.
 """
 
 import asyncio
 import secrets
 from collections import deque
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import closing, suppress
 from itertools import count
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.servers.engine_http import Server, Unfinished, Unreached
 
 _PATIENCE_S = 4.0
+_VLLM_ROUTES = b"/inference/v1/abort_requests", b"/abort_requests"
+"""The first comes with `--enable-scale-out`, and the second with `VLLM_SERVER_DEV_MODE`."""
+_VLLM_NAMES = {b"/chat/completions": b"chatcmpl-%b", b"/completions": b"cmpl-%b-0"}
+_VLLM_GENERATE = b"generate-tokens-%b"
+
+
+def naming(name: bytes) -> bytes:
+    """Fields for a request: SGLang's, and vLLM's."""
+    return b'"rid":"%b","request_id":"%b"' % (name, name)
 
 
 class Stopper:
-    def __init__(self, server: Server) -> None:
-        self._server = server
+    def __init__(self, server: Server, connect: Callable[[], Server]) -> None:
+        """`server` has SGLang's admin key, and `connect` gives one with the usual key."""
+        self._server, self._connect = server, connect
         self._prefix, self._numbers = secrets.token_hex(10).encode(), count()
         self._unwanted: deque[bytes] = deque()
         self._telling: asyncio.Task[None] | None = None
         self._closed = False
 
     def new_name(self) -> bytes:
-        """As a field of a request. All are equally long, since SGLang stops any that start with one."""
-        return b'"rid":"%b%012x"' % (self._prefix, next(self._numbers))
+        """All are equally long, since SGLang stops any that start with one."""
+        return b"%b%012x" % (self._prefix, next(self._numbers))
+
+    async def interrupt(self, name: bytes, path: bytes, *, sglang: bool) -> bool | None:
+        """False if the server will not. Ask until the request is answered.
+
+        Only the process of vLLM's that has the request can abort it, so each asking has a new connection.
+        """
+        with suppress(TimeoutError, Unreached, Unfinished, ApiError):
+            async with asyncio.timeout(_PATIENCE_S):
+                if sglang:
+                    body = b'{"rid":"%b"}' % name
+                    return (await self._server.exchange(b"/abort_request", body, root=True)).status == 200
+                body = b'{"request_ids":["%b"]}' % (_VLLM_NAMES.get(path, _VLLM_GENERATE) % name)
+                with closing(self._connect()) as server:
+                    for route in _VLLM_ROUTES:
+                        if (await server.exchange(route, body, root=True)).status == 200:
+                            return True
+                return False
+        return None
 
     def stop(self, name: bytes) -> None:
         self._unwanted.append(name)
@@ -39,7 +70,7 @@ class Stopper:
         with suppress(TimeoutError, Unreached, Unfinished, ApiError):
             while self._unwanted:
                 async with asyncio.timeout(_PATIENCE_S):
-                    body = b"{%b}" % self._unwanted.popleft()
+                    body = b'{"rid":"%b"}' % self._unwanted.popleft()
                     if (await self._server.exchange(b"/abort_request", body, root=True)).status != 200:
                         break
         self._unwanted.clear()

@@ -29,7 +29,7 @@ from rollbook.core.call import (
 from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard.state import legacy_snapshots as upgrade
-from rollbook.core.shard.state import summary
+from rollbook.core.shard.state import saved_tokens, summary
 from rollbook.core.shard.state import tombstones as graves
 from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.state.roll import Hold, Roll
@@ -327,6 +327,9 @@ class Book(Lookup):
                 self._add_row(rollout, Stored(position, each.size, each.crc))
                 timeline.count_unconfirmed(rollout.number, branch.while_live(each.unconfirmed))
                 position += each.size
+            branch.tokens += saved.tokens
+            for chunk in (chunk for tokens in saved.tokens for chunk in tokens.chunks):
+                self._add_row(rollout, chunk.stored)
             self.summary.arrivals += len(saved.calls)
 
     def _stow(self, fact: facts.Stowed, position: int) -> None:
@@ -434,6 +437,12 @@ class Book(Lookup):
                     )
             case facts.Drawn():
                 branch.note_draws(fact)
+            case facts.TokensSaved() | facts.TokensTaken() | facts.TokensSpent():
+                saved_tokens.apply(branch.tokens, branch.calls, fact)
+                if type(fact) is facts.TokensSaved:
+                    self._add_row(rollout, fact.stored)
+            case facts.TokensFreed():
+                self.summary.live_bytes -= rollout.forget_tokens(fact.firsts)
             case facts.Salted():
                 branch.salt = fact.salt
             case facts.Started():

@@ -35,7 +35,8 @@ from rollbook.core.call import (
 from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
 from rollbook.core.models import Settings, is_trained
 from rollbook.core.request import CallRequest, mark_name
-from rollbook.core.shard.state import legacy_calls, legacy_verdicts
+from rollbook.core.saved_tokens import SavedTokens
+from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
@@ -79,6 +80,7 @@ class Branch:
     lost: dict[str, LostDraws] = field(default_factory=dict)
     """By call, in the checkpoint that it was restored from."""
     settings: Settings | None = None
+    tokens: list[SavedTokens] = field(default_factory=list)
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     @property
@@ -313,6 +315,9 @@ class Branch:
         ]
         return dict(waiting[-limits.REMEMBERED_REQUESTS :])
 
+    def tokens_in(self, epoch: int) -> list[SavedTokens]:
+        return saved_tokens.as_of(self.tokens, self.calls, epoch) if not self.ended_by(epoch) else []
+
     def _outlasted(self, call: Call, epoch: int) -> bool:
         """It was still open at the checkpoint, or until its snapshot dropped the connection."""
         adoption = call.adoption or Adoption()
@@ -397,6 +402,7 @@ class Branch:
             unkept=self.unkept_in(epoch),
             lost=self.lost_in(epoch),
             settings=self.settings if begun_in else None,
+            tokens=[] if ended else self.tokens_in(epoch),
         )
 
 
@@ -469,7 +475,20 @@ class Rollout:
         return chain(self.pool, *(branch.calls.values() for _, branch in self.lives()))
 
     def rows(self) -> list[Stored]:
-        return sorted({call.stored for call in self.calls() if call.stored})
+        """With the chunks of its saved tokens."""
+        return sorted({call.stored for call in self.calls() if call.stored} | self._chunks())
+
+    def _chunks(self) -> set[Stored]:
+        return {chunk.stored for _, life in self.lives() for each in life.tokens for chunk in each.chunks}
+
+    def forget_tokens(self, firsts: list[Stored]) -> int:
+        """Returns how many bytes that frees."""
+        before = self._chunks()
+        for _, life in self.lives():
+            life.tokens = [each for each in life.tokens if each.chunks[0].stored not in firsts]
+        freed = sum(stored.size for stored in before - self._chunks())
+        self.size, self.oldest = self.size - freed, min((row.entry for row in self.rows()), default=None)
+        return freed
 
     def places(self) -> set[int]:
         return {branch.place for branch in self.branches.values() if branch.place}
@@ -483,6 +502,8 @@ class Rollout:
         for call in self.calls():
             if call.stored and call.stored.entry in moves:
                 call.stored = call.stored._replace(entry=moves[call.stored.entry])
+        for _, life in self.lives():
+            life.tokens = [saved_tokens.relocated(each, moves) for each in life.tokens]
         self.oldest = min((row.entry for row in self.rows()), default=None)
 
     def packed(self) -> "Packed":
@@ -510,6 +531,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     salt: str = ""
     lost: dict[str, LostDraws] = {}
     settings: Settings | None = None
+    tokens: list[SavedTokens] = []
 
     @staticmethod
     def of(timeline: int, branch: Branch) -> "_PackedBranch":
@@ -532,6 +554,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             branch.salt,
             branch.lost,
             branch.settings,
+            branch.tokens,
         )
 
     def unpacked(self) -> Branch:
@@ -554,6 +577,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             self.salt,
             self.lost,
             settings=self.settings,
+            tokens=self.tokens,
         )
 
 

@@ -23,8 +23,13 @@ Lives = set[tuple[int, int]]
 
 
 def _needed(book: Lookup, rollout: Rollout) -> Lives:
-    """Those that a checkpoint or a restore can need."""
-    shard, needed = book.summary, Lives()
+    needed = needed_epochs(book, rollout)
+    return {(number, branch.as_of(epoch).life) for branch, number, epochs in needed for epoch in epochs}
+
+
+def needed_epochs(book: Lookup, rollout: Rollout) -> Iterator[tuple[Branch, int, list[int]]]:
+    """Each branch that a checkpoint or a restore can need, with its timeline, and as of which epochs."""
+    shard = book.summary
     for number, timeline in shard.timelines.items():
         present = number == shard.timeline
         if not (epochs := [*timeline.seals, *[shard.open_epoch] * present, *[0] * timeline.loading]):
@@ -34,8 +39,7 @@ def _needed(book: Lookup, rollout: Rollout) -> Lives:
         while number not in rollout.branches and (base := shard.timelines[number].base):
             number, epochs = base.base_timeline, [base.base_epoch]
         if branch := rollout.branches.get(number):
-            needed |= {(number, branch.as_of(epoch).life) for epoch in epochs}
-    return needed
+            yield branch, number, epochs
 
 
 def _long(book: Lookup, rollout: Rollout, needed: Lives) -> Iterator[tuple[int, Branch, list[Branch]]]:

@@ -22,7 +22,7 @@ from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch, Rollout, record_of
 from rollbook.core.shard.state.summary import LOADING
 from rollbook.core.shard.storage import branch_pool as thinning
-from rollbook.core.shard.storage import shares
+from rollbook.core.shard.storage import shares, spent_tokens
 from rollbook.core.shard.storage.takeover import Terms
 from rollbook.core.tally import Tally
 
@@ -88,9 +88,12 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             own = {row.entry: moves[row.entry] for row in rollout.rows() if row.entry in moves}
             decision.add(facts.Relocated(id, own))
         elif rollout and id not in busy and (was or _settled_in(book, rollout) <= decided):
+            spent_tokens.free(decision, id)
             rollout.relocate(moves or {})
             if not was or moves is not None:  # Its record is about to be written.
                 thinning.thin(book, rollout)
+            if was and moves is not None and (firsts := spent_tokens.needless(book, rollout)):
+                rollout.forget_tokens(firsts)
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
 
 
