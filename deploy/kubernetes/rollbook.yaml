@@ -76,9 +76,15 @@ spec:
             - {name: w2, containerPort: 8402}
             - {name: w3, containerPort: 8403}
           # It passes only once this host's copies have caught up, which paces a rolling update.
-          # There is no liveness probe: the node restarts its own processes.
-          readinessProbe:
+          # It never gives up, and there is no liveness probe: the node restarts its own processes.
+          startupProbe:
             httpGet: {path: /healthz, port: w0, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: 1000000000
+          # From then on the pod gets calls whenever it can serve, even if another's loss has stalled a shard.
+          readinessProbe:
+            httpGet: {path: /readyz, port: w0, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
           resources:

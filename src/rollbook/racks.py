@@ -35,6 +35,15 @@ class Racks:
         ring = self.ring()
         return ring[ring.index(host) + 1 :] + ring[: ring.index(host)] if host in ring else []
 
+    def mixed(self, order: Iterable[str]) -> list[str]:
+        """The first of each rack, then the second of each, and so on. So the first few do not all fail."""
+        seen: Counter[str] = Counter()
+        laps = {}
+        for host in order:
+            laps[host] = seen[self.of(host)]
+            seen[self.of(host)] += 1
+        return sorted(laps, key=laps.__getitem__)
+
     def _most(self, total: int) -> int:
         """In one rack. It is a minority if there are enough racks."""
         return max(1, total // 2) if len(self.groups) >= ENOUGH else total - len(self.groups) + 1

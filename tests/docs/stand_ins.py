@@ -71,7 +71,7 @@ def localize(text, session):
     }
     for pattern, here in places.items():
         text = re.sub(pattern, here, text)
-    nginx_upstream = r"(workers|anyone)/healthz;|\$worker;"  # Their servers are the loopback ports above.
+    nginx_upstream = r"(workers|anyone)/readyz;|\$worker;"  # Their servers are the loopback ports above.
     assert not re.search(rf"https?://(?!127\.0\.0\.1:|{nginx_upstream})", text), (
         f"This needs a stand-in: {text}"
     )

@@ -31,7 +31,7 @@ async def answers(directory, *, awake, frozen):
         ]
         for _ in range(awake):
             app = web.Application()
-            app.add_routes([web.get("/healthz", unready), web.post("/call", echo)])
+            app.add_routes([web.get("/readyz", unready), web.post("/call", echo)])
             ports.append((await stack.enter_async_context(TestServer(app))).port)
         workers = [f"http://127.0.0.1:{port}" for port in ports]
         url = await stack.enter_async_context(running_proxy(Proxy("nginx"), directory, workers))

@@ -113,8 +113,9 @@ class Reach:
         run, here = self._view.run, host_of(self._name)
         if (run.hosts, run.racks) != self._chosen_among:
             self._chosen_among = run.hosts, run.racks
-            ring = Racks(run.hosts, run.racks).after(here) or run.hosts
-            self._witnesses = [keeper_name(host) for host in reversed(ring) if here in run.hosts]
+            racks = Racks(run.hosts, run.racks)
+            ring = racks.mixed(reversed(racks.after(here) or run.hosts))
+            self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
 
     async def _round(self, witness: str) -> None:

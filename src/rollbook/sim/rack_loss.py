@@ -43,7 +43,9 @@ class RackLoss:
             self._faults.host_off(host)
             cluster.drives[host].swap_for({})
         began = world.now
-        while not timing_calls and (checkpoint := await trainer.checkpoint()).state != "committed":
+        while (
+            not timing_calls and (checkpoint := await trainer.checkpoint(may_roll=False)).state != "committed"
+        ):
             world.note("trainer", "%s", checkpoint.detail)
         if world.now > began + COMMIT_S:
             world.fail("racks", f"No checkpoint committed for {world.now - began:.1f} s after a rack's loss.")
@@ -52,15 +54,16 @@ class RackLoss:
     async def _call(self, worker: str, shard: int, until: float, most_s: float) -> None:
         world, fleet = self._world, self._fleet
         prompts = (fleet.first_prompt() for _ in count())
-        for prompt in (each for each in prompts if shard_of(each.rollout, world.shape.shards) == shard):
-            if world.now > until:
-                return
+        prompt = next(each for each in prompts if shard_of(each.rollout, world.shape.shards) == shard)
+        while world.now < until:
             connection = fleet.send(prompt, fleet.timeline, worker, marked=False, pinned=False)
             await asyncio.shield(connection.over)
             call = connection.exchange
             if not call.read:
                 world.fail("racks", f"{call} failed outside the lost rack: {call.error}.")
+                return
             waited_s = call.admitted_at - call.sent_at + call.written_at - call.generated_at
             if waited_s > most_s:
                 world.fail("racks", f"{call} waited {waited_s:.2f} s outside the lost rack.")
+            prompt = fleet.next_prompt(call)
             await asyncio.sleep(world.about(0.3))

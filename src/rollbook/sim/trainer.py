@@ -100,9 +100,9 @@ class Trainer:
             await self._restore(epoch)
             world.counts["archive.restored"] += 1
 
-    async def checkpoint(self) -> Checkpoint:
+    async def checkpoint(self, *, may_roll: bool = True) -> Checkpoint:
         world = self._world
-        if "rolls" in world.shape.habits and world.chance(0.7):
+        if may_roll and "rolls" in world.shape.habits and world.chance(0.7):
             return await self._checkpoint(rolling=True)
         if not world.tends("freezes", 0.6):
             return await self._checkpoint()

@@ -45,11 +45,7 @@ async def _destroy(trainer: Trainer, hosts: Sequence[Host]) -> Blow:
             await disk.until_unused()
             await asyncio.to_thread(disk.erase)
 
-    async def mend(trainer: Trainer) -> None:
-        await trainer.audit()
-        await asyncio.gather(trainer.play(), death.mend(trainer))
-
-    return Blow(strike, mend, death.victims)
+    return Blow(strike, death.mend, death.victims)
 
 
 async def lose(trainer: Trainer, host: Host) -> Blow:
@@ -62,26 +58,15 @@ async def freeze(trainer: Trainer, host: Host) -> Blow:
     return _together([harms.freeze(-each.pid, f"host {each.name}", workers) for each in hosts])
 
 
-async def regroup_then_lose(trainer: Trainer, _: Host) -> Blow:
-    hosts = trainer.rng.sample(trainer.cluster.hosts, len(trainer.cluster.hosts))
-    loss = await _destroy(trainer, hosts[::3])
-
-    async def regroup(trainer: Trainer) -> None:
-        for index, host in enumerate(hosts):
-            trainer.say(f"Putting host {host.name} in rack r{index % 3}")
-            await trainer.book.add_host(host.name, rack=f"r{index % 3}")
-
-    async def mend(trainer: Trainer) -> None:
-        await probes.until_hosts(
-            trainer, "the end of the moves", lambda found: found.until_added(hosts[0].name)
-        )
-        await _until_safe(trainer)
-        await loss.strike(trainer)
-        await trainer.play()
-        await trainer.checkpoint(within_s=probes.PATIENCE_S)
-        await loss.mend(trainer)
-
-    return Blow(regroup, mend, loss.victims)
+async def regroup_then_lose(trainer: Trainer, host: Host) -> Blow:
+    """Calls and a checkpoint go on while the copies and etcd's members move."""
+    for index, each in enumerate(trainer.rng.sample(trainer.cluster.hosts, len(trainer.cluster.hosts))):
+        trainer.say(f"Putting host {each.name} in rack r{index % 3}")
+        await trainer.book.add_host(each.name, rack=f"r{index % 3}")
+    await trainer.checkpoint()
+    await trainer.play()
+    await probes.until_hosts(trainer, "the end of the moves", lambda hosts: hosts.until_added(host.name))
+    return await lose(trainer, host)
 
 
 async def second_loss(trainer: Trainer, first: Host) -> Blow:
@@ -98,9 +83,5 @@ async def second_loss(trainer: Trainer, first: Host) -> Blow:
         f"no copy that counts on {first.name}",
         lambda status: all(first.name not in shard.copies for shard in status.shards),
     )
-
-    async def mend(trainer: Trainer) -> None:
-        await earlier.mend(trainer)
-        await later.mend(trainer)
-
-    return Blow(later.strike, mend, [*earlier.victims, *later.victims])
+    both = _together([earlier, later])
+    return Blow(later.strike, both.mend, both.victims)

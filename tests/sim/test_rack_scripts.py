@@ -1,0 +1,190 @@
+"""Scripts in which several hosts are lost. Each must fail once its fix is undone."""
+
+import asyncio
+
+from rollbook.core.cluster import balance
+from rollbook.core.cluster.placement import host_of, shard_of
+from rollbook.protocol.control.status import health_problem, serving_problem
+from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.sim.operator import Operator
+from rollbook.sim.plants import Plant
+from tests.sim.stage import Scripts, perform
+from tests.sim.test_scripts import SEEDS
+
+script = Scripts()
+PATIENT = {"rebuild_after_s": 120}
+WAITS_FOR_THE_TIMER = Plant(membership._lost, "if stalled and", "if False and")
+
+
+def placement(stage, shard=0):
+    return stage.cluster.store.placements[shard]
+
+
+def destroy(stage, *hosts):
+    for host in hosts:
+        stage.faults.host_off(host)
+        stage.cluster.drives[host].swap_for({})
+
+
+def survivor(stage):
+    return next(name for name in stage.workers if host_of(name) not in stage.cluster.network.dark)
+
+
+async def within(stage, seconds, holds, complaint):
+    deadline = stage.world.now + seconds
+    await stage.until(lambda: holds() or stage.world.now > deadline)
+    assert holds(), complaint
+
+
+async def served(stage, seconds):
+    connection = stage.send(survivor(stage))
+    await within(stage, seconds, lambda: connection.exchange.read, "The call still waits.")
+
+
+async def lose_two(stage, second):
+    await stage.call(survivor(stage))
+    destroy(stage, placement(stage).voters[-1])
+    await stage.until(lambda: len(placement(stage).voters) == 2)
+    await stage.call(survivor(stage))
+    await asyncio.sleep(1)
+    destroy(stage, second())
+    await served(stage, 5)
+
+
+@script(WAITS_FOR_THE_TIMER, "still waits", hosts=5, **PATIENT)
+async def a_leader_that_is_left_alone_takes_a_spare_at_once(stage):
+    await lose_two(stage, lambda: next(host for host in placement(stage).voters if host != stage.leader))
+
+
+@script(WAITS_FOR_THE_TIMER, "still waits", hosts=5, **PATIENT)
+async def a_follower_that_is_left_alone_leads_and_takes_a_spare_at_once(stage):
+    await lose_two(stage, lambda: stage.leader)
+
+
+@script(
+    Plant(membership._ailing, "min(silent, key=leader.durable)", "max(silent, key=leader.durable)"),
+    "still waits",
+    hosts=5,
+    **PATIENT,
+)
+async def a_leader_that_loses_both_followers_together_goes_on(stage):
+    stage.cluster.drives[placement(stage).voters[-1]].slowness_s = 2
+    await stage.call(survivor(stage))
+    destroy(stage, *(host for host in placement(stage).voters if host != stage.leader))
+    await served(stage, 8)
+
+
+@script(
+    Plant(membership._with_fewer, "if _fits(tending, learner, old.voters):", "if True:"),
+    "share a rack",
+    hosts=5,
+    racks="aabbc",
+    **PATIENT,
+)
+async def a_spare_in_the_silent_voters_rack_takes_its_place(stage):
+    destroy(stage, "h4")
+    await stage.until(lambda: len(placement(stage).voters) == 2)
+    (follower,) = set(placement(stage).voters) - {stage.leader}
+    wake = stage.faults.host_freeze(follower)
+    await served(stage, 5)
+    wake()
+    await asyncio.sleep(10)
+    assert sorted(stage.world.shape.rack_names[host] for host in placement(stage).voters) == ["a", "b"]
+
+
+@script(
+    Plant(
+        membership._spare,
+        " if racks.fits(host, heard, COPIES)",
+        "",
+        Plant(membership._fits, "return ", "return True or "),
+    ),
+    "share a rack",
+    hosts=6,
+    racks="aabbcc",
+    rebuild_after_s=1,
+)
+async def a_dead_racks_copies_are_rebuilt_in_the_others_only_once_it_is_drained(stage):
+    destroy(stage, "h4", "h5")
+    await asyncio.sleep(15)
+    await served(stage, 1)
+    assert len(placement(stage).voters) == 2
+    stage.cluster.written_off = ["h4", "h5"]
+    for host in stage.cluster.written_off:
+        Operator(stage.world, stage.cluster).ask("drain", host)
+    await within(stage, 10, lambda: len(placement(stage).voters) == 3, "It still lacks a copy.")
+
+
+@script(
+    Plant(
+        balance._target,
+        " and racks.fits(host, staying, COPIES)",
+        "",
+        Plant(membership._fits, "return ", "return True or "),
+    ),
+    "share a rack",
+    hosts=6,
+    racks="aabbcc",
+    shards=4,
+    move_bytes_per_s=5e3,
+)
+async def a_rack_is_lost_while_a_copy_moves_within_another(stage):
+    for _ in range(12):
+        await stage.call("h5/w0")
+    Operator(stage.world, stage.cluster).ask("drain", "h0")
+    await stage.until(lambda: not any("h0" in placement(stage, shard).voters for shard in range(4)))
+    Operator(stage.world, stage.cluster).ask("add", "h0")
+    await stage.until(lambda: any(placement(stage, shard).leaving for shard in range(4)))
+    destroy(stage, "h2", "h3")
+    for _ in range(12):
+        await served(stage, 3)
+
+
+@script(
+    Plant(Watchdog._neighbours, "max(_NEIGHBOURS, len(list(alike)))", "_NEIGHBOURS"),
+    "still counts",
+    hosts=14,
+    racks="a" * 12 + "bc",
+)
+async def a_large_racks_workers_are_all_fenced_together(stage):
+    destroy(stage, *stage.cluster.rack_with("h0"))
+    await within(stage, 6, lambda: len(stage.cluster.store.run.roster) == 2, "A dead worker still counts.")
+    await served(stage, 1)
+
+
+def test_a_dead_shard_stops_only_its_own_rollouts():
+    async def story(stage):
+        lost = {stage.leader, next(host for host in placement(stage).voters if host != stage.leader)}
+        sound = [shard for shard in range(6) if not lost <= set(placement(stage, shard).voters)]
+        (witness,) = (f"{host}/w0" for host in set(placement(stage).voters) - lost)
+        undos = [stage.faults.host_off(host) for host in lost]
+        await asyncio.sleep(8)
+        assert await stage.start(witness, health_problem(stage.program(witness)))
+        assert not serving_problem(stage.program(witness))
+        stuck = []
+        for _ in range(80):
+            connection = stage.send(witness)
+            if shard_of(connection.exchange.prompt.rollout, 6) in sound:
+                await within(
+                    stage, 1, lambda sent=connection: sent.exchange.read, "A sound shard's call waits."
+                )
+            elif shard_of(connection.exchange.prompt.rollout, 6) == 0:
+                stuck.append(connection)
+        assert stuck
+        assert not any(each.exchange.read for each in stuck)
+        for undo in undos:
+            undo()
+        await stage.health()
+        await asyncio.gather(*(each.over for each in stuck))
+
+    for seed in SEEDS[:3]:
+        assert perform(story, seed, hosts=6, shards=6, **PATIENT) is None, f"seed {seed}"
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in SEEDS[:3]:
+        assert perform(function, seed, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, **shape) for seed in SEEDS)
+    assert any(failure and symptom in failure.message for failure in failures)
