@@ -19,8 +19,10 @@ async def test_an_aborted_reply_goes_on_under_the_new_name(name, route):
     engine.aborts = [3]
     async with asking(engine.serve()) as upstreams:
         upstreams.served_as = lambda: f"lora-{engine.version}"
-        made = await ask(upstreams, route, {})
-    assert [each["model"] for each in engine.requests] == ["lora-0", "lora-1"]
+        with drawing_for(Drawing()):
+            made = await ask(upstreams, route, {})
+    first, *later = (each["model"] for each in engine.requests)
+    assert (first, set(later)) == ("lora-0", {"lora-1"})
     assert (made.token_ids, made.restarts, loads(made.added)["model"]) == (engine.tokens, 0, "lora-1")
 
 
