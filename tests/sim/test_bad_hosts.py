@@ -10,10 +10,11 @@ from rollbook.protocol.control import hosts
 from tests.sim.stage import perform
 
 SHAPE = {"hosts": 5, "shards": 5, "quarantine_s": 30, "clock_skew": 0, "churns": False}
-SHAPE |= {"small_buffers": False, "latency_s": 0.002, "sync_s": 0.004, "lag_s": 0}
+SHAPE |= {"small_buffers": False, "latency_s": 0.0005, "sync_s": 0.004, "lag_s": 0}
 FAULTS = {
     "starved": lambda faults: faults.slow_host("h1/k", 0.95),
     "stuttering": lambda faults: faults.slow_host("h1/k", 0.3),
+    "quota": lambda faults: faults.slow_host("h1/k", 0.09),
     "far": lambda faults: faults.slow_link("h1/k", 0.15),
     "frozen": lambda faults: faults.flap("h1/k", 6, 12, "host_freeze"),
     "crashing": lambda faults: faults.flap("h1/k", 2, 8, "host_crash"),
@@ -138,12 +139,18 @@ def rest_nearly_full(stage):
     return [stage.faults.slow_host("h1/k", 0.6)]
 
 
+def in_another_region(stage):
+    return [stage.faults.slow_link("h1/k", 0.03)]
+
+
 def one_stall(stage):
     stage.world.scheduler.after(2.5, stage.faults.host_freeze("h1/k"))
     return []
 
 
-@pytest.mark.parametrize("trouble", [all_starved, all_far, busy_itself, rest_nearly_full, one_stall])
+@pytest.mark.parametrize(
+    "trouble", [all_starved, all_far, busy_itself, rest_nearly_full, in_another_region, one_stall]
+)
 def test_nobody_is_quarantined(trouble):
     async def script(stage):
         ends = trouble(stage)

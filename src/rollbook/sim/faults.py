@@ -21,6 +21,7 @@ from rollbook.sim.connection import Connection
 from rollbook.sim.damage import Vandal
 from rollbook.sim.history import NEVER
 from rollbook.sim.network import Bottleneck, Firewall, Link
+from rollbook.sim.shape import BAD_HOST_FAULTS
 from rollbook.sim.world import World
 
 Undo = Callable[[], object]
@@ -95,6 +96,7 @@ class Faults:
             world.counts[f"fault.{kind}"] += 1
             self._active[undo] = what
             seconds = world.random.uniform(*world.random.choice(_DURATIONS_S))
+            seconds += 4 * (kind in BAD_HOST_FAULTS)  # A verdict takes a while.
             long = world.shape.duration_s > 30 and world.chance(0.1)
             world.scheduler.after(world.random.uniform(10, 45) if long else seconds, self._end, undo)
 
@@ -236,8 +238,8 @@ class Faults:
 
     def slow_host(self, name: str, stopped_s: float = 0) -> Undo:
         """It runs for a moment now and then, as under a CPU quota."""
-        stopped_s = stopped_s or self._world.random.choice((0.3, 0.6, 0.95))
-        return self._pulse(partial(self.host_freeze, name), stopped_s, 0.05)
+        stopped_s = stopped_s or self._world.random.choice((0.09, 0.3, 0.6, 0.95))
+        return self._pulse(partial(self.host_freeze, name), stopped_s, min(0.05, stopped_s / 6))
 
     def slow_link(self, name: str, delay_s: float = 0) -> Undo:
         slow = self._network.slow_hosts

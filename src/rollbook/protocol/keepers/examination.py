@@ -7,7 +7,7 @@ import asyncio
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from statistics import fmean, median_high
+from statistics import fmean, median, median_high
 
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
@@ -35,6 +35,11 @@ class Chart:
         return fmean(self.delays)
 
     @property
+    def halting_s(self) -> float:
+        """What most answers took beyond the quickest. Neither distance nor a rare long task adds to it."""
+        return median(self.delays) - min(self.delays)
+
+    @property
     def answered_all(self) -> bool:
         return len(self.efforts) == len(self.delays)
 
@@ -54,7 +59,8 @@ class Findings:
     """The share of a core that the others want, on average."""
 
     def is_late(self, worker: str) -> bool:
-        return self.charts[worker].delay_s > max(timing.LATE, _TIMES_USUAL * self.usual_s)
+        chart, least_s = self.charts[worker], _TIMES_USUAL * self.usual_s
+        return chart.delay_s > max(timing.LATE, least_s) or chart.halting_s > max(timing.HALTING, least_s)
 
     def is_slow(self, worker: str) -> bool:
         chart = self.charts[worker]

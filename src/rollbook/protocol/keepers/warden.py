@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from functools import partial
+from statistics import median
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import quarantine
@@ -78,13 +79,18 @@ class Warden:
         """The watchdog's pings raise the suspicion, so a sound cluster sends nothing more."""
         before = self._delays.get(worker, 0)
         self._delays[worker] = smoothed_s = before + _WEIGHT * (delay_s - before)
-        if smoothed_s < timing.LATE / 2 or not self._process.quarantine_s:
+        if smoothed_s < timing.HALTING or not self._process.quarantine_s:
             return
-        if (host := host_of(worker)) not in self._trying and (
-            host != self._process.host or self._is_ours(host)
-        ):
+        host = host_of(worker)
+        due = host not in self._trying and self._stands_out(worker)
+        if due and (host != self._process.host or self._is_ours(host)):
             self._trying.add(host)
             self._process.crew.spawn(self._try(host))
+
+    def _stands_out(self, worker: str) -> bool:
+        """On busy hosts every ping is a little late, and examining them all would only add to that."""
+        others = [delay_s for each, delay_s in self._delays.items() if host_of(each) != host_of(worker)]
+        return self._delays[worker] > min(timing.LATE / 2, 2 * median(others or [0]))
 
     async def _try(self, host: str) -> None:
         process, run = self._process, self._process.view.run
