@@ -11,8 +11,7 @@ from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
 from rollbook.core.errors import ApiError
-from rollbook.core.parts import Part
-from rollbook.protocol.control import feed, records, restoring
+from rollbook.protocol.control import records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
@@ -60,7 +59,6 @@ class Requests:
         self.lives: dict[tuple[int, str], int] = {}
         """By timeline and rollout, once it has been rewound."""
         self._metadata: dict[int, list[bytes]] = {}
-        self._places: dict[int, str] = {}
 
     @property
     def rolling(self) -> bool:
@@ -218,22 +216,6 @@ class Requests:
                 word.answered_at = self._world.now
                 self._world.counts["trainer.delete.in_a_pause"] += bool(self._cluster.store.run.pause)
         return word.answered_at < NEVER
-
-    async def follow_endings(self, wait_s: float) -> None:
-        """Read on to the last ending of the present timeline."""
-        timeline, more = self.timeline, True
-
-        async def read(worker: Worker, session: Session) -> Any:
-            return await feed.read(Shards(session), self._places.get(timeline, ""), Part(), timeline, wait_s)
-
-        while timeline and more:
-            try:
-                found, self._places[timeline], more, silent = await self.ask("follow endings", read)
-                more = more or bool(silent)
-            except ApiError:
-                return  # A restore has ended the timeline. Any other error has failed the run.
-            self._history.endings.setdefault(timeline, []).extend(ended.rollout for ended, _ in found)
-            self._world.counts["trainer.ending_followed"] += len(found)
 
     async def pad_logs(self, entries: int) -> None:
         await self.ask(

@@ -6,6 +6,7 @@ from typing import Any
 
 from rollbook.sim.agents import Fleet
 from rollbook.sim.history import NEVER, Pause
+from rollbook.sim.readers import Readers
 from rollbook.sim.requests import Requests
 from rollbook.sim.world import World
 
@@ -64,4 +65,4 @@ class Housekeeper:
     async def _follow(self) -> None:
         while True:
             await self._rest(10)
-            await self._requests.follow_endings(self._world.random.choice((0, 0.3)))
+            await Readers(self._world, self._requests).step()

@@ -17,6 +17,7 @@ from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
 from rollbook.sim.purge import Purge
 from rollbook.sim.rack_loss import RackLoss
+from rollbook.sim.readers import Readers
 from rollbook.sim.requests import Requests
 from rollbook.sim.trainer import Trainer
 from rollbook.sim.world import World
@@ -212,7 +213,7 @@ class Story:
         while len(world.history.harvests) == harvests:  # A late deletion may cut a reading short.
             await requests.read_samples(None)
         if "follows" in world.shape.habits:
-            await requests.follow_endings(0)
+            await Readers(world, requests).catch_up()
         for row in world.history.final.rows:
             world.counts[f"row.{row.fate}"] += 1
             world.counts[f"parent.{row.parent.reason or row.parent.link}"] += 1

@@ -1,4 +1,4 @@
-"""Deletions take away what was asked for and nothing else, and a follower sees every ending once."""
+"""Deletions take away what was asked for and nothing else, and each ending goes to exactly one rank."""
 
 from collections import Counter
 
@@ -50,7 +50,8 @@ def check_endings(evidence: Evidence) -> None:
                 raise Violation("endings", f"Timeline {timeline} gave the ending of {rollout} {times} times.")
     if history.final and history.final.timeline in history.endings:
         moment = Moment.last(history.final.timeline)
-        for rollout in dict.fromkeys(exchange.prompt.rollout for exchange in history.exchanges):
+        called = [exchange.prompt.rollout for exchange in history.exchanges]
+        for rollout in dict.fromkeys(called + [word.rollout for word in history.words]):
             due = evidence.ended(moment, rollout).must and not evidence.ever_deleted(moment, rollout)
             if due and rollout not in history.endings[moment.timeline]:
                 raise Violation("endings", f"The ending of {rollout} was never given to its follower.")
