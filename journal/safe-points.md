@@ -19,6 +19,14 @@ And a hold lapsed after 28 s, where one sandbox platform needs 52 to 72 s to pau
 | Hold at once, and keep that hold when the call comes | Not built. What arrives in a hold is left out of the checkpoint, so the awaited reply would be no row, and its request would prove nothing |
 | Hold at once, and log a second hold when the call comes | Chosen. It needs no new rule about stamps or proofs |
 
+With 1,000 agents whose tools take 4 to 8 s, snapshots that take no time, and a machine that was short of cores:
+
+| `each` | Snapshots in a tool | The roll took |
+| --- | --- | --- |
+| `now`, 1,000 at once | 955 | 6.2 s |
+| `in_call`, 1,000 at once | 0 | 15.4 s |
+| `in_call`, 256 at once | 0 | 22.0 s |
+
 The second hold inherits the first one's clock, or a reply could wait through both limits. A wait that ends with no call is not counted as a lapse, since no snapshot is lost.
 
 Control requests outlive their clients. So a cancelled `each` could have left a wait that later became a hold with no owner, for up to 900 s.
@@ -49,3 +57,6 @@ The proxies still drop a paused client after 3 s, which is how they show a vanis
 ## Checks
 
 The drill's `safe-points` lost a worker, a keeper, a host and the trainer among 200 rollouts. All six promises held, over 714 cuts at safe points and 42 replies that were held for over 30 s.
+
+Of 1,200 simulator seeds with these holds, one failed, and the oracle was at fault. A reply had been cut off before the snapshot, and its replay was the held row. After the restore an old agent quoted it,
+which delivers it, since the snapshot may have it too. The oracle allowed that only for unconfirmed replies.
