@@ -5,11 +5,11 @@ from functools import partial
 
 import pytest
 
-from rollbook.core import limits
+from rollbook.core import backlog, limits
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
-from rollbook.protocol.workers.scheduler import Backlog, Scheduler
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.server.http.arrival import Arrival
 
 
@@ -69,77 +69,36 @@ async def test_the_wait_before_a_request_was_read_counts_too(full):
     assert in_time == [None, None] and late.code == "worker_busy"
 
 
-def through_a_queue(arrivals):
-    """Given the arrivals of each tenth of a second, of which 10 are served. Returns refusals and waits."""
-    backlog, waiting, refused, waits_s = Backlog(), 0, [], []
-    for tenth, count in enumerate(arrivals):
-        admitted = 0
-        for _ in range(count):
-            if backlog.admits(tenth / 10, waiting + admitted):
-                backlog.joined()
-                admitted += 1
-        for _ in range(min(10, waiting := waiting + admitted)):
-            backlog.served()
-            waiting -= 1
-        refused.append(count - admitted)
-        waits_s.append(waiting / 100)
-    return refused, waits_s
-
-
-@pytest.mark.parametrize(
-    "arrivals",
-    [
-        [1800] + [0] * 200,
-        [450] * 4 + [10] * 300,
-        [45] * 40 + [8] * 300,
-        [16] * 120 + [5] * 200,
-        [30] * 55 + [0] * 200,
-    ],
-    ids=["at once", "and each answer brings a call", "over four seconds", "a long ramp", "slow to arrive"],
-)
-def test_a_burst_is_never_refused(arrivals):
-    refused, waits_s = through_a_queue(arrivals)
-    assert max(waits_s) > 7 and not any(refused)
-
-
-@pytest.mark.parametrize(("requests", "replies"), [(200, 400), (40, 0)])
-def test_requests_that_wait_behind_a_crowds_replies_or_other_work_are_not_refused(requests, replies):
-    backlog = Backlog()
-    for second in range(15):
-        assert backlog.admits(second, second * requests)
-        for _ in range(requests):
-            backlog.joined()
-        for _ in range(replies):
-            backlog.replied()
-
-
-def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
-    refused, waits_s = through_a_queue([25] * 600 + [5] * 50 + [1500] + [5] * 100)
-    assert min(waits_s[:600]) > 0 and max(waits_s[250:600]) < 1
-    assert not any(refused[601:]) and not waits_s[620]
-
-
-def test_a_standing_queue_counts_the_requests_whose_bodies_are_still_to_be_read():
-    backlog = Backlog()
-    for second in range(scheduler.GROWING_S + 1):
-        admitted = backlog.admits(second, second * 10_000)
-        backlog.joined()
-    assert not admitted
-    assert sum(backlog.admits(second, 0) for _ in range(5000)) == scheduler.MOST_PER_TURN + 1
-    assert backlog.admits(second + 1, 0), "Those that never came must be forgotten."
+async def overload(shared, clock):
+    """Each second 200 requests come and 20 replies. Returns the requests' waits once one is refused."""
+    waiting = []
+    while True:
+        shared._backlog.replied += 20
+        for _ in range(200):
+            if shared.refusal_s(retry=False):
+                return waiting
+            waiting.append(asyncio.create_task(shared.for_request(retry=False)))
+        shared.reopen([asyncio.get_running_loop().create_future()], [])  # So that none is served.
+        await pass_turns(1)
+        clock[0] += 1
 
 
 async def test_once_the_queue_stands_only_those_who_have_waited_long_keep_their_places():
-    moment, waiting = 0.0, []
-    shared = Scheduler(lambda: moment)
-    while shared.admits():
-        shared.reopen([asyncio.get_running_loop().create_future()], [])  # So that none is served.
-        waiting += [asyncio.create_task(shared.for_request(retry=False)) for _ in range(200)]
-        await pass_turns(1)
-        moment += 1
-    assert moment == scheduler.GROWING_S
+    clock = [0.0]
+    waiting = await overload(Scheduler(lambda: clock[0]), clock)
+    assert clock[0] == backlog.GROWING_S
     ended = await asyncio.gather(*waiting, return_exceptions=True)
     assert not any(ended[:-200]) and {each.code for each in ended[-200:]} == {"worker_busy"}
+    assert ended[-1].retry_after_s == backlog.LONGEST_S
+
+
+async def test_a_standing_queue_counts_the_requests_whose_bodies_are_still_to_be_read():
+    clock = [0.0]
+    shared = Scheduler(lambda: clock[0])
+    await asyncio.gather(*await overload(shared, clock), return_exceptions=True)
+    assert sum(not shared.refusal_s(retry=False) for _ in range(5000)) == scheduler.MOST_PER_TURN
+    clock[0] += 1.1
+    assert not shared.refusal_s(retry=False), "Those that never came must be forgotten."
 
 
 @pytest.mark.parametrize("plain", [True, False])
@@ -154,9 +113,9 @@ async def test_a_worker_whose_queue_stands_refuses_a_call_unread_and_a_wrong_key
             return answer.status, (await answer.json())["error"]["code"], answer.headers.get("Retry-After")
 
     with monkeypatch.context() as patch:
-        patch.setattr(Backlog, "admits", lambda *_: False)
+        patch.setattr(backlog.Backlog, "refusal_s", lambda *_, retry: 7)
         for size in 1, 500_000:
-            assert await status(front.token, b"x" * size) == (503, "worker_busy", "1")
+            assert await status(front.token, b"x" * size) == (503, "worker_busy", "7")
         assert await status("wrong", b"x") == (401, "invalid_api_key", None)
     assert (await status(front.token, b"x"))[0] == 400
 

@@ -4,6 +4,8 @@
 class ApiError(Exception):
     """An answer other than success, for an agent or a trainer. A 503 is worth retrying."""
 
+    retry_after_s = 1
+
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(message)
         self.status = status
@@ -21,8 +23,9 @@ class Elsewhere(ApiError):
 
 
 class WorkerBehind(ApiError):
-    def __init__(self) -> None:
+    def __init__(self, retry_after_s: int = 1) -> None:
         super().__init__(503, "worker_busy", "This worker cannot keep up. Try again, or try another.")
+        self.retry_after_s = retry_after_s
 
 
 class TurnedAway(ApiError):

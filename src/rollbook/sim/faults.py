@@ -22,6 +22,7 @@ from rollbook.sim.damage import Vandal
 from rollbook.sim.history import NEVER
 from rollbook.sim.network import Bottleneck, Firewall, Link
 from rollbook.sim.shape import BAD_HOST_FAULTS
+from rollbook.sim.uplink import Uplink
 from rollbook.sim.world import World
 
 Undo = Callable[[], object]
@@ -240,6 +241,17 @@ class Faults:
         """It runs for a moment now and then, as under a CPU quota."""
         stopped_s = stopped_s or self._world.random.choice((0.09, 0.3, 0.6, 0.95))
         return self._pulse(partial(self.host_freeze, name), stopped_s, min(0.05, stopped_s / 6))
+
+    def short_cpu(self, name: str, step_s: float = 0) -> Undo | None:
+        if not (life := self._cluster.lives.get(name)):
+            return None
+        life.loop.step_s = step_s or self._world.random.choice((0.0003, 0.001, 0.003))
+        return partial(setattr, life.loop, "step_s", 0)
+
+    def narrow_link(self, name: str, bytes_per_s: float = 0) -> Undo:
+        rate, uplinks = bytes_per_s or self._world.random.choice((1e4, 3e4, 1e5)), self._network.uplinks
+        uplinks[host_of(name)] = Uplink(self._world.scheduler, rate)
+        return partial(uplinks.pop, host_of(name), None)
 
     def slow_link(self, name: str, delay_s: float = 0) -> Undo:
         slow = self._network.slow_hosts

@@ -101,6 +101,8 @@ class Loop:
         self._interruption: Callable[[], object] | None = None
         self._self: Any = self
         self.alive = True
+        self.step_s = 0.0
+        """How long each callback takes, if the process is short of CPU."""
         scheduler.loops.append(self)
 
     def time(self) -> float:
@@ -159,7 +161,13 @@ class Loop:
             if self._interruption:
                 self._burn_fuse()
         self._scheduler.steps += steps
-        self._asleep = True
+        if self.step_s and steps:
+            self._scheduler.after(steps * self.step_s, self._end_turn)
+        else:
+            self._asleep = True
+
+    def _end_turn(self) -> None:
+        self._scheduler.runnable.append(self)
 
     def interrupt(self, callbacks: int, action: Callable[[], object]) -> None:
         """Do `action` once this many more callbacks have run."""

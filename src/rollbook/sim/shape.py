@@ -17,6 +17,7 @@ NETWORK_FAULTS = (
 )
 RACK_FAULTS = ("rack_off", "rack_freeze", "rack_cut", "rack_wiped")
 BAD_HOST_FAULTS = ("flap", "slow_host", "slow_link", "quarantine")
+SHORTAGES = ("narrow_link", "short_cpu")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = (
     *("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit"),
@@ -151,6 +152,8 @@ class Shape:
         for offset, habit in enumerate(("models", "starts"), 30):
             if Random(duration_s + offset).random() < 0.25:
                 shape = replace(shape, habits=(*shape.habits, habit))
+        if shape.faults and Random(duration_s + 3.5).random() < 0.15:
+            shape = replace(shape, faults=shape.faults + SHORTAGES)
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

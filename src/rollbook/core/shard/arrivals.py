@@ -27,6 +27,7 @@ from rollbook.core.shard.state.rollout import DISPLACED, OVERTAKEN, Branch
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
+_BUSY = "Calls are coming faster than the ledger can store them. Try again."
 
 
 def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answer:
@@ -60,6 +61,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return refusal
     if refusal := _too_large(entry, request.rollout, index.step_bytes if index else 0, repeat):
         return refusal
+    # A reply or a generation that is waiting for this request costs nothing more, and must not be lost.
+    awaited = repeat or (equal and any(call.adoption and call.adoption.orphaned for call in equal))
+    if not awaited and (after_s := entry.admission(not parent.id, retry > 0)):
+        return Refused(503, commands.BUSY, _BUSY, retry_after_s=after_s)
     if repeat:
         action, earlier, rivals = repeat
         if action is Action.WAIT:

@@ -1,0 +1,87 @@
+"""Telling a lasting overload from a burst. A worker's queue of requests and a shard's open calls both use it.
+
+Every rollout's first call, a restore and the end of a pause each make a long queue, which is waited out. An
+agent sends nothing more until it is answered, so new calls soon stop outrunning the answers. If they go on
+doing so, the queue *stands*. It is then kept short, by refusing calls as they come.
+"""
+
+import math
+
+GROWING_S = 5
+"""A queue stands once new calls have come at twice its pace for this long, or less fast for longer,"""
+STANDING_S = 12.0
+"""if it then holds this much work,"""
+WAITED_S = 1.5
+"""and some call has really waited this long."""
+CALM_S = 2.0
+"""It is a burst again once they have not outrun it for this long."""
+LONGEST_S = 18.0
+"""Not even a burst may hold more work, once some call has really waited for `STANDING_S`."""
+_OUTRUN = 1.1
+_SAMPLE_CALLS = 10
+_STALL_S = 3.0
+"""A queue that has not moved for this long is stalled or paused, which says nothing of its pace."""
+_PROBE = 0.2
+
+
+class Backlog:
+    def __init__(self, short_s: float, least: int) -> None:
+        """A standing queue is kept to `short_s` of work, or to `least` calls if that is more."""
+        self._short_s, self._least = short_s, least
+        self.served = self.replied = 0
+        """For its owner to count. A crowd's replies go first, so they may be all the progress for seconds."""
+        self.lead_s = 0.0
+        """How long a call is open before it joins the queue."""
+        self.stands = False
+        self._since = self._last = -math.inf
+        self._new = 0
+        self._per_s = self._pressure_s = self._calm_s = self._idle_s = 0.0
+        self._was_full = False
+
+    def refusal_s(self, moment: float, calls: int, waited_s: float, *, retry: bool) -> int:
+        """0 if one more may join so many open `calls`, and otherwise when to try again.
+
+        `waited_s` is how long the call at the front has waited.
+        """
+        if moment - self._last > CALM_S:
+            self.stands, self._pressure_s = False, 0
+            self._begin(moment)
+        elif moment - self._since >= 1:
+            self._sample(moment, full=waited_s > self._short_s / 2)
+        self._last = moment
+        self._new += not retry
+        if not (self.stands or waited_s >= WAITED_S) or calls < self._least or not self._per_s:
+            return 0
+        work_s = calls / self._per_s - self.lead_s
+        if self._pressure_s >= GROWING_S and work_s > STANDING_S:
+            self.stands = True
+        if work_s > (self._short_s if self.stands else LONGEST_S if waited_s > STANDING_S else math.inf):
+            return max(1, math.ceil(min(work_s - self._short_s, LONGEST_S)))
+        return 0
+
+    def _begin(self, moment: float) -> None:
+        self._since, self._new, self.served, self.replied = moment, 0, 0, 0
+
+    def _sample(self, moment: float, *, full: bool) -> None:
+        span_s, done = moment - self._since, max(self.served, self.replied)
+        if max(done, self._new) < _SAMPLE_CALLS and span_s < _STALL_S:
+            return
+        self._calm_s = 0 if self._new > _OUTRUN * done else self._calm_s + span_s
+        if self._calm_s >= CALM_S:
+            self.stands, self._pressure_s = False, 0
+        self._idle_s = 0 if done else self._idle_s + span_s
+        if self._idle_s < _STALL_S:
+            pressure_s = self._pressure_s + span_s * min(1, self._new / (done or 1) - _OUTRUN)
+            self._pressure_s = min(max(0, pressure_s), GROWING_S)
+            self._pace(done / span_s, span_s, full=full)
+        self._begin(moment)
+
+    def _pace(self, per_s: float, span_s: float, *, full: bool) -> None:
+        """Only a queue in which calls wait shows the most that it can do. Otherwise try a little more."""
+        if not full:
+            self._per_s = max(per_s, self._per_s * (1 + self.stands * _PROBE * span_s / (1 + self.lead_s)))
+        elif self._was_full or self.stands:
+            self._per_s += (per_s - self._per_s) / 3
+        else:
+            self._per_s = max(per_s, self._per_s / 2)
+        self._was_full = full

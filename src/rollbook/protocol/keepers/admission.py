@@ -1,0 +1,64 @@
+"""Holding the engines to the pace at which a shard stores rows, so that a refusal costs no generation.
+
+Only the leader sees enough of a shard's calls to judge that. Rows come long after their calls were admitted,
+so it counts the open calls: those beyond what it stores in a generation's time will have to wait.
+"""
+
+import math
+
+from rollbook.core import commands
+from rollbook.core.backlog import CALM_S, Backlog
+from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.waiting import now
+
+SHORT_S = 1.0
+"""In a lasting overload, a row waits for about this long."""
+_LEAST_CALLS = 2
+_RECOUNT_S = 0.5
+_GENERATIONS = 64
+"""About how many of the latest make the estimate of a generation's time."""
+
+
+class _Calls:
+    def __init__(self, log: Log, *, first: bool) -> None:
+        self._log, self._first = log, first
+        self._backlog = Backlog(SHORT_S, _LEAST_CALLS)
+        self._open = self._delayed = 0
+        self._waited_s = 0.0
+        self._counted = self._reported = -math.inf
+
+    def refusal_s(self, *, retry: bool) -> int:
+        moment = now()
+        if moment > self._reported + 2 * CALM_S:
+            self._waited_s = 0
+        if (self._waited_s or self._backlog.stands) and moment > self._counted + _RECOUNT_S:
+            calls = self._log.book.unsettled.values()
+            self._open = sum(not call.stored and self._first != bool(call.parent.id) for call in calls)
+            self._counted = moment
+        refusal_s = self._backlog.refusal_s(moment, self._open, self._waited_s, retry=retry)
+        self._open += not refusal_s
+        return refusal_s
+
+    def stored(self, delay: commands.Delay | None) -> None:
+        backlog = self._backlog
+        backlog.served += 1
+        self._open -= 1
+        if delay:
+            self._waited_s, self._reported = (self._waited_s + delay.waited_s) / 2, now()
+            self._delayed = min(self._delayed + 1, _GENERATIONS)
+            backlog.lead_s += (delay.generated_s - backlog.lead_s) / self._delayed
+        else:
+            self._waited_s /= 2
+
+
+class Admission:
+    """A first call's row holds a whole history. A crowd of those must not shut out the running rollouts."""
+
+    def __init__(self, log: Log) -> None:
+        self._kinds = _Calls(log, first=False), _Calls(log, first=True)
+
+    def __call__(self, first: bool, retry: bool) -> int:
+        return self._kinds[first].refusal_s(retry=retry)
+
+    def stored(self, record: commands.Record) -> None:
+        self._kinds[not record.built_on or record.built_on.basis is None].stored(record.delay)

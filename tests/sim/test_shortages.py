@@ -1,0 +1,115 @@
+"""Three times as many calls as narrow links, or the keepers' CPU, can store. Sizes are as in life."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from rollbook.core import backlog
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.sim import disk
+from rollbook.sim.connection import Connection
+from rollbook.sim.history import NEVER, Generated
+from rollbook.sim.oracle import live
+from tests.sim.stage import perform
+
+SHAPE = {"shards": 3, "latency_s": 0.0005, "sync_s": 0.002, "clock_skew": 0, "generate_s": 0.2}
+SHAPE |= {"small_buffers": False, "churns": False}
+NARROW = 1.5e6
+
+
+@pytest.fixture
+def rows_of(monkeypatch):
+    generate = Connection.generate
+    # It searches the disks for each row, which at these sizes takes minutes. The seeds have these faults too.
+    monkeypatch.setattr(live, "check_write", lambda *_: None)
+
+    async def generate_large(size, self, call, *more):
+        draft = await generate(self, call, *more)
+        draft = replace(draft, row=draft.row + bytes(size))
+        self._world.history.calls[call] = Generated(self.exchange, draft.mark, draft.row)
+        return draft
+
+    def use(size):
+        monkeypatch.setattr(disk, "_LOG_BYTES_PER_REQUEST", 2 * size)
+        monkeypatch.setattr(Connection, "generate", lambda *given: generate_large(size, *given))
+
+    return use
+
+
+def narrow(stage, bytes_per_s=NARROW):
+    for host in stage.cluster.hosts:
+        stage.faults.narrow_link(keeper_name(host), bytes_per_s)
+
+
+def places(stage):
+    store = stage.cluster.store
+    return [(each.term, each.leader) for each in store.placements.values()], store.run.roster
+
+
+class Load:
+    def __init__(self, stage):
+        self.stage, self.ended, self.open = stage, [], []
+
+    async def _call(self, number):
+        world, workers = self.stage.world, self.stage.workers
+        began, connection = world.now, self.stage.send(workers[number % len(workers)])
+        await connection.over
+        self.ended.append((began, world.now, connection.exchange))
+
+    async def offer(self, per_s, seconds):
+        began = self.stage.world.now
+        for number in range(round(per_s * seconds)):
+            self.open.append(self.stage.world.spawn(self._call(number)))
+            await asyncio.sleep(max(0, began + (number + 1) / per_s - self.stage.world.now))
+
+    async def finish(self):
+        for each in self.open:
+            await each
+
+    def served_since(self, moment):
+        return sum(end > moment and not exchange.error for _, end, exchange in self.ended)
+
+
+async def three_times_capacity(starve, crowd, stage):
+    await asyncio.sleep(8)  # For the leads to go home.
+    starve(stage)
+    before, load, world = places(stage), Load(stage), stage.world
+    began = world.now
+    await load.offer(crowd, 1)
+    await load.finish()
+    assert load.served_since(began) == crowd, "A burst was shed."
+    capacity = crowd / (world.now - began)
+
+    await load.offer(3 * capacity, 25)
+    began = world.now
+    offering = world.spawn(load.offer(3 * capacity, 22))
+    await asyncio.sleep(10)
+    assert load.served_since(began) > 0.9 * 10 * capacity, "It lost its goodput."
+    prepared = await stage.prepare(stage.workers[0], "c")
+    assert (await stage.requests.commit("c", prepared.epoch)).state == "committed"
+    await offering
+
+    eased = world.now
+    await load.offer(0.4 * capacity, 10)
+    await load.finish()
+    assert places(stage) == before, "A leader was deposed."
+    refused = [(end - start, exchange) for start, end, exchange in load.ended if exchange.error]
+    assert {exchange.error for _, exchange in refused} == {"ledger_busy"}
+    assert all(exchange.admitted_at == NEVER for _, exchange in refused), "A reply was wasted."
+    assert max(took_s for took_s, _ in refused) < 2, "It was refused late."
+    late = [(end - start, exchange) for start, end, exchange in load.ended if start > eased + 5]
+    assert all(took_s < 3 and not exchange.error for took_s, exchange in late), "It did not recover."
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_narrow_links(rows_of, seed):
+    rows_of(40_000)
+    assert not perform(partial(three_times_capacity, narrow, 300), seed, **SHAPE)
+
+
+def test_without_refusals_it_does_not_recover(rows_of, monkeypatch):
+    rows_of(40_000)
+    monkeypatch.setattr(backlog, "WAITED_S", 1000)
+    assert perform(partial(three_times_capacity, narrow, 300), 1, **SHAPE)
