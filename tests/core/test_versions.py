@@ -30,6 +30,12 @@ def test_two_trained_models_leave_no_version_for_the_run():
     assert run.weight_version is None and [weights_of(run, role).version for role in RIVALS] == ["1", "r"]
 
 
+def test_one_request_id_serves_each_model_once():
+    run = set_weights(after(), "1", "step-1", POLICY).run
+    run = set_weights(run, "j", "step-1", JUDGE).run
+    assert by_name(run) == {"policy": "1", "judge": "j"} and not set_weights(run, "k", "step-1", JUDGE)
+
+
 def test_an_empty_name_takes_served_as_away():
     assert weights_of(after((POLICY, "1", "lora-1"), (POLICY, "1", "")), POLICY).served_as is None
 

@@ -23,6 +23,11 @@ def is_trained(source: Source | None) -> bool:
     return not source or source.trained
 
 
+def request_for(model: str, request_id: str | None) -> str | None:
+    """The same id for another model is another request."""
+    return request_id and (request_id if model == DEFAULT else f"{model} {request_id}")
+
+
 class Role(NamedTuple):
     """A model's place among the cluster's."""
 

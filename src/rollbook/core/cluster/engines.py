@@ -9,7 +9,7 @@ from hashlib import blake2b
 from msgspec.structs import replace
 
 from rollbook.core.cluster.run import REQUESTS_KEPT, Change, EngineList, Run
-from rollbook.core.models import DEFAULT
+from rollbook.core.models import DEFAULT, request_for
 
 
 def digest(configured: Iterable[str]) -> bytes:
@@ -23,6 +23,7 @@ def list_of(run: Run, model: str) -> EngineList | None:
 def set_engines(
     run: Run, urls: Sequence[str], configured: bytes, request_id: str | None, model: str = DEFAULT
 ) -> Change | None:
+    request_id = request_for(model, request_id)
     same = (before := list_of(run, model)) and (before.urls, before.configured) == (tuple(urls), configured)
     if request_id in run.engine_requests or (same and not request_id):
         return None

@@ -7,7 +7,7 @@ policy keeps them when a cluster gets tables or loses them. Each named model als
 from msgspec.structs import replace
 
 from rollbook.core.cluster.run import REQUESTS_KEPT, Change, Checkpoint, Rolling, Run
-from rollbook.core.models import DEFAULT, ONLY, Role
+from rollbook.core.models import DEFAULT, ONLY, Role, request_for
 from rollbook.core.weights import Opening, Weights
 
 
@@ -38,7 +38,7 @@ def set_weights(
     run: Run, version: str, request_id: str | None, role: Role = ONLY, served_as: str | None = None
 ) -> Change | None:
     """With no `served_as` the name stays, and an empty one takes it away."""
-    before = weights_of(run, role)
+    before, request_id = weights_of(run, role), request_for(role.name, request_id)
     after = Weights(version, before.served_as if served_as is None else served_as or None, role.only)
     if request_id in run.weight_requests or (not request_id and after == before):
         return None
