@@ -7,8 +7,9 @@ It then stepped to 130, and stayed there from 1.2 to 1.6 million.
 
 An hour's soak at `2e73d37`, on a machine with several times as much work as cores, failed for it. One keeper of three had 106, 110 and 114 MiB in the last three quarters, and the others rose almost as much. Every promise held over 480,257 replies.
 
-**Cause.** Not found. A step with flat stretches on both sides looks like a peak that the allocator keeps, and not like a leak for each call, but this run is too short to show that.
+**Cause.** glibc keeps the holes in its heap. Over 15 minutes at 170 calls/s, the bytes in use stayed at 38 to 41 MiB, while the free ones that it kept rose from 19 to 28.
+One arena and fixed thresholds had not helped. jemalloc was flat too, but is another dependency.
 
-**Fix.** None.
+**Fix.** Workers and keepers call `malloc_trim` every 10 s, except in a pause and in the crowd after one. In a run of 19 minutes, the keepers then grew by under 4 MiB from minute 8 to 18, where they had grown by 10.
 
-**Test.** None, since no short run shows it.
+**Test.** The soak. No short run shows it.

@@ -509,7 +509,7 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(5, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
+        return Packed(6, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -584,7 +584,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3, 4, 5]
+    format: Literal[1, 2, 3, 4, 5, 6]
     id: str
     number: int
     branches: list[_PackedBranch]
