@@ -154,6 +154,8 @@ class Shape:
                 shape = replace(shape, habits=(*shape.habits, habit))
         if shape.faults and Random(duration_s + 3.5).random() < 0.15:
             shape = replace(shape, faults=shape.faults + SHORTAGES)
+        if Random(duration_s + 41).random() < 0.3:
+            shape = replace(shape, habits=(*shape.habits, "saves_tokens"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

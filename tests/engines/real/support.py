@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -15,6 +16,7 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.parsing.jsontext import loads
 from tests.engines.real.servers import MODEL, running
 from tests.engines.real_aborts import CALL, TOOLS, repeating
+from tests.engines.saves import Saves
 from tests.engines.support import Served
 from tests.support.http import bearer, fetch
 
@@ -52,10 +54,11 @@ class Real(Served):
             or (line.startswith("sglang:realtime_tokens_total") and 'mode="decode"' in line)
         )
 
-    def worker(self, *, token_in=False):
+    def worker(self, *, token_in=False, **settings):
+        settings |= {"admin_api_key": "trainer"}
         if token_in:
-            return TokenIn([self.url], Engine(tokenizer=str(MODEL)), lambda: None, None)
-        return Upstreams([self.url], Engine(admin_api_key="trainer"))
+            return TokenIn([self.url], Engine(tokenizer=str(MODEL), **settings), lambda: None, None)
+        return Upstreams([self.url], Engine(**settings))
 
     async def aborted(self, upstreams, fields, meanwhile=lambda: None):
         """A reply that an update aborts after a few tokens. On a busy machine, it may end before that."""
@@ -105,6 +108,24 @@ async def unchanged_by_an_abort(server, fields, *, token_in=False):
     assert (made.token_ids, called(made)) == (whole.token_ids, called(whole))
     assert made.logprobs == pytest.approx(whole.logprobs, abs=0.01)
     return made
+
+
+async def unchanged_by_lost_workers(server, fields, *, token_in):
+    """Each worker is lost at its first save, and a new one goes on from there."""
+    async with server.worker(token_in=token_in) as upstreams:
+        await ask(upstreams, fields | {"max_tokens": 1})
+        began = time.monotonic()
+        whole = await ask(upstreams, fields)
+        every_s, saves = (time.monotonic() - began) / 5, Saves()
+    for _ in whole.token_ids:
+        async with server.worker(token_in=token_in, save_every_s=every_s) as upstreams:
+            saves = Saves(saves.chunks, lost_after=1)
+            if made := await saves.during(ask(upstreams, fields)):
+                break
+    assert saves.chunks and not saves.drawing.inherits
+    assert (made.token_ids, made.restarts, called(made)) == (whole.token_ids, 0, called(whole))
+    assert len({each.completion["choices"][0]["message"]["content"] or "" for each in (made, whole)}) == 1
+    assert made.logprobs == pytest.approx(whole.logprobs, abs=0.01)
 
 
 async def shares_prefixes_only_within_a_salt(server, *, token_in):

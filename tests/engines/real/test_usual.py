@@ -21,6 +21,7 @@ from tests.engines.real.support import (
     shares_prefixes_only_within_a_salt,
     tool_grammar,
     unchanged_by_an_abort,
+    unchanged_by_lost_workers,
 )
 from tests.engines.real_aborts import CALL, TOOLS, repeating
 from tests.engines.support import ENGINES
@@ -65,6 +66,12 @@ async def test_the_doctor_passes_it_but_for_a_flag_that_vllm_lacks(server):
 async def test_an_aborted_tool_call_goes_on_as_if_it_were_left_alone(server, token_in):
     made = await unchanged_by_an_abort(server, repeating(CALL) | {"tools": TOOLS}, token_in=token_in)
     assert (called(made), made.restarts, tool_grammar(made)) == (["run"], 0, None)
+
+
+@pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
+@pytest.mark.parametrize("fields", [STORY, repeating(CALL) | {"tools": TOOLS}], ids=["story", "call"])
+async def test_a_reply_that_workers_go_on_with_from_its_saves_is_the_same(server, fields, token_in):
+    await unchanged_by_lost_workers(server, fields, token_in=token_in)
 
 
 async def test_a_later_turn_has_the_servers_own_tokens(server):

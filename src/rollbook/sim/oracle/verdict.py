@@ -11,6 +11,7 @@ from rollbook.sim.oracle import (
     rewinds,
     rolls,
     samples,
+    saving,
     settings,
 )
 from rollbook.sim.oracle.evidence import Evidence, Violation
@@ -56,6 +57,7 @@ def _check(evidence: Evidence, counts: Counter[str]) -> None:
     calls.check_evictions(evidence)
     calls.check_final(evidence)
     adoption.check_adoptions(evidence)
+    saving.check_saving(evidence, counts)
     deletions.check_omissions(evidence)
     deletions.check_late_calls(evidence)
     deletions.check_endings(evidence)
