@@ -24,6 +24,7 @@ CELLS = [
     ("power-cut", "sqlite", ("open", "restoring")),
     ("add-host", "sqlite", ("preparing",)),
     ("kill-in-move", "etcd", ("open",)),
+    ("name-racks", "etcd", ("open",)),
     ("verify", "sqlite", ()),
     ("two-hosts-old-disk", "sqlite", ()),
 ]

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core.cluster.run import Run
-from rollbook.host import etcd_seats
+from rollbook.host import etcd_member, etcd_seats
 from rollbook.host.etcd_member import Member
 from rollbook.host.etcd_seats import STUCK_LOOKS
 from tests.host.support import make_config
@@ -67,6 +67,14 @@ async def test_a_stuck_member_is_removed_only_once_the_new_one_has_caught_up(spa
     spare.caught_up = True
     await spare.member._promote(spare, "")
     assert spare.changes == [("remove", "h2"), ("promote", "h3")]
+
+
+async def test_a_learner_whose_host_has_died_keeps_nobody_else_from_joining(spare, monkeypatch):
+    monkeypatch.setattr(etcd_member, "now", lambda: spare.time)
+    for spare.time in (0, etcd_member.CATCH_UP_LIMIT_S, etcd_member.CATCH_UP_LIMIT_S + 1):
+        assert spare.changes == []
+        await spare.member._drop_stale_learner(spare, "")
+    assert spare.changes == [("remove", "h3")]
 
 
 async def test_a_slow_member_keeps_its_seat_if_it_reads_now_and_then(spare):

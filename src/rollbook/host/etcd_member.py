@@ -49,7 +49,7 @@ from rollbook.host.process import child, send
 from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import beside
+from rollbook.protocol.waiting import beside, now
 
 log = logging.getLogger(__name__)
 
@@ -152,12 +152,17 @@ class Member:
         """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
         self._joining = joining_marker(config, host)
         self._ahead = self._frozen = False
+        self._learning_since: dict[str, float] = {}
         if self._seats.mine:
             self._joining.touch()
 
     @property
     def _members(self) -> dict[str, tuple[str, str]]:
         return self._seats.members
+
+    @property
+    def _catch_up_s(self) -> float:
+        return MOVE_LIMIT_S if self._seats.moving else CATCH_UP_LIMIT_S
 
     @property
     def _is_founder(self) -> bool:
@@ -321,6 +326,7 @@ class Member:
     async def _rejoin(self, peers: Peers, url: str) -> list[str]:
         await self._leave(peers, url)
         await self._seats.make_room(peers, url)
+        await self._drop_stale_learner(peers, url)
         added = await peers.change(url, "add", {"peerURLs": [self._peer_url], "isLearner": True})
         log.info("etcd joins as a fresh learner")
         names = {peer_url: name for name, (_, peer_url) in self._members.items()}
@@ -329,6 +335,14 @@ class Member:
             for member in added["members"]
         }
         return bootstrap_flags("existing", cluster)
+
+    async def _drop_stale_learner(self, peers: Peers, url: str) -> None:
+        """etcd allows one, and its host may have died as it joined. A live one would have started again."""
+        learners = [member["ID"] for member in await peers.members(url) if member.get("isLearner")]
+        self._learning_since = {id: self._learning_since.get(id, now()) for id in learners}
+        for id, since in self._learning_since.items():
+            if now() - since > self._catch_up_s:
+                await peers.change(url, "remove", {"ID": id})
 
     async def _leave(self, peers: Peers, url: str) -> None:
         for member in await peers.members(url):
@@ -355,7 +369,7 @@ class Member:
         """False if etcd exits, or is still left out long after the others have a quorum."""
         clock = asyncio.get_running_loop().time
         started, trouble = clock(), Trouble(log, "Making etcd a voting member")
-        limit_s = MOVE_LIMIT_S if self._seats.moving else CATCH_UP_LIMIT_S
+        limit_s = self._catch_up_s
         deadline = started + limit_s
         while etcd.returncode is None:
             try:

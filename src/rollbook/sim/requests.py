@@ -74,7 +74,8 @@ class Requests:
             name, answer = self._cluster.pick_worker(), world.loop.create_future()
             asked_at = world.now
             world.note("trainer", "asks %s: %s", name, what)
-            patience_s = 40 if world.shape.weather == "calm" else world.random.choice((1.5, 4, 12))
+            patient = world.shape.weather == "calm" or self._cluster.written_off  # Or it would be timed too.
+            patience_s = 40 if patient else world.random.choice((1.5, 4, 12))
             if world.tends("lost_answers", 0.15):
                 patience_s = world.about(world.random.choice((0.003, 0.05)))
             world.scheduler.after(world.latency(), self._arrive, name, work, answer)
