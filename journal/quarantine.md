@@ -2,7 +2,57 @@
 
 ## The problem
 
-Five hosts with etcd, each in a network namespace, under 30 to 50 calls a second.
+Five hosts with etcd, each in a network namespace, under 30 to 50 calls a second. The machine was busy, so read each time against its control.
 
 - One host was cut off for 6 s in every 18. None of four pauses of 20 s committed, and leads changed 16 times. Its worker joined again after each cut, and its keeper took its leads back.
-- One host ran for 50 ms in each second. Checkpoints took 1.1 to 2.0 s beyond their hold, against 0.12 s. Calls fell from 49 to 35 a second. It was never silent for 3 s, so it stayed in the roster.
+- One host ran for 50 ms in each second. Checkpoints took 1.1 to 2.0 s beyond their hold, against 0.12 s. It was never silent for 3 s, so it stayed in the roster.
+
+A dead host refuses one pause, and then costs nothing. So the aim was to make a bad host dead.
+
+## The choice
+
+The run's record names the workers that may not join. That is all that safety sees: a quarantined worker leaves the roster as a stopping one does, and the shards fence it.
+The coordinator needs no rule of its own, since a worker outside the roster answers a checkpoint's requests with 503 and the client moves on.
+
+| Question | Chosen | Not chosen, and why. None of these was built |
+| --- | --- | --- |
+| Who judges? | Two neighbours' keepers, against up to eight other workers, and by a second route | The worker itself: it cannot see a slow link, or that all are slow alike. The coordinator: it would learn only from a spoilt checkpoint, ten minutes apart |
+| At what cost? | The watchdog's pings raise a suspicion, and only then is anybody examined | Constant measuring, which every sound cluster would pay for |
+| Late because busy? | Left in. It asks its clients to move | Taking it out moves a hot spot to the next worker, and strands agents that have one URL |
+| When does it end? | After a time of *steady* answers, which doubles | A timer: a host that is still bad would come back and refuse a pause each time |
+| Its open calls? | A 503, once any pause is over | Draining: a generation can take minutes, and the worker would slow each checkpoint until then |
+| Its agents? | A 503 | A redirect: HTTP libraries drop the key on the way. Passing calls on: the socket that tells a call's fate would be on a host that no checkpoint asks |
+| Its copies? | They stay | The leader already confirms with the quicker follower, and a third copy is worth having |
+
+A flapping worker must be steady for 1.5 times its last good spell. Doubling alone would let a host that drops out every five minutes back in four times.
+
+## What it gained
+
+Seconds for a checkpoint beyond its hold. In the last four rows the bad host led etcd, and the trainer was talking to it.
+
+| Fault | Usual | Before it was out | Out after | Then |
+| --- | --- | --- | --- | --- |
+| Cut off for 6 s in 18 | | 0 of 4 committed | The second cut | 4 of 4 committed |
+| 50 ms in each second | 0.12 to 0.17 | 1.1 to 2.0 | Under 20 s | 0.1 |
+| 30 ms in each 280 | 0.13 to 0.30 | 1.2 to 4.5 | 13 s | 0.06 to 0.09 |
+| 10 ms in each 100 | 0.12 to 0.17 | 2.6 to 3.2 | 17 s | 0.08 to 0.16 |
+| By hand | 0.13 to 0.19 | | 2 s | 0.06 to 0.26 |
+| Killed, as a control | 0.10 to 0.20 | One refusal, and 3.4 | 8 s | 0.07 to 0.14 |
+
+Nobody was taken out when all five hosts ran for 50 ms in each 300, nor when 600 agents saturated the machine, evenly or through one worker.
+
+The header that moves clients was measured by itself, with quarantine off and one worker of five running for 50 ms in each second. Of about 400 calls in each 10 s, those over 0.25 s late went
+47, 18, 4, 2, 10. The last rise is `base_url` trying the worker again, since an idle one cannot tell that it is slow. With quarantine on they went 42, 0, 0, 0, 2.
+
+## Wrong guesses
+
+- **That a mean delay under 0.1 s was harmless.** A host just at that bar made checkpoints take 1 to 4 s, because each has many rounds. A CPU quota with the usual period of 100 ms stays well under it.
+  A lower bar on the mean would catch a host in another region, or one with a rare long request. So the second test is the median less the minimum, which neither adds to.
+- **That any second loss is a flap.** After a power cut, keepers start first and evict everybody. So a keeper blames only a worker that it has seen alive, and deaths need a third.
+- **That only balancers ask `/healthz`.** `rollbook up` waits for it, and never got ready with a host in quarantine.
+
+## Not covered
+
+- A slow keeper beside sound workers keeps its leads, unless its disk lags.
+- A steady delay of under 0.1 s is taken for distance. This machine's kernel cannot add delay, so slow links ran only in the simulator.
+- Agents that pick workers at random, with no health check, still wait for a slow one's 503. They made 43 calls a second, against 50.

@@ -29,7 +29,7 @@ class Readiness:
             return False
         for url in self._config.worker_urls(host):
             if await self.status(f"{url}/healthz") != 200:
-                return await self._on_its_way_out(host)
+                return await self._is_kept_out(host)
         return True
 
     async def is_saving(self, url: str) -> bool:
@@ -37,11 +37,11 @@ class Readiness:
         archive = (await self._get(f"{url}/v1/status")).get("archive")
         return bool(archive and archive["saving"] and archive["failed"].keys().isdisjoint(archive["saving"]))
 
-    async def _on_its_way_out(self, host: str) -> bool:
-        """Such a host is never healthy."""
+    async def _is_kept_out(self, host: str) -> bool:
+        """One that is draining, removed or quarantined is not healthy, however long it runs."""
         hosts = (await self._get(f"{self._config.worker_urls(host)[0]}/v1/hosts")).get("hosts", ())
-        states = {each["name"]: each["state"] for each in hosts}
-        return bool(states) and states.get(host) != "active"
+        serving = {each["name"] for each in hosts if each["state"] == "active" and not each["quarantined"]}
+        return bool(hosts) and host not in serving
 
     async def _get(self, url: str) -> Any:
         """Empty if no answer came."""
