@@ -21,7 +21,7 @@ def through_a_queue(arrivals, served=10, retries=0, goes_on=False):
         failed.append(0)
         for retry in tries:
             waited_s = moment - queue[0] if queue else 0
-            if not (after_s := backlog.refusal_s(moment, len(queue), waited_s, retry=bool(retry))):
+            if not (after_s := backlog.refusal_s(moment, len(queue), waited_s, not retry)):
                 queue.append(moment)
             elif retry < retries:
                 heapq.heappush(later, (moment + after_s, retry + 1))
@@ -55,7 +55,7 @@ def test_requests_that_wait_behind_a_crowds_replies_or_other_work_are_not_refuse
     backlog = Backlog(0.5, 4)
     for second in range(15):
         for _ in range(requests):
-            assert not backlog.refusal_s(second, second * requests, second, retry=False)
+            assert not backlog.refusal_s(second, second * requests, second, 1)
         backlog.replied += replies
 
 

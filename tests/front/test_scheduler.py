@@ -113,7 +113,7 @@ async def test_a_worker_whose_queue_stands_refuses_a_call_unread_and_a_wrong_key
             return answer.status, (await answer.json())["error"]["code"], answer.headers.get("Retry-After")
 
     with monkeypatch.context() as patch:
-        patch.setattr(backlog.Backlog, "refusal_s", lambda *_, retry: 7)
+        patch.setattr(backlog.Backlog, "refusal_s", lambda *_: 7)
         for size in 1, 500_000:
             assert await status(front.token, b"x" * size) == (503, "worker_busy", "7")
         assert await status("wrong", b"x") == (401, "invalid_api_key", None)

@@ -8,10 +8,13 @@ from msgspec.structs import replace
 
 from rollbook.core import backlog
 from rollbook.core.cluster.placement import keeper_name
+from rollbook.protocol.keepers.feed import Feed
+from rollbook.protocol.workers.throttle import Throttle
 from rollbook.sim import disk
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
 from rollbook.sim.oracle import live
+from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 
 SHAPE = {"shards": 3, "latency_s": 0.0005, "sync_s": 0.002, "clock_skew": 0, "generate_s": 0.2}
@@ -113,3 +116,31 @@ def test_without_refusals_it_does_not_recover(rows_of, monkeypatch):
     rows_of(40_000)
     monkeypatch.setattr(backlog, "WAITED_S", 1000)
     assert perform(partial(three_times_capacity, narrow, 300), 1, **SHAPE)
+
+
+async def rows_that_take_seconds_to_copy(stage):
+    await asyncio.sleep(8)
+    narrow(stage, 3 * NARROW)
+    before, load = places(stage), Load(stage)
+    await load.offer(5, 4)
+    await load.finish()
+    assert places(stage) == before, "A leader was deposed."
+
+
+def test_heartbeats_pass_large_appends(rows_of):
+    rows_of(2_500_000)
+    assert not perform(rows_that_take_seconds_to_copy, 1, **SHAPE)
+    undone = Plant(Feed._gets_through, "return", "return False and")
+    assert "deposed" in str(perform(rows_that_take_seconds_to_copy, 1, undone, **SHAPE))
+
+
+def test_keepers_that_are_short_of_cpu(rows_of):
+    def starve(stage):
+        for host in stage.cluster.hosts:
+            stage.faults.short_cpu(keeper_name(host), 0.003)
+
+    rows_of(40_000)
+    script, shape = partial(three_times_capacity, starve, 300), SHAPE | {"shards": 1}
+    assert not perform(script, 1, **shape)
+    undone = Plant(Throttle.refused, "self._share * _FALL", "1")
+    assert "lost its goodput" in str(perform(script, 1, undone, **shape))

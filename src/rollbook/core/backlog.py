@@ -19,8 +19,9 @@ LONGEST_S = 18.0
 """Not even a burst may hold more work, once some call has really waited for `STANDING_S`."""
 _OUTRUN = 1.1
 _SAMPLE_CALLS = 10
-_STALL_S = 3.0
-"""A queue that has not moved for this long is stalled or paused, which says nothing of its pace."""
+_LULL_CALLS, _LONGEST_LULL_S = 4, 10.0
+_STALL = 1.5
+"""A queue that has not moved for this many lulls is stalled or paused, which hides its pace."""
 _PROBE = 0.2
 
 
@@ -37,19 +38,22 @@ class Backlog:
         self._new = 0
         self._per_s = self._pressure_s = self._calm_s = self._idle_s = 0.0
         self._was_full = False
+        self._lull_s = CALM_S
+        """A shorter silence may be chance, in a queue that serves few calls."""
 
-    def refusal_s(self, moment: float, calls: int, waited_s: float, *, retry: bool) -> int:
+    def refusal_s(self, moment: float, calls: int, waited_s: float, new: int) -> int:
         """0 if one more may join so many open `calls`, and otherwise when to try again.
 
-        `waited_s` is how long the call at the front has waited.
+        `waited_s` is how long the call at the front has waited. `new` counts the calls that have come
+        since it was last asked, this one included, and leaves out retries.
         """
-        if moment - self._last > CALM_S:
+        if moment - self._last > self._lull_s:
             self.stands, self._pressure_s = False, 0
             self._begin(moment)
         elif moment - self._since >= 1:
             self._sample(moment, full=waited_s > self._short_s / 2)
         self._last = moment
-        self._new += not retry
+        self._new += new
         if not (self.stands or waited_s >= WAITED_S) or calls < self._least or not self._per_s:
             return 0
         work_s = calls / self._per_s - self.lead_s
@@ -64,15 +68,15 @@ class Backlog:
 
     def _sample(self, moment: float, *, full: bool) -> None:
         span_s, done = moment - self._since, max(self.served, self.replied)
-        if max(done, self._new) < _SAMPLE_CALLS and span_s < _STALL_S:
+        if max(done, self._new) < _SAMPLE_CALLS and span_s < _STALL * self._lull_s:
             return
         self._calm_s = 0 if self._new > _OUTRUN * done else self._calm_s + span_s
         if self._calm_s >= CALM_S:
             self.stands, self._pressure_s = False, 0
         self._idle_s = 0 if done else self._idle_s + span_s
-        if self._idle_s < _STALL_S:
-            pressure_s = self._pressure_s + span_s * min(1, self._new / (done or 1) - _OUTRUN)
-            self._pressure_s = min(max(0, pressure_s), GROWING_S)
+        if self._idle_s < _STALL * self._lull_s:
+            grown_s = min(span_s, GROWING_S / 2) * min(1, self._new / (done or 1) - _OUTRUN)
+            self._pressure_s = min(max(0, self._pressure_s + grown_s), GROWING_S)
             self._pace(done / span_s, span_s, full=full)
         self._begin(moment)
 
@@ -85,3 +89,4 @@ class Backlog:
         else:
             self._per_s = max(per_s, self._per_s / 2)
         self._was_full = full
+        self._lull_s = min(max(CALM_S, _LULL_CALLS / (self._per_s or math.inf)), _LONGEST_LULL_S)

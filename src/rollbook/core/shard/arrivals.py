@@ -63,7 +63,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return refusal
     # A reply or a generation that is waiting for this request costs nothing more, and must not be lost.
     awaited = repeat or (equal and any(call.adoption and call.adoption.orphaned for call in equal))
-    if not awaited and (after_s := entry.admission(not parent.id, retry > 0)):
+    if not awaited and (after_s := entry.admission(not parent.id, command.kept_back + (not retry))):
         return Refused(503, commands.BUSY, _BUSY, retry_after_s=after_s)
     if repeat:
         action, earlier, rivals = repeat

@@ -7,7 +7,7 @@ so it counts the open calls: those beyond what it stores in a generation's time 
 import math
 
 from rollbook.core import commands
-from rollbook.core.backlog import CALM_S, Backlog
+from rollbook.core.backlog import STANDING_S, Backlog
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.waiting import now
 
@@ -27,15 +27,15 @@ class _Calls:
         self._waited_s = 0.0
         self._counted = self._reported = -math.inf
 
-    def refusal_s(self, *, retry: bool) -> int:
+    def refusal_s(self, new: int) -> int:
         moment = now()
-        if moment > self._reported + 2 * CALM_S:
+        if moment > self._reported + STANDING_S:
             self._waited_s = 0
         if (self._waited_s or self._backlog.stands) and moment > self._counted + _RECOUNT_S:
             calls = self._log.book.unsettled.values()
             self._open = sum(not call.stored and self._first != bool(call.parent.id) for call in calls)
-            self._counted = moment
-        refusal_s = self._backlog.refusal_s(moment, self._open, self._waited_s, retry=retry)
+            self._counted, self._waited_s = moment, self._waited_s * bool(self._open)
+        refusal_s = self._backlog.refusal_s(moment, self._open, self._waited_s, new)
         self._open += not refusal_s
         return refusal_s
 
@@ -57,8 +57,8 @@ class Admission:
     def __init__(self, log: Log) -> None:
         self._kinds = _Calls(log, first=False), _Calls(log, first=True)
 
-    def __call__(self, first: bool, retry: bool) -> int:
-        return self._kinds[first].refusal_s(retry=retry)
+    def __call__(self, first: bool, new: int) -> int:
+        return self._kinds[first].refusal_s(new)
 
     def stored(self, record: commands.Record) -> None:
         self._kinds[not record.built_on or record.built_on.basis is None].stored(record.delay)

@@ -110,7 +110,7 @@ class Credits:
         while self._offered and (self._free > 0 or not self._granted):
             row = self._offered.pop(attempt := next(iter(self._offered)))
             if row.expires > moment:
-                row.expires = moment + 2 * timing.PEER + row.size / timing.BYTES_PER_SECOND
+                row.expires = moment + 2 * timing.PEER + timing.CROWDING * row.size / timing.BYTES_PER_SECOND
                 self._granted[attempt] = row
                 self._in_grants += row.size
                 row.granted.fire()
