@@ -1,9 +1,11 @@
 """Anthropic's Messages: its replies, events and errors."""
 
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
+from rollbook.wire.dialects import translated
 from rollbook.wire.dialects.dialect import Dialect, engine_error, server_sent
 from rollbook.wire.dialects.messages_request import HISTORY, NO_THREADS, Expiry, as_chat, input_of
 from rollbook.wire.dialects.translation import Reply, reply_of
@@ -34,9 +36,12 @@ class Messages(Dialect):
 
     @staticmethod
     def read(text: bytes, place: Place | None = None) -> Json:
-        return HISTORY.read_body(text)
+        return translated.read(HISTORY, text, place)
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
+        return translated.translating(HISTORY, body, partial(self._request, place))
+
+    def _request(self, place: Place | None, body: Json) -> ChatRequest:
         chat = as_chat(body, expiry := Expiry())
         request = ChatRequest(chat, place, shown=expiry.shown(chat["messages"]))
         request.may_extend = not expiry.hides_what_was_shown

@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 
 from rollbook.core.errors import ApiError
+from rollbook.wire.dialects.translated import completed
 from rollbook.wire.dialects.translation import (
     Conversation,
     chat_body,
@@ -105,7 +106,8 @@ def as_chat(body: Json, expiry: Expiry) -> Json:
         chat["chat_template_kwargs"] = switch | mapping(body, "chat_template_kwargs")
     if conversation.messages[-1]["role"] == "assistant":
         chat |= {"continue_final_message": True, "add_generation_prompt": False}
-    return chat_body(body, _OWN_FIELDS, chat)
+    chat = chat_body(body, _OWN_FIELDS, chat)
+    return chat | {"messages": completed(body["messages"], conversation, chat["messages"])}
 
 
 def input_of(arguments: str) -> Json:
@@ -123,6 +125,7 @@ def _arguments(value: Json) -> str:
 
 
 def _add(conversation: Conversation, expiry: Expiry, message: Json) -> None:
+    conversation.next_item()
     role, content = string(message, "role"), blocks(message, "content")
     if role == "assistant":
         conversation.write("")
@@ -145,6 +148,7 @@ def _add(conversation: Conversation, expiry: Expiry, message: Json) -> None:
         conversation.say(role, parts)
         if role == "system" and message.get("clear_at") == "next_user_message":
             expiry.coming.append(conversation.messages[-1])
+            conversation.stands_alone = False
     if expiry.coming and role == "user":
         expiry.past += expiry.coming
         expiry.coming, expiry.hides_what_was_shown = [], expiry.answered

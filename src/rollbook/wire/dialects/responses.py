@@ -1,9 +1,11 @@
 """OpenAI's Responses: its replies, events and errors."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest, history_in
+from rollbook.wire.dialects import translated
 from rollbook.wire.dialects.dialect import Dialect, server_sent
 from rollbook.wire.dialects.item_references import References, item_id
 from rollbook.wire.dialects.responses_request import HISTORY, as_chat, includes, sealed
@@ -31,7 +33,7 @@ class Responses(Dialect):
 
     @staticmethod
     def read(text: bytes, place: Place | None = None) -> Json:
-        return HISTORY.read_body(text)
+        return translated.read(HISTORY, text, place)
 
     def __init__(self, body: Json) -> None:
         super().__init__(body)
@@ -46,9 +48,13 @@ class Responses(Dialect):
         """The response that keep-alive events have told the client of."""
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
-        references = References(self.completions)
-        chat, quotes = as_chat(body, self._toolbox, history_in(earlier), references)
+        request = translated.translating(HISTORY, body, partial(self._request, history_in(earlier), place))
         self.completions = {}
+        return request
+
+    def _request(self, earlier: list[Json], place: Place | None, body: Json) -> ChatRequest:
+        references, self._toolbox = References(self.completions), Toolbox()
+        chat, quotes = as_chat(body, self._toolbox, earlier, references)
         # With an assistant turn of its own, the request goes on from that turn, not from the named call.
         follows = references.follows if quotes else self.follows
         # A `previous_response_id` stands for the replies as they were stored, so none may differ from that.

@@ -7,6 +7,7 @@ from itertools import chain
 from rollbook.text import utf8
 from rollbook.wire.dialects.item_references import References
 from rollbook.wire.dialects.responses_tools import Toolbox, arguments_in, name_in
+from rollbook.wire.dialects.translated import completed
 from rollbook.wire.dialects.translation import Conversation, chat_body, effort, image_part, text_part
 from rollbook.wire.parsing.fields import (
     Json,
@@ -72,7 +73,9 @@ def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json], references: Refer
     if includes(body, "message.output_text.logprobs"):
         chat |= {"logprobs": True, "top_logprobs": body.get("top_logprobs")}
     quotes = any(message["role"] == "assistant" for message in conversation.messages)
-    return chat_body(body, _OWN_FIELDS, chat, len(first) + len(earlier)), quotes
+    chat = chat_body(body, _OWN_FIELDS, chat, len(first) + len(earlier))
+    conversation.stands_alone &= not earlier
+    return chat | {"messages": completed(body.get("input"), conversation, chat["messages"])}, quotes
 
 
 def includes(body: Json, name: str) -> bool:
@@ -102,6 +105,7 @@ def _reasoning(item: Json) -> str:
 def _add(
     conversation: Conversation, toolbox: Toolbox, tools: list[Json], references: References, item: Json
 ) -> None:
+    conversation.next_item()
     match string(item, "type") or ("message" if "role" in item else "item_reference"):
         case "message":
             _add_message(conversation, string(item, "role"), blocks(item, "content"))
@@ -112,10 +116,12 @@ def _add(
         case "function_call_output" | "custom_tool_call_output":
             conversation.answer(string(item, "call_id"), [_part(part) for part in blocks(item, "output")])
         case "additional_tools":
+            conversation.stands_alone = False
             tools.extend(chain(*map(toolbox.functions, objects(item, "tools"))))
         case "item_reference":
             if not (id := string(item, "id")):
                 raise Malformed("has no `role`, `type` or `id`")
+            conversation.stands_alone = False
             references.add(conversation, id)
         case kind:
             raise Malformed(f"has the type {kind!r}, which a chat model cannot be given")

@@ -17,6 +17,13 @@ class Conversation:
         self._messages: list[Json] = []
         self._texts: dict[str, list[str]] = {}
         """The pieces of the last message's fields. Adding each to a string would take quadratic time."""
+        self.firsts: list[int] = []
+        """How many messages there were before each item of the history."""
+        self.stands_alone = True
+        """The items did nothing but make these messages, and nothing else bore on them."""
+
+    def next_item(self) -> None:
+        self.firsts.append(len(self._messages))
 
     @property
     def messages(self) -> list[Json]:

@@ -7,6 +7,7 @@ either way, so nothing here bears on which call is the parent.
 
 import json
 from functools import lru_cache
+from operator import methodcaller
 from typing import Any, NamedTuple
 
 import msgspec
@@ -24,6 +25,7 @@ from rollbook.wire.parsing.jsontext import dumps_for_tokenizer
 from rollbook.wire.parsing.scanning import Items, ListField
 
 _REMEMBERED_BYTES = 16 * limits.MIB
+_TRANSLATED_BYTES = 64 * limits.MIB
 _REMEMBERED_S = 180
 """A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
 _SLICE_BYTES = 128
@@ -91,22 +93,27 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
     """Like `read_body`, but `messages` may be `Scanned`, and `tools` may be `Raw`."""
     check_text(text)
     try:
-        start = _MESSAGES.start(text)
-        progress = _progress(memoryview(text)[start:], place, scanned=True)
-        known = progress.known
-        ids = _Unmarking(text, start, known)
-        new, end, values = ids.items(start + (known.size if known else 0))
-        values += known.values if known else 0
-        fields = _MESSAGES.others(text, start, end, _decode_fields)
+        messages = scan_messages(text, _MESSAGES.start(text), place)
+        fields = _MESSAGES.others(text, messages.start, messages.end, _decode_fields)
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
         tools = fields.pop("tools", None) if as_written else None
         in_tools = _values_in_tools(bytes(memoryview(tools))) if tools else 0
         body = {key: _decode(value) for key, value in fields.items()}
     except ValueError:
         return read_body(text)
-    check_shape(body, in_tools + 1 + values)
-    body["messages"] = Scanned(text, start, end, progress, new, values, ids.marks, ids.between)
+    check_shape(body, in_tools + 1 + messages.values)
+    body["messages"] = messages
     return body | {"tools": tools} if tools else body
+
+
+def scan_messages(text: bytes, start: int, place: "Place | None") -> Scanned:
+    """Of the list whose bracket is at `start`. Raises `ValueError` for what the scanner does not take."""
+    progress = _progress(memoryview(text)[start:], place, scanned=True)
+    known = progress.known
+    ids = _Unmarking(text, start, known)
+    new, end, values = ids.items(start + (known.size if known else 0))
+    values += known.values if known else 0
+    return Scanned(text, start, end, progress, new, values, ids.marks, ids.between)
 
 
 @lru_cache(maxsize=32)
@@ -137,6 +144,10 @@ class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
 
     def __init__(self) -> None:
         super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=_Bookmark.memory)
+        self.translations: TTLCache[tuple[str, str], Any] = TTLCache(
+            _TRANSLATED_BYTES, _REMEMBERED_S, getsizeof=methodcaller("memory")
+        )
+        """For `dialects.translated`."""
 
 
 class Place(NamedTuple):

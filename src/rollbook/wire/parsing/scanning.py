@@ -14,8 +14,7 @@ import msgspec
 from msgspec import Raw
 
 from rollbook.core import limits
-from rollbook.wire.parsing.bounds import check_shape, check_text
-from rollbook.wire.parsing.fields import Json, read_body
+from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import Text
 
 Places: TypeAlias = dict[str, "Places | Callable[[str, int, int], object]"]
@@ -48,19 +47,6 @@ class ListField:
         self._name = b'"%b"' % key.encode()
         self._opening = re.compile(self._name + rb"\s*:\s*(?=\[)")
 
-    def read_body(self, text: bytes) -> Json:
-        """Like `fields.read_body`, but this list may have `Text` in it."""
-        check_text(text)
-        try:
-            start = self.start(text)
-            items, end, values = self.items(text, start)
-            body = self.others(text, start, end, _decode)
-        except ValueError:
-            return read_body(text)
-        check_shape(body, 1 + values)
-        body[self.key] = items
-        return body
-
     def start(self, body: bytes) -> int:
         """Where its bracket is. That is a guess, which `others` proves."""
         first = body.find(self._name)  # `find` is quicker.
@@ -68,11 +54,13 @@ class ListField:
             raise ValueError
         return found.end()
 
-    def items(self, body: bytes, after: int, more: Places | None = None) -> Items:
+    def items(
+        self, body: bytes, after: int, more: Places | None = None, text: Callable[[bytes, bytes], Text] = Text
+    ) -> Items:
         """Those that follow the list's bracket, or one of its commas."""
         most = limits.NESTING - 1, limits.VALUES
         places = self._places | more if more else self._places
-        return Items(*native.items(body, after + 1, *most, places, _LONG_BYTES, Text, _decode))
+        return Items(*native.items(body, after + 1, *most, places, _LONG_BYTES, text, _decode))
 
     def others(self, body: bytes, start: int, end: int, decode: Callable[[bytes], Any]) -> Json:
         """The body's other fields, given where the list lies."""
