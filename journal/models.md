@@ -44,3 +44,20 @@ does not exit cleanly and so gives no `"latest"`. Without that, every truncated 
 **Making `"latest"` skip untrained calls.** With a user simulator the last reply is the simulator's, so it seemed helpful to ack the policy's last instead.
 The simulator's oracle refused it within 200 seeds, as an ack that nobody gave. It was right: an agent may give up on a reply, ask the judge and exit cleanly.
 The guide says to pass the id.
+
+**Looking a model's weights up at each use.** A call reads the version and the adapter's name several times, which cost every run 113 bytecodes a call.
+They are now looked up when the run's record changes.
+
+## What it costs
+
+| | |
+| --- | --- |
+| A chat call with one model and no `start`, by the ruler, summed over these changes | About 170 more bytecodes of 22,000 in the worker, and 50 of 26,000 in the keepers |
+| One `start`, and 4,000 at once from one client | 6 ms, and 8.2 s |
+| A rollout's 1,000th call with no budget, `max_calls` and `max_tokens` | 16.3, 15.9 and 17.9 ms |
+| A refusal at that length | 5.0 ms |
+
+The times are from one run of `benchmarks/settings.py`, on a machine with more work than cores, so the differences between budgets are within its noise.
+
+On vLLM 0.36 with two random adapters, a call that was queued in a pause got the adapter that was loaded in it, though the old one had been unloaded.
+In token-in mode, one sample spanned both adapters, and the turn after two other models' turns was rendered afresh. Adapters were not tried on SGLang.

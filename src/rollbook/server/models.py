@@ -49,19 +49,27 @@ async def open_models(config: Config, worker: Worker) -> AsyncIterator[Models]:
 
 def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     table, view = config.tables()[role.name], worker.process.view
+    now_set = weights_of(view.run, role)
+
+    def follow() -> None:
+        """Each call reads them several times, so they are looked up only when the record changes."""
+        nonlocal now_set
+        now_set = weights_of(view.run, role)
+        made.note_weights()
 
     def version() -> str | None:
-        return weights_of(view.run, role).version
+        return now_set.version
 
     if table.tokenizer:
         made: Upstreams = TokenIn(table.upstreams, table, version, partial(worker.ancestry, from_parent=True))
     else:
         made = Upstreams(table.upstreams, table, version)
-    made.role, made.served_as = role, lambda: weights_of(view.run, role).served_as
+    made.role, made.served_as = role, lambda: now_set.served_as
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
     made.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
+    view.listeners.append(follow)
     return made
 
 
@@ -70,7 +78,6 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
     process, tables = worker.process, config.tables()
     for model in models:
         name = model.role.name
-        process.view.listeners.append(model.note_weights)
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
         worker.lookouts[name] = Lookout(process, model.pool, tables[name].update_patience_s, model.role)
         worker.lookouts[name].start()
