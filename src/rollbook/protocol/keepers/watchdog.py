@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from itertools import takewhile
 from typing import Literal
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.run import Change, Run
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.warden import Warden
 from rollbook.protocol.messages import Alive, Ping, Relay
@@ -37,6 +39,8 @@ class Watchdog:
         self._watched: set[Incarnation] = set()
         self._warden = Warden(process)
         self._serial = 0
+        self._lost: dict[Incarnation, Callable[[Run], Change | None]] = {}
+        self._writing = asyncio.Lock()
         self._trouble = Trouble(logger, "Evicting a lost worker")
 
     def observe(self) -> None:
@@ -109,9 +113,21 @@ class Watchdog:
     async def _evict(self, target: Incarnation, how: str, *, known: bool) -> None:
         """One that this keeper has not `known` alive may have been lost with everybody, and is not blamed."""
         view, at, base_s = self._process.view, self._process.unix_time(), self._process.quarantine_s * known
-        if view.run.enrols(target) and not view.problem and not view.doubt:
-            with self._trouble.catching(ControlUnavailable):
-                await view.update(lambda run, _: quarantine.evict(run, target, how, at, base_s))
-                logger.warning("Worker %s %s, and no longer counts.", target.worker, how)
-                if case := view.run.keeps_out(target.worker):
-                    logger.warning("Worker %s is quarantined: %s.", target.worker, case.detail)
+        self._lost[target] = lambda run: quarantine.evict(run, target, how, at, base_s)
+        async with self._writing:
+            if view.run.enrols(target) and not view.problem and not view.doubt:
+                with self._trouble.catching(ControlUnavailable):
+                    await view.update(self._evict_all)
+            del self._lost[target]
+        if not view.run.enrols(target):
+            logger.warning("Worker %s %s, and no longer counts.", target.worker, how)
+            if case := view.run.keeps_out(target.worker):
+                logger.warning("Worker %s is quarantined: %s.", target.worker, case.detail)
+
+    def _evict_all(self, run: Run, _: object) -> Change | None:
+        """In one write, since a rack's workers go together and all contend for one record."""
+        changed, decided = None, None
+        for evict in self._lost.values():
+            if change := evict(changed or run):
+                changed, decided = change.run, decided or change.decided
+        return Change(changed, decided) if changed else None

@@ -1,0 +1,74 @@
+"""Naming racks as an operator does, and what the doctor, the status and the balancers' check then say."""
+
+import subprocess
+
+import pytest
+
+from rollbook import Rollbook
+from rollbook.config import Config, ConfigError, Host, load
+from rollbook.doctor import layout
+from tests.cluster.test_hosts import column, operate
+from tests.support.cluster import ROLLBOOK, running_cluster
+from tests.support.http import bearer, fetch
+from tests.support.waiting import until
+
+
+def init(directory, hosts):
+    command = [ROLLBOOK, "init", "--host", hosts, "--upstream", "http://gpu/v1"]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True)
+
+
+def test_init_writes_the_racks_and_etcd_is_founded_across_them(tmp_path):
+    init(tmp_path, "a0@a,a1@a,a2=192.0.2.1@a,b0=[2001:db8::1]:9000@b,b1@b,c0:8500@c")
+    config = load(path := tmp_path / "rollbook.toml")
+    assert "".join(config.racks().values()) == "aaabbc"
+    assert config.site("b0") == ("2001:db8::1", 9000)
+    assert sorted(config.racks()[host] for host in config.etcd_members()) == list("aabbc")
+    path.write_text(path.read_text().replace('rack = "c"', 'rack = "row 3"'))
+    with pytest.raises(ConfigError, match="A rack is named by"):
+        load(path)
+
+
+@pytest.mark.parametrize("hosts", ["a@", "a@r1=192.0.2.1", "a@r1:8400"])
+def test_a_misplaced_rack_is_named_and_writes_nothing(tmp_path, hosts):
+    assert "cannot be a rack's name" in init(tmp_path, hosts).stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("racks", "level", "words"),
+    [
+        ("--", "warn", "the loss of one stops"),
+        ("---", "ok", "any host."),
+        ("------", "warn", "no host names one"),
+        ("aabbc-", "warn", "h5 name"),
+        ("aaabbb", "warn", "only 2"),
+        ("aaabbcc", "ok", "any of its 3 racks"),
+        ("aaaabbbbccccd", "ok", "any of its 4 racks"),
+        ("aaaabbbbc", "warn", "rack c stores 3.0 times"),
+    ],
+)
+def test_the_doctor_says_what_a_layout_survives(racks, level, words):
+    hosts = [Host(f"h{n}", rack=rack.strip("-") or None) for n, rack in enumerate(racks)]
+    finding = layout.survives(Config("t" * 16, hosts, ["http://gpu/v1"]))
+    assert finding.level == level
+    assert words in finding.found
+
+
+def test_the_status_follows_the_racks_and_a_stalled_shard_leaves_a_worker_ready(tmp_path):
+    with running_cluster(tmp_path / "run", hosts=4, workers=1, options=["--racks", 2]) as cluster:
+        book = Rollbook.from_dir(cluster.dir)
+        until(lambda: "there are only 2" in " ".join(book.status().warnings()), "a warning")
+        assert "A rack is named by" in operate(cluster, "add", "h3", "--rack", "row 3", code=1)
+        hosts = operate(cluster, "add", "h3", "--rack", "r2")
+        assert column(hosts, "rack") == load(cluster.dir / "rollbook.toml").racks()
+        assert column(hosts, "copies") == {"h0": 4, "h1": 4, "h2": 8, "h3": 8}
+        until(lambda: str(book.status().layout) == "survives the loss of any rack", "the status")
+
+        for host in cluster.hosts[2:]:
+            host.kill()
+        worker = cluster.hosts[0].workers[0]
+        until(lambda: fetch("GET", f"{worker}/healthz").status == 503, "its copies to stall")
+        assert fetch("GET", f"{worker}/readyz").status == 200
+        status = fetch("GET", f"{worker}/v1/status", None, bearer(cluster.token)).json
+        assert status["layout"]["survives"] == "nothing"
