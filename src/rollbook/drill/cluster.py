@@ -96,9 +96,10 @@ class LocalCluster:
         settings, port = self._settings, self._port + STUB_OFFSET
         stub = f"--processes {settings.process_count} --seed {settings.stub_seed}"
         if not settings.profile.judged:
-            return [f"--tokenizer={settings.tokenizer}", f"--stub-args={stub}"]
+            engine = f"--tokenizer={settings.tokenizer}", f"--save-every={settings.save_every_s}"
+            return [*engine, f"--stub-args={stub}"]
         await self._spawn([sys.executable, "-m", "rollbook", "stub", f"--port={port}", *stub.split()])
-        servers = {"upstreams": [f"http://127.0.0.1:{port}/v1"]}
+        servers = {"upstreams": [f"http://127.0.0.1:{port}/v1"], "save_every_s": settings.save_every_s}
         tables = self.directory.with_name("models.toml")
         tables.write_bytes(
             msgspec.toml.encode({"models": {"stub": servers, JUDGE: servers | {"train": False}}})

@@ -12,6 +12,7 @@ _MOST_SAVES = 4
 async def generate(world: World, exchange: Exchange, drawing: Drawing, seconds: float) -> None:
     """It takes longer, so that faults and checkpoints meet it."""
     assert drawing.saves
+    exchange.went_on_from = ()
     if drawing.inherits:
         _go_on_from(world, exchange, await drawing.saves.take_up())
         drawing.inherits = not exchange.tokens

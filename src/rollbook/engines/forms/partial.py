@@ -133,6 +133,7 @@ class Partial:
             if begins < ends:
                 self._spans.append(Span(span.version, begins, ends, span.since))
         self.token_ids += piece.token_ids
+        self._fingerprint = piece.completion.get("system_fingerprint")
         self._logprobs += piece.logprobs
         self._list(loads(dumps(self.choice.get("logprobs") or {})))
         self._joint, self.text = len(self.text.rstrip(HALF_A_CHARACTER)), self.text + text
@@ -235,6 +236,8 @@ class Partial:
         choice = {key: value for key, value in self.choice.items() if key != "message"}
         choice |= {"text": self.text, "logprobs": self._listed}
         completion = first.completion | {"choices": [choice]}
+        if self._fingerprint:
+            completion["system_fingerprint"] = self._fingerprint
         if isinstance(usage := completion.get("usage"), dict):
             asked = usage.get("prompt_tokens") or first.prompt.count(b",")
             counts = {"prompt_tokens": asked, "completion_tokens": count, "total_tokens": asked + count}

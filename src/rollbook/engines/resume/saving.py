@@ -157,9 +157,11 @@ class Saver:
         if broke and abort.loses_tokens:
             self._savers.no_breaks_until = now() + _NO_BREAKS_S
         if not (reply and isinstance(abort, Interrupted)):
+            if broke:  # Its first token takes longer, and would never come between such breaks.
+                self._unsaved_s -= now() - self._sent_at
             return broke and not abort.loses_tokens
         self._had_break |= broke
-        self._unsaved_s += now() - self._sent_at
+        self._unsaved_s = max(0.0, self._unsaved_s) + now() - self._sent_at
         if broke or (self._drawing.saves and 0 < self._savers.every_s <= self._unsaved_s):
             self._unsaved_s, self._due = 0.0, len(reply.pieces)
             if self._wanted and (not self._writing or self._writing.done()):

@@ -13,14 +13,9 @@ def check_saving(evidence: Evidence, counts: Counter[str]) -> None:
     _check_unshared(evidence)
     history = evidence.history
     for exchange in (each for each in history.exchanges if each.sent_at >= history.founded_at):
-        for data in exchange.went_on_from:
+        for data in exchange.went_on_from or ():
             _check_right_to(evidence, exchange, data, counts)
-        if (
-            evidence.calm
-            and exchange.generated_at < NEVER
-            and exchange.generated
-            and not exchange.went_on_from
-        ):
+        if evidence.calm and exchange.generated_at < NEVER and exchange.went_on_from == ():
             _check_not_wasted(evidence, exchange)
 
 
