@@ -8,6 +8,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.config import Engine
+from rollbook.doctor.engine import tokens
 from rollbook.engines.upstream import Upstreams
 from rollbook.stub import LogNormal, Model, generate
 from rollbook.stub.answers import Engine as Stub
@@ -87,11 +88,25 @@ async def test_a_reply_that_might_have_to_start_again_is_left_alone(name, fields
     assert (made.restarts, saves.chunks, upstreams.outcomes) == (0, [], {"reply": 1})
 
 
+@pytest.mark.xfail(strict=True, reason="Only an abort shows its tokens, and may fall inside the grammar")
+async def test_every_long_reply_is_saved():
+    async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
+        await (saves := Saves()).during(hello(upstreams, 0.4, response_format={"type": "json_object"}))
+    assert saves.chunks
+
+
+async def refuse(request, handler):
+    return web.Response(status=401) if "abort" in request.path else await handler(request)
+
+
+async def test_the_doctor_says_if_sglang_wants_a_key_for_that():
+    with stub("sglang", refuse) as url:
+        assert "--admin-api-key" in (await tokens(f"{url}/v1", Engine(), None)).advice
+        assert (await tokens(f"{url}/v1", Engine(save_every_s=0), None)).level == "ok"
+
+
 @either_engine
 async def test_a_server_that_aborts_no_request_still_gives_its_reply(name, caplog):
-    async def refuse(request, handler):
-        return web.Response(status=401) if "abort" in request.path else await handler(request)
-
     async with asking(stub(name, refuse), save_every_s=0.1) as upstreams:
         made = await (saves := Saves()).during(hello(upstreams, 1))
     assert (made.restarts, saves.chunks) == (0, []) and "--enable-scale-out" in caplog.text

@@ -11,6 +11,7 @@ from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.resume import reply_parsers
 from rollbook.engines.servers.engine_http import Server, Unreached
+from rollbook.engines.servers.pool import Member
 from rollbook.engines.servers.questions import GREETING, ends_a_reply, generated
 from rollbook.engines.servers.setup import Setup
 from rollbook.engines.token_in import TokenIn
@@ -123,9 +124,22 @@ async def _takes_ids(url: str, settings: Engine, model: str, ids: list[int]) -> 
     return bool(made and rows.prompt_ids(made.prompt) == ids)
 
 
+async def _aborts_one(url: str, settings: Engine, made: Generation) -> bool:
+    """Only SGLang is asked. vLLM has that route if it has the ones that parse a continued reply."""
+    if "matched_stop" not in made.completion["choices"][0]:
+        return True
+    with closing(Member(url, settings)) as member:
+        return await member.stopper.interrupt(member.stopper.new_name(), b"", sglang=True) is not False
+
+
 async def _about_aborts(
     check: Check, url: str, settings: Engine, model: str, made: Generation, otherwise: Finding
 ) -> Finding:
+    if otherwise.level == "ok" and settings.save_every_s and not await _aborts_one(url, settings, made):
+        return check.warn(
+            f"{otherwise.found} But it aborts no single request, so long replies' tokens are not saved.",
+            "Start it with --admin-api-key, and put that key in ROLLBOOK_UPSTREAM_ADMIN_KEY.",
+        )
     if otherwise.level != "ok" or not made.is_vllms or not made.token_ids:
         return otherwise
     with closing(Server(url, settings.api_key)) as server, closing(Setup()) as setup:

@@ -55,7 +55,7 @@ def server(request):
 
 async def test_the_doctor_passes_it_but_for_a_flag_that_vllm_lacks(server):
     assert await objection([server.url], Engine()) is None
-    finding = await tokens(server.url, Engine(sampling=Sampling(max_tokens=8)), None)
+    finding = await tokens(server.url, Engine(sampling=Sampling(max_tokens=8), admin_api_key="trainer"), None)
     if server.name == "vllm":
         assert finding.level == "fail" and "--enable-prompt-token-ids" in finding.advice
     else:
