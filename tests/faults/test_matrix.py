@@ -26,6 +26,7 @@ CELLS = [
     ("kill-in-move", "etcd", ("open",)),
     ("name-racks", "etcd", ("open",)),
     ("verify", "sqlite", ()),
+    ("slow-host", "etcd", ("open",)),
     ("two-hosts-old-disk", "sqlite", ()),
 ]
 

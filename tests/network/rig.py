@@ -12,8 +12,8 @@ import shutil
 import signal
 import subprocess
 import tomllib
-from contextlib import ExitStack, closing, contextmanager
-from http.client import HTTPSConnection
+from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 from rollbook import tls
@@ -178,9 +178,12 @@ class Rig:
         self.wait_until_whole()
 
     def wait_until_whole(self):
-        """Every host is healthy and leads a shard."""
+        """Every host is healthy and leads a shard, and no earlier test's fault counts against it."""
 
         def whole():
+            for host in self.hosts:
+                with suppress(OSError, HTTPException):
+                    fetch("POST", f"{self.hosts[0].worker}/v1/hosts/{host.name}/release", None, self._key)
             if not all(health(host.worker) for host in self.hosts):
                 return False
             status = self.status(self.hosts[0])
