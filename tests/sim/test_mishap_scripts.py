@@ -341,10 +341,10 @@ _UNCONTAINED = Plant(Leader._attempt, "except mishaps.CONTAINED", "except ()")
 @script(_UNCONTAINED, "OverflowError")
 @script(Plant(janitor.Janitor._for_each, "except (Lost, Mishap)", "except ()"), "holds up")
 async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
-    def broken(rollout, dormant):
+    def broken(rollout, *more):
         if rollout.id == rollouts[0]:
             raise OverflowError
-        return grave_of(rollout, dormant)
+        return grave_of(rollout, *more)
 
     mishaps.CONTAINED, grave_of = (Exception,), graves.grave_of  # `play` puts it back.
     rollouts = [(await shelved(stage))[1].rollout for _ in range(6)]

@@ -473,8 +473,8 @@ class Book(Lookup):
             case facts.Obeyed():
                 rollout.note_obeyed(fact.request_id, self.summary.timeline)
             case facts.Deleted():
-                for call in branch.calls_in(fact.epoch):
-                    self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
+                if calls := branch.calls_in(fact.epoch):
+                    self.present.add(Stamp(fact.epoch), -Tally.of_all(calls, held=False))
                 branch.deleted_in = fact.epoch
             case facts.Rewound():
                 self._rewind(rollout, branch, fact)

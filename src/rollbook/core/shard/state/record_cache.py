@@ -8,6 +8,8 @@ from rollbook.core.shard.state.rollout import Rollout
 
 LONG_BYTES = 2**16
 """A shorter record takes about as long to decode as a command takes anyway."""
+HUGE_BYTES = 2**20
+"""A longer one is decoded in a thread."""
 MOST_BYTES = 2**25
 MOST_ENDINGS = 10_000
 IDLE_ROUNDS = 20
@@ -33,6 +35,8 @@ class Decoded:
         """The one that was used last comes last."""
         self._endings: dict[tuple[Stored, int], Ending] = {}
         """By record and timeline. They outlast the rollouts, so any number can turn their late calls away."""
+        self.ahead: dict[Stored, Rollout] = {}
+        """Records that a thread has just decoded, for the decision that wanted them."""
 
     def keep(self, card: Card, record: bytes, rollout: Rollout) -> None:
         if is_long(card.record):
@@ -60,6 +64,7 @@ class Decoded:
             del self._kept[next(iter(self._kept))]
 
     def age(self, rounds: int = 1) -> None:
+        self.ahead.clear()
         for kept in self._kept.values():
             kept.idle += rounds
         self._kept = {id: kept for id, kept in self._kept.items() if kept.idle < IDLE_ROUNDS}

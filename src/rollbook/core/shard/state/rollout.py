@@ -11,9 +11,9 @@ import zlib
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
-from typing import Literal
+from typing import Literal, cast
 
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core import facts, limits
@@ -504,7 +504,11 @@ class Rollout:
                 call.stored = call.stored._replace(entry=moves[call.stored.entry])
         for _, life in self.lives():
             life.tokens = [saved_tokens.relocated(each, moves) for each in life.tokens]
-        self.oldest = min((row.entry for row in self.rows()), default=None)
+        entries = chain(
+            (call.stored.entry for call in self.calls() if call.stored),
+            (each.entry for each in self._chunks()),
+        )
+        self.oldest = min(entries, default=None)
 
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
@@ -610,10 +614,33 @@ class Packed(Struct, array_like=True, gc=False):
 
 
 _decode = msgpack.Decoder(Packed).decode
+_decode_fields, _decode_call = msgpack.Decoder(list[Raw]).decode, msgpack.Decoder(Call).decode
 
 
 def record_of(rollout: Rollout) -> bytes:
     return msgpack.encode(rollout.packed())
+
+
+def record_in_steps(rollout: Rollout) -> bytes:
+    """For a thread, like `from_record_in_steps`."""
+    packed = rollout.packed()
+    for branch in packed.branches:
+        branch.calls = cast(list[Call], [Raw(msgpack.encode(call)) for call in branch.calls])
+    return msgpack.encode(packed)
+
+
+def from_record_in_steps(record: bytes) -> Rollout:
+    """For a thread. It is slower, but no step keeps Python's lock for long."""
+    fields = _decode_fields(record)
+    at, calls_at = Packed.__struct_fields__.index("branches"), _PackedBranch.__struct_fields__.index("calls")
+    branches, calls = [_decode_fields(each) for each in _decode_fields(fields[at])], []
+    for branch in branches:
+        calls.append([_decode_call(each) for each in _decode_fields(branch[calls_at])])
+        branch[calls_at] = Raw(msgpack.encode([]))
+    packed = _decode(msgpack.encode([*fields[:at], branches, *fields[at + 1 :]]))
+    for each, own in zip(packed.branches, calls, strict=True):
+        each.calls = own
+    return packed.unpacked()
 
 
 def from_record(record: bytes) -> Rollout:

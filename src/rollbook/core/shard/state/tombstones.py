@@ -54,16 +54,21 @@ def packed(echoes: set[bytes]) -> bytes:
     return b"".join(sorted(echoes))
 
 
-def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
+def echoes_left(rollout: Rollout, dormant: set[int]) -> bytes:
     """Nobody has had a reply from the `dormant` timelines."""
-    deletions, lives, echoes = [], [], echoes_in(rollout.echoes)
+    calls = (call for at, life in rollout.lives() if at not in dormant for call in life.calls.values())
+    return packed(echoes_in(rollout.echoes) | echoes_of(calls))
+
+
+def grave_of(rollout: Rollout, dormant: set[int], echoes: bytes | None = None) -> Grave:
+    """With its `echoes_left`, if those are at hand."""
+    deletions, lives, echoes = [], [], echoes_left(rollout, dormant) if echoes is None else echoes
     for timeline, branch in rollout.lives():
         if branch.ended and branch.deleted_in:
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
             if branch.life > 1:
                 lives.append((timeline, branch.life))
-        echoes |= echoes_of(() if timeline in dormant else branch.calls.values())
-    return Grave(rollout.id, tuple(deletions), packed(echoes), tuple(lives))
+    return Grave(rollout.id, tuple(deletions), echoes, tuple(lives))
 
 
 def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:

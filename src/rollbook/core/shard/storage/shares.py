@@ -5,11 +5,12 @@ restores from there, as `Lookup.derived` does with the branches themselves.
 """
 
 from collections import defaultdict
+from functools import partial
 
 from rollbook.core.call import DELIVERED, Call
 from rollbook.core.facts import Card, Past, Share
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.rollout import Rollout
+from rollbook.core.shard.state.rollout import Branch, Rollout
 from rollbook.core.tally import Tally
 
 
@@ -27,8 +28,18 @@ def pasts_of(book: Book, rollout: Rollout) -> tuple[Past, ...]:
 
 
 def _past(book: Book, rollout: Rollout, timeline: int, first: int) -> Past:
-    branch, tallies = rollout.branches[timeline], defaultdict[int, Tally](Tally)
-    for life, until in book.lives_in(rollout, timeline):
+    branch, lives = rollout.branches[timeline], book.lives_in(rollout, timeline)
+    calls = sum(len(life.calls) for life, _ in lives)
+    tallies = book.worked_out(
+        rollout.id, ("tallies", timeline, first), calls, partial(_tallies, lives, first)
+    )
+    ended = (branch.ended.epoch, branch.ended.ending) if branch.ended else None
+    return Past(timeline, first, tallies, ended, branch.deleted_in)
+
+
+def _tallies(lives: list[tuple[Branch, int | None]], first: int) -> tuple[tuple[int, Tally], ...]:
+    tallies = defaultdict[int, Tally](Tally)
+    for life, until in lives:
         kept, since, total = defaultdict[int, list[Call]](list), max(first, life.since), Tally()
         for call in life.calls.values():
             if call.state is DELIVERED:
@@ -38,8 +49,7 @@ def _past(book: Book, rollout: Rollout, timeline: int, first: int) -> Past:
             total += tally
         if until:
             tallies[max(first, until)] += -total
-    ended = (branch.ended.epoch, branch.ended.ending) if branch.ended else None
-    return Past(timeline, first, tuple(tallies.items()), ended, branch.deleted_in)
+    return tuple(tallies.items())
 
 
 def share_of(book: Book, card: Card) -> Share | None:

@@ -5,7 +5,9 @@ turn its late calls away. An id that never got a call or an ending leaves nothin
 while first, which makes a late repeat of its request harmless.
 """
 
+import dataclasses
 from collections.abc import Iterator
+from functools import partial
 from itertools import islice
 
 from msgspec import msgpack
@@ -16,10 +18,11 @@ from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
+from rollbook.core.shard.state import labour
 from rollbook.core.shard.state import tombstones as graves
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch, Rollout, record_of
+from rollbook.core.shard.state.rollout import Branch, Rollout, record_in_steps, record_of
 from rollbook.core.shard.state.summary import LOADING
 from rollbook.core.shard.storage import branch_pool as thinning
 from rollbook.core.shard.storage import shares, spent_tokens
@@ -78,6 +81,15 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
     book = decision.book
     unread = [card for card in map(book.card, ids) if card and moves is None and is_expunged(book, card)]
     book.require(ids := [id for id in ids if all(id != card.rollout for card in unread)])
+    for each in filter(None, map(book.find, ids)):
+        _rehearse(book, each, deleted=any(life.deleted_in for _, life in each.lives()))
+        if (
+            (each.id in book.rollouts) == (moves is None)
+            and _calls(each) >= labour.LONG_CALLS
+            and _is_plain(each)
+        ):
+            book.worked_out(each.id, "record", _calls(each), partial(_relocated_record, each, moves or {}))
+    book.labour.allow(None)  # Thinning and relocating change a rollout before any fact does.
     for card in unread:
         keep_unread(decision, card, card)
     busy = {call.rollout for call in book.unsettled.values()}
@@ -95,6 +107,30 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             if was and moves is not None and (firsts := spent_tokens.needless(book, rollout)):
                 rollout.forget_tokens(firsts)
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
+
+
+def _rehearse(book: Book, rollout: Rollout, *, deleted: bool) -> None:
+    """Ask for the long jobs that its next card or its grave will need, while they may be put off."""
+    if _calls(rollout) >= labour.LONG_CALLS:
+        shares.pasts_of(book, rollout)
+        if deleted:
+            _grave(book, rollout)
+
+
+def _is_plain(rollout: Rollout) -> bool:
+    """Shelving changes nothing in it but the places of its rows."""
+    (_, life), *others = rollout.lives()
+    return not (others or life.tokens or life.layout or rollout.pool)
+
+
+def _relocated_record(rollout: Rollout, moves: dict[int, int]) -> bytes:
+    branches = {timeline: labour.copy_of(branch) for timeline, branch in rollout.branches.items()}
+    (moved := dataclasses.replace(rollout, branches=branches)).relocate(moves)
+    return record_in_steps(moved)
+
+
+def _calls(rollout: Rollout) -> int:
+    return len(rollout.pool) + sum(len(life.calls) for _, life in rollout.lives())
 
 
 def is_expunged(book: Book, card: Card) -> bool:
@@ -139,7 +175,9 @@ def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None)
 
 
 def _grave(book: Book, rollout: Rollout) -> facts.Grave:
-    return graves.grave_of(rollout, {t for t in rollout.branches if book.summary.timelines[t].dormant})
+    dormant = {t for t in rollout.branches if book.summary.timelines[t].dormant}
+    what, job = ("echoes", *sorted(dormant)), partial(graves.echoes_left, rollout, dormant)
+    return graves.grave_of(rollout, dormant, book.worked_out(rollout.id, what, _calls(rollout), job))
 
 
 def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
@@ -164,7 +202,11 @@ def strike(decision: Entry, id: str, epoch: int) -> None:
     book = decision.book
     was, rollout, branch = book.card(id), book.find(id), book.branch(id)
     assert was and rollout
-    decision.add(facts.Struck(was.number, epoch, Tally.of_all(branch.calls_in(epoch), held=False)))
+    _rehearse(book, rollout, deleted=True)
+    tally = book.worked_out(
+        id, ("tally", epoch), len(branch.calls), lambda: Tally.of_all(branch.calls_in(epoch), held=False)
+    )
+    decision.add(facts.Struck(was.number, epoch, tally))
     branch.deleted_in, rollout.changed_in = epoch, max(rollout.changed_in, epoch)
     deletions = (*was.deletions, (book.summary.timeline, epoch))
     struck = replace(was, changed_in=rollout.changed_in, deletions=deletions)
@@ -174,6 +216,7 @@ def strike(decision: Entry, id: str, epoch: int) -> None:
 def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[str, bytes]) -> None:
     """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
     shard, cards = decision.book.summary, list[Card]()
+    decision.book.labour.allow(None)  # Their records name this entry's position.
     for at, saved in enumerate(ended):
         branch = Branch(
             ended=saved.ended,
@@ -221,14 +264,16 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
     pasts = shares.pasts_of(book, rollout)
     if unchanged:
         return replace(unchanged, timeline=shard.timeline, pin=pin, pasts=pasts)
-    record = decision.attach(record_of(rollout))
+    record = decision.attach(
+        book.worked_out(rollout.id, "record", _calls(rollout), partial(record_of, rollout))
+    )
     return Card(
         rollout.id,
         rollout.number,
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
         size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id) + 2 * len(msgpack.encode(pasts)),
-        calls=len(rollout.pool) + sum(len(life.calls) for _, life in rollout.lives()),
+        calls=_calls(rollout),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
