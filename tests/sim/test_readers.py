@@ -2,6 +2,11 @@
 
 from collections import Counter
 
+import pytest
+
+from rollbook.core.worker.cursors import NewRanks
+from rollbook.protocol.control import feed
+from rollbook.sim.plants import Plant, planted
 from rollbook.sim.run import simulate
 
 HABITS = ("follows", "archives", "restore", "relapses", "deletes", "without")
@@ -17,3 +22,16 @@ def test_each_ending_goes_to_exactly_one_rank():
     counts = sum((each.counts for each in outcomes), Counter())
     reached = "left_a_backlog", "went_on_after_a_restore", "went_on_after_a_load", "went_past_a_shard"
     assert [name for name in reached if not counts[f"readers.{name}"]] == []
+
+
+PLANTS = {
+    "no backlog": Plant(NewRanks._reached, "share.unread[: share.backlog]", "[]"),
+    "former places are ignored": Plant(feed.repartition, "ending.former.place)", "ending.place)"),
+}
+
+
+@pytest.mark.parametrize("name", PLANTS)
+def test_a_planted_bug_is_caught(name):
+    with planted(PLANTS[name]):
+        failure = next(filter(None, (story(seed).failure for seed in range(1, 300))))
+    assert failure.check == "endings", failure
