@@ -1,7 +1,9 @@
 """Reading what a trainer learns from: the calls that make rollouts' samples."""
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator, Sequence
+from functools import cache
 from itertools import groupby
 
 from rollbook.core import commands
@@ -14,7 +16,10 @@ from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.records import all_seen, require_sealed
 from rollbook.protocol.control.shards import Shards
-from rollbook.protocol.waiting import every, now
+from rollbook.protocol.waiting import ahead, every, now
+
+AHEAD_BYTES = 2**23
+"""Of the rows that are asked for before they are needed."""
 
 
 class Harvest:
@@ -30,10 +35,10 @@ class Harvest:
         return self._shards.timeline
 
     async def outlines_of(self, rollouts: Sequence[str]) -> AsyncIterator[list[Outline]]:
-        """In the order given, with a page for each stretch that one shard holds."""
+        """One page, in the order given."""
         stretches = groupby(rollouts, self._shards.shard_of)
-        for page in await every(self._settled(shard, list(names)) for shard, names in stretches):
-            yield page
+        pages = await every(self._settled(shard, list(names)) for shard, names in stretches)
+        yield [outline for page in pages for outline in page]
 
     async def _settled(self, shard: int, rollouts: list[str]) -> list[Outline]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
@@ -71,14 +76,37 @@ class Harvest:
                 require_sealed(checkpoint, shard, seen)
 
     async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
-        """The stored rows of these (rollout, call) pairs of one shard, in order."""
-        for batch in batches(list(wanted), lambda pair: pair[1].size, PAGE_BYTES, PAGE_CALLS):
-            shard = self._shards.shard_of(batch[0][0])
-            query = commands.ReadCalls(scope, [(rollout, step.id) for rollout, step in batch])
-            page = await self._shards.ask(shard, query, self._shards.timeline_for(scope))
-            assert isinstance(page, commands.CallPage)
-            if len(page.items) < len(batch):
-                raise ApiError(500, "calls_lost", f"Shard {shard} has lost calls that it had listed.")
-            for row in page.items:
-                assert row.data
-                yield row.data
+        """The stored rows of these (rollout, call) pairs, in order.
+
+        Rollouts that end together are mostly on different shards, and on busy hosts a round trip takes longer
+        than building a sample. So it asks ahead, though never for two pages of one shard.
+        """
+        shard_of = cache(self._shards.shard_of)
+        left = deque(
+            (shard, batch, sum(step.size for _, step in batch))
+            for shard, own in groupby(wanted, lambda pair: shard_of(pair[0]))
+            for batch in batches(list(own), lambda pair: pair[1].size, PAGE_BYTES, PAGE_CALLS)
+        )
+        asked: dict[int, tuple[asyncio.Task[list[bytes]], int]] = {}
+        try:
+            while left or asked:
+                while (
+                    left and left[0][0] not in asked and sum(size for _, size in asked.values()) < AHEAD_BYTES
+                ):
+                    shard, batch, size = left.popleft()
+                    asked[shard] = ahead(self._page(shard, scope, batch)), size
+                page = await asked[first := next(iter(asked))][0]
+                del asked[first]
+                for row in page:
+                    yield row
+        finally:
+            for task, _ in asked.values():
+                task.cancel()
+
+    async def _page(self, shard: int, scope: Scope | None, wanted: list[tuple[str, Step]]) -> list[bytes]:
+        query = commands.ReadCalls(scope, [(rollout, step.id) for rollout, step in wanted])
+        page = await self._shards.ask(shard, query, self._shards.timeline_for(scope))
+        assert isinstance(page, commands.CallPage)
+        if len(rows := [row.data for row in page.items if row.data]) < len(wanted):
+            raise ApiError(500, "calls_lost", f"Shard {shard} has lost calls that it had listed.")
+        return rows
