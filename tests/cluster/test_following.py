@@ -1,7 +1,9 @@
 """The Python client's samples, and following rollouts as they end."""
 
 import asyncio
+import gc
 import json
+import weakref
 from itertools import islice
 from urllib.request import Request, urlopen
 
@@ -194,3 +196,15 @@ def test_rollouts_too_long_for_one_answer_are_followed_in_several(scene):
         (each.rollout, *(s.rollout for s in each.samples)) for each in book.follow(cursor, wait=False)
     ]
     assert sorted(followed) == sorted((name, name) for name in names)
+
+
+async def test_samples_are_freed_with_no_help_from_the_cycle_collector(scene):
+    await asyncio.to_thread(finished, scene, 3)
+    feed = AsyncRollbook.from_dir(scene.cluster.dir).follow(wait=False)
+    gc.disable()
+    try:
+        arrays = [weakref.ref(each.token_ids) async for ended in feed for each in ended.samples]
+        await asyncio.sleep(0.01)
+        assert arrays and not any(array() is not None for array in arrays)
+    finally:
+        gc.enable()
