@@ -190,7 +190,7 @@ async def main(options: argparse.Namespace, directory: Path) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--times", type=float, default=2.5, help="The overload, as a multiple of capacity.")
+    parser.add_argument("--times", type=float, default=3, help="The overload, as a multiple of capacity.")
     parser.add_argument("--seconds", type=float, default=60, help="How long it lasts.")
     parser.add_argument("--after", type=float, default=20, help="How long the easy load lasts.")
     parser.add_argument("--burst", type=float, default=10, help="The seconds of work that come within two.")

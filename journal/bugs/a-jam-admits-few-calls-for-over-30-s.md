@@ -7,7 +7,9 @@ The others served 97 to 148. Nearly all the rest got their 503 before generating
 
 **Cause.** Calls are admitted for several seconds before any row shows the jam, and their backlog takes about 30 s to store.
 
-**Still open.** Shrinking the quota by 0.75 for each row, and not by 0.5, left two of the twelve seeds short. [A floor for the quota](../flow-control.md) did not help either.
+**Fixed** by [admitting calls at the leader](../admission.md), which ends the first backlog within 20 s. The rest of this entry is about the quota that it replaced.
+
+Shrinking the quota by 0.75 for each row, and not by 0.5, left two of the twelve seeds short. [A floor for the quota](../flow-control.md) did not help either.
 
 In 16 further seeds the shard delivered 50 to 63 replies in every 5 s, so it never idled, and admitted almost none from 20 to 30 s. Admitting more then means refusing sooner at first,
 when a jam still looks like a burst, which must get no 503.
@@ -25,4 +27,4 @@ when a jam still looks like a burst, which must get no 503.
 The shard delivered as many replies under each. The quota swings about the shard's pace, so a rule that ends the first backlog sooner moves the dip.
 The present rule also gave a 503 to 1.6 calls a run that had reached the model. The last rule nearly ended that, but would refuse more of a large burst.
 
-**Test.** `tests/sim/test_overload.py`, `test_a_standing_jam_admits_calls_at_its_pace_again_after_20_s`. `test_a_standing_jam` measures from 40 s.
+**Test.** `tests/sim/test_overload.py`, `test_a_standing_jam`, which measures from 20 s.

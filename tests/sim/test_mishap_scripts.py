@@ -390,8 +390,9 @@ async def an_entry_that_cannot_be_folded_stops_only_its_shard(stage):
 
     mishaps.CONTAINED, apply = (Exception,), Log._apply  # `play` puts it back.
     await some_calls(stage, 2)
-    await ask(stage, commands.Declare(POISON, 1, ending="finished"))
-    await asyncio.sleep(0.3)
+    with patch.object(janitor, "SEGMENT_BYTES", 2**30):  # A restart folds nothing from before a snapshot.
+        await ask(stage, commands.Declare(POISON, 1, ending="finished"))
+        await asyncio.sleep(0.3)
     late = stage.cluster.store.placements[0].voters[-1]
     with patch.object(Log, "_apply", broken):
         stage.faults.power_cut("")
