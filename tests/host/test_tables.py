@@ -37,6 +37,11 @@ def test_unclear_tables_are_refused(tmp_path, text, complaint):
         load(written(tmp_path, HEAD + text))
 
 
+def test_a_clusters_file_is_no_file_of_tables(tmp_path):
+    with pytest.raises(ConfigError, match="takes only"):
+        load_models(written(tmp_path, HEAD + JUDGE))
+
+
 def test_a_table_has_its_own_secrets_and_tokenizer(tmp_path):
     (tmp_path / "words").mkdir()
     config = load(written(tmp_path, HEAD + JUDGE + 'api_key = "the-judges-own-key"\ntokenizer = "words"'))

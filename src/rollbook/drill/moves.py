@@ -52,6 +52,7 @@ async def move(trainer: Trainer) -> None:
     await book.load(last.name, _archive(trainer))
     restore = Restore(last.name, await book.restore(last.name), began, time.time(), new_cluster=True)
     trainer.say(f"Loaded and restored {last.name} in {restore.ended - began:.2f} s")
+    await trainer.fleet.move_to((await book.status()).cluster)
     await trainer.follow(restore)
     await trainer.fleet.start()
     for pause in earlier:  # While it serves. The drill reads every checkpoint again at its end.

@@ -39,6 +39,9 @@ class Fleet:
     async def freeze(self, share: float) -> None:
         await self._order("freeze", share=share)
 
+    async def move_to(self, cluster: str) -> None:
+        await self._order("move_to", cluster=cluster)
+
     async def thaw(self) -> None:
         await self._order("thaw")
 
