@@ -4,6 +4,7 @@ import asyncio
 
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
+from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem, serving_problem
 from rollbook.protocol.keepers import membership
 from rollbook.protocol.keepers.watchdog import Watchdog
@@ -151,6 +152,20 @@ async def a_large_racks_workers_are_all_fenced_together(stage):
     destroy(stage, *stage.cluster.rack_with("h0"))
     await within(stage, 6, lambda: len(stage.cluster.store.run.roster) == 2, "A dead worker still counts.")
     await served(stage, 1)
+
+
+def test_a_worker_that_changes_watchers_and_back_is_watched_once():
+    async def story(stage):
+        view = stage.program("h0/w0").process.view
+        for host, rack in (("h1", "a"), ("h2", "a"), ("h1", ""), ("h2", "")) * 3:
+            await stage.start("h0/w0", hosts.add(view, host, None, 1, rack=rack))
+        stage.faults.crash(*stage.workers[1:])
+        await within(
+            stage, 3, lambda: len(stage.cluster.store.run.roster) == 1, "A dead worker still counts."
+        )
+
+    for seed in SEEDS[:3]:
+        assert perform(story, seed, hosts=6, **PATIENT) is None, f"seed {seed}"
 
 
 def test_a_dead_shard_stops_only_its_own_rollouts():

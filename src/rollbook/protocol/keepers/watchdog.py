@@ -38,6 +38,8 @@ class Watchdog:
         self._process = process
         self._watched: set[Incarnation] = set()
         self._warden = Warden(process)
+        self._watching: set[Incarnation] = set()
+        """Those that have a task. It may outlast a short absence from `_watched`."""
         self._serial = 0
         self._lost: dict[Incarnation, Callable[[Run], Change | None]] = {}
         self._writing = asyncio.Lock()
@@ -50,11 +52,11 @@ class Watchdog:
         self._serial = run.serial
         self._warden.observe()
         hosts = [self._process.host, *self._neighbours()]
-        before = self._watched
         due = [Incarnation(*entry) for entry in run.roster.items() if host_of(entry[0]) in hosts]
         self._watched = set(due)
         for incarnation in due:
-            if incarnation not in before:
+            if incarnation not in self._watching:
+                self._watching.add(incarnation)
                 self._process.crew.spawn(self._watch(incarnation))
 
     def _neighbours(self) -> list[str]:
@@ -90,6 +92,7 @@ class Watchdog:
             own = host_of(target.worker) == self._process.host
             period_s = timing.PING * (1 if own else max(1, len(self._watched) / _AT_FULL_RATE))
             await asyncio.sleep(timing.PING if misses else until_tick(period_s))
+        self._watching.remove(target)
 
     async def _ping(self, target: Incarnation) -> _Sign:
         try:
