@@ -47,4 +47,9 @@ A rank had at most 68 MB.
 A worker waits up to 3 s for a silent client's last reply before it gives the samples, which may explain the worst lags. The rank's later endings wait behind that one. The shard could hold such an ending back
 instead, but it has no clock to limit that by, so this was not built.
 
+## Polling
+
+Eight waiting ranks on an idle cluster of 48 shards cost the workers 0.26 of a core and the keepers 0.23, or about 65 µs each for a question. With about 60 endings a second, it was 0.52 and 0.63, samples included.
+At 128 shards that would be a sixth of a core on the one worker that a rank asks, so a follower's eight workers now take turns. That moves the cost, and was not measured again.
+
 Eight ranks have not been run against 100,000 rollouts here. That needs the 32 hosts.
