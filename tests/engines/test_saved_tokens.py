@@ -125,6 +125,17 @@ async def test_a_request_keeps_its_place_in_a_full_servers_queue():
     assert {early for path, early in paths if "abort" in path} == {False}
 
 
+@pytest.mark.xfail(strict=True, reason="A break would send it to the back of the queue")
+async def test_a_reply_is_saved_on_time_while_others_queue():
+    async def queue(request, handler):
+        await asyncio.sleep(2.1 * (b"rollbook-saving" in await request.read()))
+        return await handler(request)
+
+    async with asking(stub("vllm", queue), save_every_s=0.1) as upstreams:
+        await (saves := Saves()).during(hello(upstreams, 2.6))
+    assert saves.chunks
+
+
 async def test_tokens_of_other_settings_are_not_gone_on_from():
     async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
         await (first := Saves(lost_after=1)).during(hello(upstreams, 0.5))

@@ -50,10 +50,10 @@ ROLLOUT_OPEN_CALLS = 512
 ROLLOUT_CALLS = 50_000
 ROLLOUT_SMALL_BYTES = 32 * MIB
 """One that has stored more may go on only while the disks have as much again to spare."""
-SAVED_TOKEN_BYTES = 48 * MIB
+SAVED_TOKEN_BYTES = 16 * MIB
 """Of its unfinished generations. Past that they go on, and save no more."""
 SAVED_EXPERT_BYTES = 4 * MIB
-"""Of the routed experts in one save."""
+"""Of the routed experts that one reply saves."""
 ANCESTRY_BYTES = 2 * BODY_BYTES
 """Of the stored rows that a `previous_response_id` stands for."""
 

@@ -35,6 +35,10 @@ from rollbook.wire.parsing.jsontext import loads
 _PROBE = {"max_tokens": 1, "user": "rollbook-saving", **ASK_FOR}
 _PARSING = ("model", "chat_template_kwargs", "reasoning_effort", "separate_reasoning")
 _ASK_AGAIN_S = 0.5
+_QUEUED_S = 2.0
+"""A server that takes longer over one token has a queue, which a break would send the reply back into."""
+_WORK_PER_WAIT = 10
+"""There a request gets its break only once it has lasted so many times as long as that wait."""
 _NO_BREAKS_S = 600.0
 """After a reply could not go on from a break, a worker makes none for so long. Each might cost a reply."""
 
@@ -65,7 +69,7 @@ class Saver:
     _known_safe: bool | None = None
     _breaking: asyncio.Task[None] | None = None
     _writing: asyncio.Task[None] | None = None
-    _wanted = _with_experts = True
+    _wanted = True
     _draw = _chunks = _pieces = 0
     """Which generation the ledger has, in how many chunks, and how many pieces those hold."""
     _due = 0
@@ -114,8 +118,11 @@ class Saver:
         request: Json = loads(self._body)
         while self._known_safe is not False:
             with suppress(Setback, Unreached):
+                asked_at = now()
                 if token := await self._one_token(server, request):
-                    break
+                    waited_s = now() - asked_at
+                    if waited_s <= max(_QUEUED_S, (now() - self._sent_at) / _WORK_PER_WAIT):
+                        break
             await asyncio.sleep(_ASK_AGAIN_S)
         else:
             return
@@ -174,7 +181,7 @@ class Saver:
             self._savers.no_breaks_until = now() + _NO_BREAKS_S
         self.close()
         self._unsaved_s, self._chunks, self._pieces = 0.0, 0, 0
-        self._had_break, self._wanted, self._with_experts = False, True, True
+        self._had_break, self._wanted = False, True
 
     def close(self) -> None:
         if self._writing:
@@ -198,10 +205,9 @@ class Saver:
             self._chunks, self._pieces = self._chunks + 1, due
 
     def _to_keep(self, pieces: list[Piece], due: int) -> list[Piece]:
-        """Once some routed experts are too many to keep, an engine has to work out all from there on."""
-        new = pieces[self._pieces : due]
-        size = sum(len(each.made.experts.data) for each in new if each.made.experts)
-        self._with_experts &= size <= limits.SAVED_EXPERT_BYTES
-        kept = [each._replace(made=each.made._replace(experts=None)) for each in new]
-        kept = new if self._with_experts else kept
+        """Once its routed experts are too many to keep, an engine has to work out all from there on."""
+        kept = pieces[self._pieces : due]
+        size = sum(len(each.made.experts.data) for each in pieces[:due] if each.made.experts)
+        if size > limits.SAVED_EXPERT_BYTES:
+            kept = [each._replace(made=each.made._replace(experts=None)) for each in kept]
         return kept if self._chat else [each._replace(made=each.made._replace(prompt=b"")) for each in kept]
