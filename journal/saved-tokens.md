@@ -1,0 +1,59 @@
+# Generations that survive
+
+A reply that thinks for ten minutes crosses every checkpoint, and was drawn again after any restore, rewind, lost host or timeout. That wastes the engines, and keeps the replies
+that are short enough to fit between two such events. The aims were to lose at most `save_every_s` of work, to keep mean length within 2%, and to cost short calls at most 3%.
+
+From `benchmarks/lost_generations.py`: 2,000 calls on the stub, with a restore or a killed worker every 6 s and a median reply of 2 s, on a busy machine.
+
+| Saving | Mean length | Engine time wasted | Replies longer than 6 s, drawn and delivered |
+| --- | --- | --- | --- |
+| Off | -39.8% | 34.0% | 259, 53 |
+| Every 0.5 s, as vLLM, two runs | -0.5%, -0.5% | 5.8%, 6.4% | 264, 261 and 270, 262 |
+| Every 0.5 s, as SGLang, two runs | -1.7%, -0.9% | 5.2%, 5.8% | 270, 267 and 265, 267 |
+
+A reply that is lost before its first save gets a fresh draw, so one run's mean has noise of roughly 1.5%.
+
+By the ruler, a short call went from 11,968,458 instructions to 12,003,227 in chat mode, and from 17,961,764 to 18,016,847 in token-in mode: 0.3% more. It pays for two small
+objects, an entry in a shared timer and a `request_id`. A reply of 30,000 tokens after a prompt of 60,000, saved eleven times or so, cost its worker 0.15 s more and its log 0.95 MB more.
+
+## Getting the tokens
+
+The first plan was to stream coarse chunks. These are the options, judged from the engines' source and from measurements of their streams. Only the last was built.
+
+| Option | Short calls | Long ones |
+| --- | --- | --- |
+| Stream every call | SGLang's chat endpoint streams no ids. So each call would need a rendering, a generate request and two parsers' routes, and vLLM's would get its streaming tool parsers in place of the whole-text ones | Nothing is interrupted. Weight ranges and experts come only at the end, so a lost stream has none |
+| Cap each request at some number of tokens | Every request changes, and a cap that the context lacks room for is refused | The time between saves is a guess |
+| Abort the request by name at `save_every_s`, and go on | Unchanged | Each save is a new request. Ranges and experts come with the answer |
+
+With the abort, a save is the case that [a weight update](after-an-abort.md) already is, and every rule about stop strings, split characters, limits and parsers is used as it stands.
+The ledger keeps the pieces as the engine gave them, and a later call feeds them to the same `Continuation`.
+
+The abort is the worker's own doing, so it must never cost a reply. One that fell inside a grammar would start the reply again, and so add the very bias that this removes.
+So the worker first runs the continuation's checks on a one-token answer, and leaves alone any reply that could not go on from every token. Those are not saved at all.
+
+On vLLM 0.36 and SGLang 1.0.1, greedy stories and tool calls had the same tokens when each worker was lost at its first save, in both modes. So did a reply through a real cluster's restore,
+and replies whose abort was timed to fall in a `keep`, `in_place` or `retract` pause.
+
+## A full server
+
+This is where the design misses its aim. The one-token request was meant only to keep a queued request from being aborted, since it comes back once the earlier one has begun.
+The guess was that saves would then be on time. On vLLM with four slots and eight replies of about 3.5 s, saving every 0.9 s saved nothing in three runs: the token waited for a slot as long as the replies did.
+
+Aborting on time regardless would be worse. The reply would go to the back of the queue, and a server that is short of cache gives its blocks to the next request, so each save could mean reading the whole prompt again.
+That was reasoned and not measured. So a save is put off while one token takes over 2 s, until the request has lasted ten times that wait.
+
+What is left to try is one abort and then a stream, where a route streams ids. That would keep the aim on a full server after the first save, except for chat mode on SGLang.
+
+## Who has them
+
+Tokens are safe to reuse only if they end in one reply. A shard keeps each generation as a list of chunks with one writer, and the rest follows from facts that it already had.
+
+- An equal request takes them in the entry that logs its arrival, once the writer has no claim and is no orphan.
+- An orphan's worker goes on saving. Its tokens belong to the last call that adopted it, so an adoption needs no fact of its own. If the adoption is lost, the adopter becomes the writer as it reads them.
+- A checkpoint has the chunks that are dated by its epoch, unless any of those calls is a row of it or is unconfirmed there. The epoch in which they were spent would not do: a held reply is stored after the close, and is still owed.
+- Chunks lie in the log as rows do, so compaction moves them, and they are freed once no seal needs them. An archive has them in its index, since they differ in every checkpoint and packs would share nothing.
+- A chunk that is saved in a roll has the roll's label, so a restore takes back the names of weights that it lacks, as it does for rows.
+
+In 400 simulated stories with long generations, 22,348 chunks were saved, and calls went on from 418 in the same life and 476 from a checkpoint, 24 of those through an archive. The oracle found no fault of these rules.
+It catches four planted ones.
