@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from rollbook.core import backlog
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol.keepers.feed import Feed
+from rollbook.protocol.messages import Feel
 from rollbook.protocol.workers.throttle import Throttle
 from rollbook.sim import disk
 from rollbook.sim.connection import Connection
@@ -49,6 +50,12 @@ def narrow(stage, bytes_per_s=NARROW):
 def places(stage):
     store = stage.cluster.store
     return [(each.term, each.leader) for each in store.placements.values()], store.run.roster
+
+
+async def shedding(stage):
+    return [
+        (await stage.start(worker, stage.program(worker).handle(Feel()))).shedding for worker in stage.workers
+    ]
 
 
 class Load:
@@ -93,11 +100,13 @@ async def three_times_capacity(starve, crowd, stage):
     prepared = await stage.prepare(stage.workers[0], "c")
     assert (await stage.requests.commit("c", prepared.epoch)).state == "committed"
     await offering
+    assert all(await shedding(stage)), "A full link could be taken for a slow host."
 
     eased = world.now
     await load.offer(0.4 * capacity, 10)
     await load.finish()
     assert places(stage) == before, "A leader was deposed."
+    assert not any(await shedding(stage))
     refused = [(end - start, exchange) for start, end, exchange in load.ended if exchange.error]
     assert {exchange.error for _, exchange in refused} == {"ledger_busy"}
     assert all(exchange.admitted_at == NEVER for _, exchange in refused), "A reply was wasted."

@@ -64,7 +64,9 @@ class Findings:
 
     def is_slow(self, worker: str) -> bool:
         chart = self.charts[worker]
-        return bool(chart.efforts) and self.is_late(worker) and chart.shares()[0] < _WORKING
+        if not chart.efforts or chart.efforts[-1].shedding:
+            return False
+        return self.is_late(worker) and chart.shares()[0] < _WORKING
 
     def is_steady(self, worker: str) -> bool:
         return self.charts[worker].answered_all and not self.is_late(worker)

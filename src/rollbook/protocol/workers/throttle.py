@@ -7,6 +7,7 @@ little more than it admits, and tells it how many it kept back.
 import math
 
 from rollbook.core import commands
+from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
 
 _FALL, _RISE = 0.85, 1.03
@@ -23,6 +24,10 @@ class Throttle:
         self.kept_back = 0
         """The new calls that the shard has yet to hear of."""
         self._share, self._due, self._refused_at = 1.0, 0.0, -math.inf
+
+    @property
+    def lately(self) -> bool:
+        return now() < self._refused_at + timing.LATELY
 
     def refused(self, refusal: commands.Refused) -> None:
         self.refusal, self._refused_at = refusal, now()
