@@ -1,0 +1,69 @@
+# Refusing an overload at the door
+
+Three hosts with links of 12 Mbit/s stored 20 calls of 40 KB a second. Offered 75, they served 0.9, changed leaders 71 times in a minute, and refused the checkpoint.
+Workers short of CPU gave each 503 after 20 s. And [a shard's jam](bugs/a-jam-admits-few-calls-for-over-30-s.md) outlasted its cause by 30 s.
+
+**The figures are single runs on five cores of a virtual machine at a load of about 40,** often two at once. Each host had a network namespace, with a token bucket on its link. Calls came at a fixed rate, and were not retried.
+
+## Causes
+
+- A heartbeat was an append, and waited behind one of up to 2 MiB. That took seconds, so followers took over.
+- A row with no answer in 2 s was sent again, through a third host. And each shard took 1 MiB uninvited, which on that link is 5 s.
+- A worker's queue counted as standing only with 1,000 requests. One that serves 23 a second never has so many, since they give up after 20 s.
+- Each worker judged a shard by its own few calls, after they had generated. Refusals took 12 s, and rows were thrown away after 22 s.
+
+## What each step gained
+
+On those links, at 75 calls a second. Each row adds to the one before.
+
+| | Served/s | Changes of leader | Refused in: p50, max | Checkpoint | Afterwards |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.9 | 71 | | Refused | |
+| Heartbeats apart. Appends, timeouts and unasked credit follow the link | 26.9 | 0 | 2.7, 14.4 s | 10.7 s | Calls still took 15 s |
+| The leader admits calls | 25.1, 25.6 | 0 | 0.2, 2.3 s | 15 s | Normal within 5 s |
+| Workers refuse for it | 26.0, 25.2, 24.5 | 0 | 0.0, and 1.4, 1.6, 0.9 s | 3.2 to 3.9 s | The same |
+
+The last row's refusals leave out the first 15 s or so. In them one refusal took 2.6 s.
+
+| Other shortage | Capacity | Offered | Served/s | Refused in, at most | Normal after |
+| --- | --- | --- | --- | --- | --- |
+| Workers that run for 6% of the time | About 66 | 210 | 60 to 67 | 1.7 s | About 5 s |
+| Keepers likewise, with the leader refusing | About 145 | 400 | 67 | 15 s | Over 8 s |
+| The same, with workers refusing for it | | 400 | 159 | 1.3 s | 3 s |
+| 100 Mbit/s and rows of 2.5 MB, all on one connection | About 3.5 | 10 | 2.8, and a checkpoint in 44 s | 47 s | Over 10 s |
+| The same, with those rows apart and longer timeouts | | 10 | 3.4, and one in 15 s | 0.1 s, but 28 s for four calls | 3 s |
+
+## One rule
+
+`core/backlog.py` serves a worker's queue and a shard's open calls. A burst and an overload begin alike, so the first 12 s of work are always admitted, and are served.
+Everything after that is admitted or refused as it comes. So an overload of under about 20 s still leaves a queue that outlasts it by more than 5 s.
+
+Only first tries count as growth. A fleet that starts slowly enough can be taken for an overload, but its first tries then slow down, which ends the refusals. `Retry-After` is the time that the queue needs, so two retries outlast that.
+
+A row comes a whole generation after its call was admitted. So the leader limits the open calls to what it stores in a generation's time and one second more. Workers tell it that time, with the rows that had to wait.
+This replaced the workers' quotas, a state of every call, and five timeouts.
+
+## What failed
+
+| Tried | Result |
+| --- | --- |
+| Heartbeats that stand in for appends for 5 s | A leader whose large packets were dropped kept its lead, and calls waited 6.7 s in the simulator. They now last 2 s, and four times what appends have lately taken |
+| No unasked credit once a row takes 0.6 s | A prepare in a crowd took 2.2 to 3.6 s, against 1.6 to 1.8. The threshold is 1.2 s |
+| A connection apart for every row over 32 KiB, once the shard is slow | 23.8 and 20.4 calls a second, and 25 and 27 replies failed, against 26.0 and none. We take it that a connection which starts on a full link starves |
+| Linear and shorter retransmission timeouts | 25.3 against 25.6. Only 0.1% of segments were sent again |
+| Fixed lulls of 2 and 3 s | At one row in 2 s, chance gaps kept ending the overload. They now grow as the pace falls |
+
+In one run a worker whose link was full was [quarantined](quarantine.md) as slow, and its calls failed for 30 s more. A worker that most shards are refusing is now left alone.
+
+## Still wrong
+
+- A permission must be under 2 s old. If every round of a shard takes longer, as with rows of 2.5 MB on these links, a reply gets a 503 after 12 s. It is stored, so a retry replays it.
+  Renewing a permission by a round of heartbeats, which do not wait behind rows, would end that.
+- A mild overload takes long to hold 12 s of work, and its calls wait up to that long meanwhile.
+- A new leader starts with no history, and admits one more backlog.
+- A refusal still costs a worker [a twentieth of a large call](flow-control.md#the-floor), so clients that retry at once take more than a tenth of its goodput.
+
+## Wrong guesses
+
+- That the links lost many packets. They were slow, and nearly all the harm was our own timeouts.
+- That a refusal which writes no fact is cheap for a leader. Its two messages cost most of a call.
