@@ -47,7 +47,8 @@ The feed asked all shards and failed with any. Now each is asked by itself, and 
 
 - **How long to wait for it.** A quarter of a second was the first idea. A shard that is only slow would then be dropped from every answer for as long as the others had endings, and never be read.
   So the wait is the 2 s after which a worker gives up on any answer. The others are polled meanwhile, so they are at most that late.
-- **What the answer says.** `more: true` would make a loop that reads until it has caught up spin for ever, and a 503 stops it. So `unanswered` names the shards. A list that has to be whole, as after a restore, raises instead.
+- **What the answer says.** A 503 would stop the feed, so `unanswered` names the shards. At first `more` stayed false, lest a loop that reads until it has caught up go on for ever, and `follow(wait=False)` stopped 10 s after it began.
+  That was wrong: such a loop took a part for the whole, and one that had trained for 10 s did not even wait out a takeover. Now `more` is true, each such answer takes 2 s, and the client raises after its timeout.
 - **A shard that dies between the listing and the samples** would still stop a follower, whose cursors are in a row. After a second it lists again from its last cursor, and drops the reading if those endings are missing. A time limit alone would never let a very long rollout through.
 - **A wrong guess.** Endings were first given in the order in which shards answered. Three tests expect the same order from any cursor, so an answer is put together by shard.
 

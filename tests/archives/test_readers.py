@@ -86,7 +86,6 @@ def test_ranks_change_in_number_across_a_restore_and_two_loads(new_scene, tmp_pa
 
 
 def test_the_feed_goes_on_past_dead_shards_and_misses_nothing_later(new_scene, monkeypatch):
-    monkeypatch.setattr(follow, "TAKEOVER_S", 0)
     monkeypatch.setattr(follow, "ABREAST", 1)
     cluster = new_scene(hosts=5).cluster
     shards = Rollbook.from_dir(cluster.dir).status().shards
@@ -105,10 +104,14 @@ def test_the_feed_goes_on_past_dead_shards_and_misses_nothing_later(new_scene, m
         host.freeze()
     while not sound <= {each.rollout for each in seen}:
         seen.append(next(feed))
-    meanwhile = list(book.follow(seen[-1].cursor, wait=False))
+    hasty, meanwhile = Rollbook(left[0].workers, cluster.token, timeout_s=3), []
+    with pytest.raises(Unavailable, match="would lack"):
+        meanwhile.extend(hasty.follow(seen[-1].cursor, wait=False))
     assert not dead & {each.rollout for each in (*seen[1:], *meanwhile)}
     with pytest.raises(Unavailable, match="would lack"):
-        Rollbook(left[0].workers, cluster.token, timeout_s=3).endings()
+        hasty.endings()
+    last = json.loads(cluster.get("/v1/endings", at=left[0].workers[0]).body.splitlines()[-1])
+    assert last["more"] and last["unanswered"]
 
     for host in lost:
         host.thaw()

@@ -116,4 +116,4 @@ class Readers:
         world.counts["readers.went_past_a_shard"] += bool(found.unanswered)
         read_now = (*ranks.read, *(ended.rollout for ended, _ in taken))
         self._note(Ranks(0, timeline, ranks.group_until, tuple(cursors), read_now))
-        return found.more or bool(found.unanswered)
+        return found.more

@@ -25,6 +25,7 @@ class Endings(NamedTuple):
     """Each with the cursor after it."""
     cursor: str
     more: bool
+    """False only if no shard has more, so that nobody takes a part for the whole."""
     unanswered: list[int]
     """The cursor has not moved in these shards, so their endings come later."""
 
@@ -107,7 +108,7 @@ class _Reading:
 
     def _answer(self) -> Endings:
         """In the order of the shards, so that asking again from any of its cursors gives the same order."""
-        found, more = list[tuple[Ended, str]](), False
+        found, more = list[tuple[Ended, str]](), bool(self._unanswered)
         for reached, pages in zip(self._cursor.shards, self._pages, strict=True):
             for page in pages:
                 for place, ended in page.items:
