@@ -25,8 +25,10 @@ import msgspec
 from rig import text
 from rig.events import Events
 from rig.model import Model
+from rollbook.config import load
 from rollbook.core.cluster.placement import shard_of
 from rollbook.drill import processes
+from rollbook.host import certificates
 
 BENCHMARKS = Path(__file__).resolve().parents[1]
 ROUTINGS = "base-url", "random"
@@ -49,7 +51,7 @@ def configure(folder, kind, sites, model_port, **settings):
     return config
 
 
-def on_loopback(folder, kind, port):
+def on_loopback(folder, kind, port, *, tls=False):
     """Three hosts of one worker and one keeper, on 31 ports. The model has the last."""
     sites = {f"h{number}": ("127.0.0.1", port + 10 * number) for number in range(3)}
     settings = {
@@ -59,7 +61,10 @@ def on_loopback(folder, kind, port):
         "control": "sqlite",
         "sqlite": "control.db",
     }
-    return configure(folder, kind, sites, port + 30, **settings)
+    config = configure(folder, kind, sites, port + 30, **settings, **({"certificates": "tls"} if tls else {}))
+    if tls:
+        certificates.issue(load(folder / "rollbook.toml"))
+    return config
 
 
 def workers_of(config):

@@ -1,13 +1,19 @@
 """A host's keepers share one port, and each gets the connections for its own shards."""
 
 import asyncio
+import os
+import secrets
 import socket
 from collections import Counter
 from contextlib import suppress
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
-from rollbook.adapters.net.keeper_port import SharedPort, bind, preamble
+from rollbook.adapters.net import local_door
+from rollbook.adapters.net.keeper_port import Acceptor, SharedPort, bind, preamble
+from rollbook.adapters.net.local_door import LocalDoor
 from rollbook.adapters.net.rpc import TcpNetwork, serve_share
 from rollbook.core.cluster.placement import Share, first_placement, usual_keepers
 from rollbook.core.cluster.run import Run
@@ -98,3 +104,36 @@ def test_a_hosts_copies_are_divided_evenly_and_its_leads_are_apart(hosts, worker
 
 def test_a_host_with_few_cores_gets_few_keepers():
     assert [usual_keepers(15, 3, cores) for cores in (1, 2, 3, 4, 8)] == [1, 1, 2, 3, 6]
+
+
+@pytest.fixture
+async def locally(config, monkeypatch):
+    """Asks as a worker of the host does. Keeper 1 is dead, and nothing takes connections from the port."""
+    crew, share = Crew(), SHARE._replace
+    watching = asyncio.create_task(crew.watch())
+    network = TcpNetwork(config, crew, host="h0", door=LocalDoor(node := secrets.randbits(63), SHARE))
+    monkeypatch.setattr(Acceptor, "start", lambda _: None)
+    with bind(config, "h0") as port:
+        for own in share(keeper=0), share(keeper=2):
+            handle = partial(lambda keeper, _: Declined(keeper), own.keeper)
+            serve_share(config, "h0", port, own, crew, handle, door=LocalDoor(node, own))
+        yield lambda shard: asyncio.wait_for(network.call("h0/k", Inspect(shard)), 60)
+        watching.cancel()
+        with suppress(asyncio.CancelledError):
+            await watching
+
+
+async def test_a_worker_reaches_its_own_keepers_without_the_port(locally):
+    assert [(await locally(shard)).term for shard in (0, 1)] == [0, 2]
+    with pytest.raises(Unreachable) as failure:
+        await locally(2)
+    assert failure.value.refused
+
+
+@pytest.mark.parametrize("users", [(1, 0), (0, 1)], ids=["caller", "listener"])
+async def test_either_end_refuses_another_user(locally, monkeypatch, users):
+    """The caller checks first."""
+    seen = iter([os.geteuid() + other for other in users])
+    monkeypatch.setattr(local_door, "os", SimpleNamespace(geteuid=lambda: next(seen)))
+    with pytest.raises(Unreachable):
+        await locally(0)

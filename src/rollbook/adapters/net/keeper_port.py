@@ -70,10 +70,13 @@ class Acceptor:
     def start(self) -> None:
         inbox = socket.socket(socket.AF_UNIX)
         inbox.bind(self._inbox_of(self._share.keeper))
-        for listener, take in ((inbox, self._receive), (self._port, self._route)):
-            listener.setblocking(False)
-            listener.listen(_BACKLOG)
-            self._crew.spawn(self._accept(listener, take))
+        self.listen(inbox, self._receive)
+        self.listen(self._port, self._route)
+
+    def listen(self, listener: socket.socket, take: Callable[[socket.socket], Awaitable[None]]) -> None:
+        listener.setblocking(False)
+        listener.listen(_BACKLOG)
+        self._crew.spawn(self._accept(listener, take))
 
     def _inbox_of(self, keeper: int) -> str:
         """An abstract address leaves no file behind, and vanishes with its process."""
