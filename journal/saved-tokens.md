@@ -8,8 +8,8 @@ From `benchmarks/lost_generations.py`: 2,000 calls on the stub, with a restore o
 | Saving | Mean length | Engine time wasted | Replies longer than 6 s, drawn and delivered |
 | --- | --- | --- | --- |
 | Off | -39.8% | 34.0% | 259, 53 |
-| Every 0.5 s, as vLLM, two runs | -0.5%, -0.5% | 5.8%, 6.4% | 264, 261 and 270, 262 |
-| Every 0.5 s, as SGLang, two runs | -1.7%, -0.9% | 5.2%, 5.8% | 270, 267 and 265, 267 |
+| Every 0.5 s, as vLLM, three runs | -0.5%, -0.5%, +1.0% | 5.8%, 6.4%, 5.2% | 800, 793 in all |
+| Every 0.5 s, as SGLang, three runs | -1.7%, -0.9%, +1.0% | 5.2%, 5.8%, 5.5% | 803, 803 in all |
 
 A reply that is lost before its first save gets a fresh draw, so one run's mean has noise of roughly 1.5%.
 
@@ -57,3 +57,6 @@ Tokens are safe to reuse only if they end in one reply. A shard keeps each gener
 
 In 400 simulated stories with long generations, 22,348 chunks were saved, and calls went on from 418 in the same life and 476 from a checkpoint, 24 of those through an archive. The oracle found no fault of these rules.
 It catches four planted ones.
+
+The drill once reported a sample with altered tokens. It was the first call after a move to a new cluster, whose stub had been started again and did not know the reply that it was asked to finish.
+The drill's stubs now share that memory in a file, and the scenario has passed since.

@@ -38,6 +38,10 @@ def stub(
     script: Annotated[
         Path | None, Option(metavar="FILE", help="Reply as this JSON file says, to drive a real agent.")
     ] = None,
+    memory: Annotated[
+        Path | None,
+        Option(metavar="FILE", help="Keep aborted replies there, so that another stub can finish them."),
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Serve a stand-in model like vLLM or SGLang, with deterministic tokens and tunable latency.
@@ -52,6 +56,7 @@ def stub(
 
     from rollbook.stub import LogNormal, Model
     from rollbook.stub.answers import Engine
+    from rollbook.stub.partial import Rests
     from rollbook.stub.script import read_script
     from rollbook.stub.server import serve
     from rollbook.stub.vocabulary import Real, Toy
@@ -79,6 +84,11 @@ def stub(
     except (OSError, ValueError) as error:
         raise typer.BadParameter(str(error), param_hint="--tokenizer") from error
 
+    try:
+        rests = Rests(imitated.vocabulary, memory)
+    except OSError as error:
+        raise typer.BadParameter(str(error), param_hint="--memory") from error
+
     # Every generation under way holds a socket, and the usual soft limit is 1,024.
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (10_240 if hard == resource.RLIM_INFINITY else hard, hard))
@@ -89,6 +99,6 @@ def stub(
     else:
         typer.echo(f"Stub model at {url}", err=True)
     try:
-        serve(model, imitated, listen, port, processes)
+        serve(model, imitated, listen, port, processes, rests)
     except OSError as error:
         fail(f"Cannot serve on {listen} port {port}: {error.strerror}", Exit.FAILED)

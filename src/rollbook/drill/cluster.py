@@ -5,6 +5,7 @@ import atexit
 import contextlib
 import os
 import random
+import shlex
 import shutil
 import signal
 import socket
@@ -95,10 +96,12 @@ class LocalCluster:
         """The options for them. A judge is the same stub, so that the checks can foretell its tokens."""
         settings, port = self._settings, self._port + STUB_OFFSET
         stub = f"--processes {settings.process_count} --seed {settings.stub_seed}"
+        # A model goes on from saved tokens after a restart too.
+        stub += f" --memory {shlex.quote(str(self.directory.with_name('stub-memory')))}"
         if not settings.profile.judged:
             engine = f"--tokenizer={settings.tokenizer}", f"--save-every={settings.save_every_s}"
             return [*engine, f"--stub-args={stub}"]
-        await self._spawn([sys.executable, "-m", "rollbook", "stub", f"--port={port}", *stub.split()])
+        await self._spawn([sys.executable, "-m", "rollbook", "stub", f"--port={port}", *shlex.split(stub)])
         servers = {"upstreams": [f"http://127.0.0.1:{port}/v1"], "save_every_s": settings.save_every_s}
         tables = self.directory.with_name("models.toml")
         tables.write_bytes(

@@ -6,6 +6,7 @@ import struct
 import tempfile
 import weakref
 from hashlib import sha256
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -23,11 +24,12 @@ class Rest(NamedTuple):
 
 
 class Rests:
-    """They are in a nameless file that is shared across a fork, since any process may get that request."""
+    """They are in a file, nameless unless one is given, since any process may get that request."""
 
-    def __init__(self, vocabulary: Vocabulary) -> None:
+    def __init__(self, vocabulary: Vocabulary, path: Path | None = None) -> None:
         self._vocabulary = vocabulary
-        with tempfile.TemporaryFile() as file:  # conda's Python has no `os.memfd_create`.
+        # conda's Python has no `os.memfd_create`.
+        with path.open("a+b") if path else tempfile.TemporaryFile() as file:
             self._file = os.dup(file.fileno())
         weakref.finalize(self, os.close, self._file)
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)

@@ -204,12 +204,12 @@ def _json(body: Any, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-def serve(model: Model, engine: Engine, listen: str, port: int, processes: int) -> None:
+def serve(model: Model, engine: Engine, listen: str, port: int, processes: int, rests: Rests) -> None:
     """Serve until SIGINT or SIGTERM. Raises `OSError` if the port is taken."""
     family = socket.AF_INET6 if ":" in listen else socket.AF_INET
     # Our processes share the port. Without this check, they would share it with another stub too.
     socket.create_server((listen, port), family=family).close()
-    counters, updates, rests = Counters(processes), Updates(), Rests(engine.vocabulary)
+    counters, updates = Counters(processes), Updates()
 
     def run(row: int) -> None:
         if row:
