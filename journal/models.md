@@ -39,6 +39,18 @@ on its tokens, so the calls are walked only near the limit.
 **A refused request keeps its proofs.** It makes no call, but it is often all that shows the agent to have used its last reply, since an agent that is refused
 does not exit cleanly and so gives no `"latest"`. Without that, every truncated episode lost its last turn.
 
+**An untrained model needs no token ids.** With a mock of a hosted API as the judge, a call got 502 `no_token_ids`, or a 400 if the mock refused unknown fields.
+
+| Option | |
+| --- | --- |
+| A key in the table | The default would still fail |
+| Never ask an untrained model for ids | A judge on vLLM would lose its saved tokens, its cache salt and prompts of ids |
+| Probe each server first | A paid request, which every judge would get |
+| **Ask as usual, and take an answer without ids. After a refusal, ask without the engines' fields** | No reply is generated twice. A strict server refuses each worker's requests once a minute, and a request that is itself bad is sent twice |
+
+**`"latest"` is refused if it would pass over the policy's last reply.** A judge that gets the transcript as one user message proves nothing, so each episode lost its
+final answer with a 200. The ledger cannot tell whether the agent used that reply (see below), so it says so and names it. A recipe that then passes null trains on what it did before.
+
 ## What failed
 
 **Making `"latest"` skip untrained calls.** With a user simulator the last reply is the simulator's, so it seemed helpful to ack the policy's last instead.

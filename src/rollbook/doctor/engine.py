@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from rollbook.config import ConfigError, Engine, public_url
+from rollbook.config import ConfigError, Engine, Model, public_url
 from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.resume import reply_parsers
@@ -15,6 +15,7 @@ from rollbook.engines.servers.pool import Member
 from rollbook.engines.servers.questions import GREETING, ends_a_reply, generated
 from rollbook.engines.servers.setup import Setup
 from rollbook.engines.token_in import TokenIn
+from rollbook.engines.untrained import Untrained
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.engines.workarounds.hidden_endings import HiddenEndings, cannot_tell
 from rollbook.wire import rows
@@ -68,23 +69,29 @@ def _client(url: str, settings: Engine) -> Upstreams:
     async def no_ancestors(rollout: str, call: str, *, from_parent: bool = True) -> list[bytes]:
         return []
 
-    return (
-        TokenIn([url], settings, lambda: None, no_ancestors)
-        if settings.tokenizer
-        else Upstreams([url], settings)
-    )
+    if settings.tokenizer:
+        return TokenIn([url], settings, lambda: None, no_ancestors)
+    return (Upstreams if _is_trained(settings) else Untrained)([url], settings)
+
+
+def _is_trained(settings: Engine) -> bool:
+    return not isinstance(settings, Model) or settings.train
 
 
 async def _converse(check: Check, engine: Upstreams, model: str, url: str, settings: Engine) -> Finding:
     async def ask(*messages: dict[str, Any], basis: bytes | None = None) -> tuple[Generation, bytes]:
         """Goes as far as the row, since each step has checks of its own."""
-        chat = ChatRequest({"model": model, "messages": list(messages), "max_tokens": 256, "temperature": 0})
-        made = await engine.generate(_ROLLOUT, chat.for_engine, _ROLLOUT, basis)
+        chat = ChatRequest({"model": model, "messages": list(messages), **brief})
+        made = await engine.generate(_ROLLOUT, chat.for_engine, _ROLLOUT, basis, logprobs=False)
         chat.mark(made)
         return made, chat.row(dumps(chat.reply(_ROLLOUT, made)), made, basis)[0]
 
+    # Some hosted models refuse both `max_tokens` and a temperature.
+    brief = {"max_tokens": 256, "temperature": 0} if _is_trained(settings) else {"max_completion_tokens": 256}
     question = {"role": "user", "content": "Say hello."}
     first, basis = await ask(question)
+    if not first.prompt:
+        return check.ok(f"{model} answered with no token ids, which an untrained model does not need.")
     before = [*loads(b"[%b]" % first.prompt[:-1]), *first.token_ids]
     found = f"{model} gave {len(before)} token ids, {len(first.logprobs)} of them with logprobs."
     reply = first.completion["choices"][0]["message"]

@@ -10,6 +10,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.models import Role
 from rollbook.engines.models import Models
 from rollbook.engines.token_in import TokenIn
+from rollbook.engines.untrained import Untrained
 from rollbook.engines.upstream import Upstreams
 from rollbook.protocol.workers import engine_list
 from rollbook.protocol.workers.engine_monitor import Lookout
@@ -63,7 +64,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     if table.tokenizer:
         made: Upstreams = TokenIn(table.upstreams, table, version, partial(worker.ancestry, from_parent=True))
     else:
-        made = Upstreams(table.upstreams, table, version)
+        made = (Upstreams if role.trained else Untrained)(table.upstreams, table, version)
     made.role, made.served_as = role, lambda: now_set.served_as
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
