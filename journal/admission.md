@@ -61,7 +61,7 @@ In one run a worker whose link was full was [quarantined](quarantine.md) as slow
   Renewing a permission by a round of heartbeats, which do not wait behind rows, would end that.
 - A mild overload takes long to hold 12 s of work, and its calls wait up to that long meanwhile.
 - A new leader starts with no history, and admits one more backlog.
-- A refusal still costs a worker [a twentieth of a large call](flow-control.md#the-floor), so clients that retry at once take more than a tenth of its goodput.
+- A refusal still costs a worker [a twentieth of a large call](flow-control.md#the-floor) or more. `benchmarks/overload.py --retries 0`, at three times a whole core and 128 KB, kept 77% for each second of CPU, with 0.14 ms for a refusal and 1.45 for a call. **That misses 90%.**
 
 ## Wrong guesses
 
