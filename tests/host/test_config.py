@@ -38,6 +38,7 @@ def test_paths_are_relative_to_the_file(tmp_path):
     [
         (MINIMAL + "wrokers = 2", "wrokers"),
         (MINIMAL + "port = 65530", "below 65536"),
+        (MINIMAL + "shards = 1024", "`shards` is at most 32 for each host"),
         (MINIMAL + 'dns_name = "https://book.example:8400"', "no scheme or port"),
         (MINIMAL.replace('"d"', '"d", port = 9000') + 'dns_name = "book.example"', "the same `port`"),
         (MINIMAL + 'control = "sqlite"', "go together"),
@@ -86,6 +87,7 @@ def test_a_conflicting_flag_is_named(tmp_path, wish):
     [
         ({"hosts": 100, "workers": 4}, "need 1100 ports"),
         ({"port": 65000}, "64536 at most"),
+        ({"hosts": 3, "shards": 97}, "which makes 96"),
         ({"upstreams": ("gpu:8000",)}, "not an http"),
         ({"rebuild_after_s": 0}, "rebuild_after_s"),
     ],
