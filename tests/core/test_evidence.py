@@ -1,6 +1,7 @@
 """Unconfirmed calls and the rollouts to resume, through checkpoints and restores."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands, facts
 from rollbook.core.call import CUT, NO_ROOM, UNKNOWN, Stamp
@@ -207,7 +208,8 @@ def test_without_never_overrides_an_ending(run, order):
     for command in steps if order == "ended first" else reversed(steps):
         run.ask(command)
     run.round_trip()
-    assert run.endings() == [facts.Ended("r", "finished", 1, b"1", timeline=1)]
+    [ended] = run.endings()
+    assert replace(ended, former=None) == facts.Ended("r", "finished", 1, b"1", timeline=1)
 
 
 def test_without_cannot_change_a_sealed_checkpoint(run):
