@@ -180,6 +180,12 @@ def test_a_bad_start_leaves_the_id_free(run, body):
     assert run.book.start(rollout, max_calls=1).state == "live"
 
 
+@pytest.mark.parametrize("setting", ["top_k", "max_tokens"])
+def test_a_setting_too_large_to_store_is_refused(run, setting):
+    answer = run.cluster.post("/v1/rollouts/huge/start", sampling={setting: 2**70})
+    assert answer.status == 400 and setting in str(answer)
+
+
 def test_the_status_and_the_doctor_cover_every_model(run):
     assert (
         refusal(run.book.engines, model="gpt-5")
