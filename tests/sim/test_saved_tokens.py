@@ -24,11 +24,15 @@ def story(seed):
 
 
 def test_tokens_are_taken_over_in_every_way_and_every_promise_holds():
-    outcomes = [story(seed) for seed in range(1, 61)]
-    assert {each.seed: each.failure for each in outcomes if each.failure} == {}
-    counts = sum((each.counts for each in outcomes), Counter())
-    ways = "over", "from_a_checkpoint", "from_a_roll", "from_an_archive"
-    assert [way for way in ways if not counts[f"saving.taken_{way}"]] == []
+    """Few stories carry tokens to a second cluster, and any change of timing deals them afresh."""
+    unseen = {"over", "from_a_checkpoint", "from_a_roll", "from_an_archive"}
+    for seed in (*range(1, 61), *range(61, 1000, 2)):
+        outcome = story(seed)
+        assert not outcome.failure, seed
+        unseen = {way for way in unseen if not outcome.counts[f"saving.taken_{way}"]}
+        if seed >= 60 and not unseen:
+            break
+    assert not unseen
 
 
 if __name__ == "__main__":
