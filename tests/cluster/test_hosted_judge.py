@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections import defaultdict
+from contextlib import closing
 from itertools import count
 from types import SimpleNamespace
 
@@ -12,6 +13,8 @@ import pytest
 from aiohttp import web
 
 from rollbook import RequestRejected, Rollbook
+from rollbook.config import Config, Host, Model
+from rollbook.engines.servers.pool import Member
 from tests.cluster.test_models import turn
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.threaded import serving
@@ -119,6 +122,21 @@ def test_latest_is_refused_if_it_would_pass_over_the_policys_last_reply(run):
     last, history = turn(run, "quoted")
     turn(run, "quoted", history, "strict")
     assert run.book.finish("quoted", last_call="latest").unproven == 0
+
+
+async def test_a_health_check_generates_with_the_tables_model_and_not_the_first_listed():
+    async def listing(request):
+        return web.json_response({"data": [{"id": "dear"}, {"id": "lenient"}]})
+
+    app = hosted_api(answered := defaultdict(list))
+    app.router.add_get("/v1/models", listing)
+    with serving(app) as url:
+        tables = {"lenient": Model(upstreams=[f"{url}/v1"], train=False)}
+        table = Config("t" * 16, [Host("h")], models=tables).tables()["lenient"]
+        with closing(Member(f"{url}/v1", table)) as member:
+            await member.probe.ping()
+            await member.probe.progress()
+    assert [each["model"] for each in answered["rollbook-health"]] == ["lenient"]
 
 
 def test_the_doctor_asks_only_trained_models_for_them(run):

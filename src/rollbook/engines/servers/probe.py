@@ -56,8 +56,9 @@ async def _metrics(server: questions.Server) -> bytes:
 class EngineProbe:
     """The methods are those of `lookout.Probe`."""
 
-    def __init__(self, server: Server, *, token_in: bool) -> None:
-        self._server = server
+    def __init__(self, server: Server, *, token_in: bool, model: str | None = None) -> None:
+        """It generates with `model` if the server lists that. A hosted API lists many, at many prices."""
+        self._server, self._model = server, model
         self._token_in = token_in
         self.models: tuple[str, ...] = ()
         self._ranks: dict[bytes, list[bytes]] = {}
@@ -174,7 +175,8 @@ class EngineProbe:
         return Sign.PROGRESS if status < 500 else Sign.PAUSED if status == 503 else Sign.NONE
 
     def _smallest_request(self) -> tuple[bytes, dict[str, Any]]:
-        request: dict[str, Any] = {"model": self.models[0]} if self.models else {}
+        model = self._model if self._model in self.models else next(iter(self.models), None)
+        request: dict[str, Any] = {"model": model} if model else {}
         request |= {"max_tokens": 1, "user": "rollbook-health"}
         if self._token_in:  # The server may have no chat template.
             return b"/completions", request | {"prompt": [0]}
