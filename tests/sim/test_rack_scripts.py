@@ -6,7 +6,7 @@ from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem, serving_problem
-from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers import flow_control, membership
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
@@ -152,6 +152,25 @@ async def a_large_racks_workers_are_all_fenced_together(stage):
     destroy(stage, *stage.cluster.rack_with("h0"))
     await within(stage, 6, lambda: len(stage.cluster.store.run.roster) == 2, "A dead worker still counts.")
     await served(stage, 1)
+
+
+@script(
+    Plant(flow_control.Credits.offer, "self._look_for_the_dead()", "pass"),
+    "still waits",
+    hosts=6,
+    racks="aabbcc",
+)
+async def rows_that_a_lost_rack_had_offered_do_not_shut_the_window(stage):
+    def offer(host):
+        ledger = stage.program(f"{host}/w0").session.ledger
+        return stage.start(f"{host}/w0", ledger.offer(0, host, 4 * flow_control.LEAST_BYTES))
+
+    lost = stage.cluster.rack_with(next(host for host in placement(stage).voters if host != stage.leader))
+    await offer(lost[0])
+    offer(lost[1])
+    await asyncio.sleep(0.1)
+    destroy(stage, *lost)
+    await within(stage, 2.5, offer(stage.leader).done, "The row still waits.")
 
 
 def test_a_worker_that_changes_watchers_and_back_is_watched_once():

@@ -13,8 +13,9 @@ from dataclasses import dataclass, field
 
 from rollbook.core.commands import Done, Wait
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Offer, Reply
-from rollbook.protocol.waiting import Signal, now
+from rollbook.protocol.messages import Offer, Ping, Reply
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal, ask, now
 
 LEAST_BYTES = 2**17
 """The window of a shard that has stored nothing lately. Each shard of a keeper adds this to its backlog."""
@@ -22,18 +23,24 @@ MOST_BYTES = 2**24
 """Between busy hosts a grant takes about 0.2 s to become a stored row, so this allows 80 MB a second."""
 _SHARED = 1 / 3
 """How much of what it has lately stored may go in shares."""
+_HOLD_S = timing.PEER / 4
+"""How long an offer waits for its grant, before its worker is told to offer it again."""
+_QUIET_S = _HOLD_S + timing.PING
 
 
 @dataclass(slots=True)
 class _Row:
     size: int
+    worker: str
+    offered_at: float = 0.0
     expires: float = math.inf
     """Its worker may have died or given up. It is infinite once the row has come."""
     granted: Signal = field(default_factory=Signal)
 
 
 class Credits:
-    def __init__(self) -> None:
+    def __init__(self, process: Process) -> None:
+        self._process = process
         self._stored, self._at = 0.0, now()
         """About how many bytes were confirmed in the last `WINDOW`."""
         self._offered: dict[str, _Row] = {}
@@ -42,6 +49,8 @@ class Credits:
         """Each worker's, and when it runs out."""
         self._given_up: OrderedDict[str, float] = OrderedDict()
         self._in_shares = self._in_grants = 0
+        self._pinging: set[str] = set()
+        self._looked_at = -math.inf
 
     @property
     def _free(self) -> float:
@@ -66,13 +75,35 @@ class Credits:
         if (attempt := offer.attempt) in self._given_up:
             return Wait()
         if not (row := self._granted.get(attempt)):
-            row = self._offered.setdefault(attempt, _Row(offer.size))
-            row.expires = now() + timing.PEER
+            row = self._offered.setdefault(attempt, _Row(offer.size, offer.worker))
+            row.offered_at, row.expires = now(), now() + timing.PEER
             self._grant()
-        go = await row.granted.until(
-            lambda: attempt in self._granted and row.expires < math.inf, timing.PEER / 4
-        )
-        return Done() if go else Wait()
+        if await row.granted.until(lambda: attempt in self._granted and row.expires < math.inf, _HOLD_S):
+            return Done()
+        self._look_for_the_dead()
+        return Wait()
+
+    def _quiet(self) -> dict[str, _Row]:
+        """The rows that have neither come nor been offered again."""
+        since, rows = now() - _QUIET_S, self._offered | self._granted
+        return {each: row for each, row in rows.items() if row.offered_at < since and row.expires < math.inf}
+
+    def _look_for_the_dead(self) -> None:
+        """Their grants would shut the window until they expire. Only a ping tells them from a slow link's."""
+        if now() - self._looked_at < timing.PING:
+            return
+        self._looked_at = now()
+        for worker in sorted({row.worker for row in self._quiet().values()} - self._pinging):
+            self._pinging.add(worker)
+            self._process.crew.spawn(self._forget_if_silent(worker))
+
+    async def _forget_if_silent(self, worker: str) -> None:
+        if not await ask(self._process.network, worker, Ping(), timing.PING_REPLY):
+            for row in self._quiet().values():
+                if row.worker == worker:
+                    row.expires = -math.inf
+            self._grant()
+        self._pinging.remove(worker)
 
     def receive(self, attempt: str, reply: Awaitable[Reply]) -> Awaitable[Reply]:
         """The call's row or its outcome has come. One that gave up in line must get no grant later."""
