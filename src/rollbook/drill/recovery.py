@@ -10,10 +10,16 @@ from rollbook.drill.record import Attempt, Strike
 
 
 def _looks_late(history: History, attempt: Attempt) -> bool:
-    """A sample is turned away after an equal request's retry, whose earlier try went to the lost worker."""
+    """It is turned away after an equal request's retry, whose earlier try went to the lost worker.
+
+    It is another sample, or its agent has no key and counts afresh, since the drill stopped it in that retry.
+    """
     tries = history.tries[attempt.timeline, attempt.request]
-    outcounted = any(each.retry > attempt.retry and each.sent < attempt.ended for each in tries)
-    return attempt.error == "503 overtaken" and attempt.role in ("parallel", "resample") and outcounted
+    higher = [each for each in tries if each.retry > attempt.retry and each.sent < attempt.ended]
+    if attempt.error != "503 overtaken" or not higher:
+        return False
+    restarted = any(each.left == "stopped" and each.ended <= attempt.sent for each in higher)
+    return attempt.role in ("parallel", "resample") or (restarted and not attempt.keyed)
 
 
 @dataclass
