@@ -1,5 +1,6 @@
 """Naming racks as an operator does, and what the doctor, the status and the balancers' check then say."""
 
+import asyncio
 import subprocess
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from rollbook import Rollbook
 from rollbook.config import Config, ConfigError, Host, load
 from rollbook.doctor import layout
+from rollbook.host.etcd_member import needs_etcd
 from tests.cluster.test_hosts import column, operate
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
@@ -53,6 +55,15 @@ def test_the_doctor_says_what_a_layout_survives(racks, level, words):
     finding = layout.survives(Config("t" * 16, hosts, ["http://gpu/v1"]))
     assert finding.level == level
     assert words in finding.found
+
+
+def test_a_host_that_has_run_with_no_member_needs_no_etcd_until_it_has_a_seat(tmp_path):
+    config = Config("t" * 16, [Host(f"h{n}") for n in range(5)], ["http://gpu/v1"], dir=str(tmp_path))
+    (config.host_dir("h3") / "ledger").mkdir(parents=True)
+    assert "h3" in config.etcd_members()
+    assert not asyncio.run(needs_etcd(config, "h3"))
+    (config.host_dir("h3") / "etcd-seats.json").write_text('{"seats": ["h0", "h1", "h3"]}')
+    assert asyncio.run(needs_etcd(config, "h3"))
 
 
 def test_the_status_follows_the_racks_and_a_stalled_shard_leaves_a_worker_ready(tmp_path):

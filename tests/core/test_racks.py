@@ -113,6 +113,13 @@ def test_members_are_added_only_if_two_more_hosts_run():
     assert reseat(run, Random(0)).seats == run.seats
 
 
+@pytest.mark.parametrize(("lacking", "due"), [(("h3", "h4"), False), (("h4",), False), ((), True)])
+def test_no_member_is_awaited_on_hosts_without_etcd(lacking, due):
+    run = cluster("-----", seats=("h0", "h1", "h2"), without_etcd=lacking)
+    assert hosts.seats_due(run) == due
+    assert len(reseat(run, Random(0)).seats) == (5 if due else 3)
+
+
 def test_what_is_survived_names_the_weak_point():
     run = cluster("aabbcc", seats=("h0", "h1", "h2", "h3", "h4"))
     copies = [each.voters for each in founded(run)]

@@ -1,6 +1,7 @@
 """Which checks apply, and their order."""
 
 import asyncio
+import shutil
 import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from rollbook.doctor import engine, etcd, layout, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.vetting import objection
 from rollbook.host.doors import require_closed
+from rollbook.host.etcd_member import needs_etcd
 
 
 class Patient(NamedTuple):
@@ -87,7 +89,8 @@ async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterato
         yield ports.own(config, host)
         for finding in machine.disk(config, host):
             yield finding
-    if config.etcd_members().keys() & here:
+    seated = [host for host in here if host in config.etcd_members()]
+    if seated and (shutil.which("etcd") or any([await needs_etcd(config, host) for host in seated])):
         yield etcd.program()
     if config.dns_name:
         yield await ports.shared_name(config, config.dns_name)

@@ -25,6 +25,7 @@ import signal
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
+from random import Random
 from typing import NoReturn
 from urllib.parse import urlsplit
 
@@ -49,6 +50,7 @@ from rollbook.host.process import child, send
 from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside, now
 
 log = logging.getLogger(__name__)
@@ -86,6 +88,26 @@ async def _have_quorum(config: Config, urls: list[str]) -> bool:
                 return True
             await asyncio.sleep(LOOK_S)
     return False
+
+
+async def needs_etcd(config: Config, host: str) -> bool:
+    """Whether this host has a seat. The file gives a new cluster's, and an older one may have fewer."""
+    async with aclosing(Seats(config, host)) as seats:
+        if seats.heard or not seats.mine or has_data(config, host):
+            return seats.mine
+        if paths.exists(config.host_dir(host) / "ledger"):  # It has run, and never with a member.
+            return False
+        return host in await _seats_now(config, host, list(seats.others))
+
+
+async def _seats_now(config: Config, host: str, urls: list[str]) -> tuple[str, ...]:
+    """With no answer it may be a first start, which waits for this host."""
+    store = EtcdStore(urls, config.etcd_prefix, initialize=False, tls=tls.for_etcd(config))
+    async with aclosing(store):
+        view = View(store, Random())
+        with suppress(ControlUnavailable):
+            await view.refresh()
+    return view.run.seats or (host,)
 
 
 def require_same_ports(config: Config, host: str) -> None:

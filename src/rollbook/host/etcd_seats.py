@@ -68,7 +68,7 @@ class Seats:
         self._config = config
         self._host = host
         self._file = config.host_dir(host) / "etcd-seats.json"
-        self._known = _Known(tuple(config.etcd_members()))
+        self._known = self._implied = _Known(tuple(config.etcd_members()))
         if self._file in paths.inside(self._file.parent):  # It raises if the disk cannot be read.
             with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The note alone may be damaged.
                 self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
@@ -85,6 +85,11 @@ class Seats:
     @property
     def mine(self) -> bool:
         return self._host in self._known.seats
+
+    @property
+    def heard(self) -> bool:
+        """Whether the seats are the cluster's word, and not only what the file implies."""
+        return self._known is not self._implied
 
     @property
     def members(self) -> dict[str, tuple[str, str]]:

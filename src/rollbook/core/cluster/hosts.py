@@ -43,6 +43,13 @@ def register(run: Run, host: str, site: Site, seats: tuple[str, ...]) -> Change 
     return Change(replace(run, sites={**run.sites, host: site}, seats=run.seats or seats))
 
 
+def note_etcd(run: Run, host: str, *, lacking: bool) -> Change | None:
+    if host not in run.hosts or (host in run.without_etcd) == lacking:
+        return None
+    others = tuple(each for each in run.without_etcd if each != host)
+    return Change(replace(run, without_etcd=(*others, host) if lacking else others))
+
+
 def add(run: Run, host: str, site: Site | None, ports: int, rack: str | None = None) -> Change | None:
     """`site` may be left out for a member. A host uses `ports` ports."""
     change = _add(run, host, site, ports)
@@ -106,15 +113,19 @@ def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | Non
             draining=tuple(each for each in run.draining if each != host),
             sites={each: site for each, site in run.sites.items() if each != host},
             racks={each: rack for each, rack in run.racks.items() if each != host},
+            without_etcd=tuple(each for each in run.without_etcd if each != host),
             quarantined={each: case for each, case in run.quarantined.items() if host_of(each) != host},
             crowded={each: level for each, level in run.crowded.items() if each != host},
         )
     )
 
 
+def _could_sit(run: Run) -> set[str]:
+    return running(run).difference(run.without_etcd)
+
+
 def seats_wanted(run: Run) -> int:
-    """A host that neither runs nor has a seat could not take one."""
-    layout, able = racks(run), running(run).union(run.seats)
+    layout, able = racks(run), _could_sit(run).union(run.seats)
     if not run.seats or len(layout.hosts) < FEW_SEATS:
         return len(run.seats)
     return max(FEW_SEATS, len(layout.seats([host for host in layout.hosts if host in able])))
@@ -124,7 +135,7 @@ def seats_due(run: Run) -> bool:
     """Whether etcd's members are changing, or due to."""
     if run.unseated or len(run.seats) != seats_wanted(run):
         return True
-    return bool(run.seats) and any(take_seat(run, host, ()) for host in running(run))
+    return bool(run.seats) and any(take_seat(run, host, ()) for host in _could_sit(run))
 
 
 def take_seat(run: Run, host: str, away: Sequence[str], stuck: str | None = None) -> Change | None:

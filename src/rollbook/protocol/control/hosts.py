@@ -19,13 +19,16 @@ from rollbook.protocol.view import View
 logger = logging.getLogger(__name__)
 
 
-async def register(process: Process, site: Site, seats: tuple[str, ...], rack: str | None) -> None:
+async def register(
+    process: Process, site: Site, seats: tuple[str, ...], rack: str | None, *, lacks_etcd: bool
+) -> None:
     """Tell the other hosts where this one listens and stands, once it is a member."""
     view, host = process.view, process.host
     if host not in view.run.hosts:
         logger.warning("The cluster has no host %s. Waiting for `rollbook host add %s`.", host, host)
         await view.changed.until(lambda: host in view.run.hosts)
     await _insist(view, lambda run: hosts.register(run, host, site, seats))
+    await _insist(view, lambda run: hosts.note_etcd(run, host, lacking=lacks_etcd))
     await view.changed.until(lambda: _is_placed(view))
     await _insist(view, lambda run: hosts.put_in_rack(run, host, rack))
 
