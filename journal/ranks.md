@@ -50,6 +50,7 @@ The feed asked all shards and failed with any. Now each is asked by itself, and 
 - **What the answer says.** A 503 would stop the feed, so `unanswered` names the shards. At first `more` stayed false, lest a loop that reads until it has caught up go on for ever, and `follow(wait=False)` stopped 10 s after it began.
   That was wrong: such a loop took a part for the whole, and one that had trained for 10 s did not even wait out a takeover. Now `more` is true, each such answer takes 2 s, and the client raises after its timeout.
 - **A shard that dies between the listing and the samples** would still stop a follower, whose cursors are in a row. After a second it lists again from its last cursor, and drops the reading if those endings are missing. A time limit alone would never let a very long rollout through.
+- **A host with no power** cost each new `follow` 2.5 s or more, since its eight transports each found that out anew. Four ranks that called it for every 40 endings fell 5 to 12 s behind, in the median. The transports now share whom they lost in the last minute, and the median is 0.5 s.
 - **A wrong guess.** Endings were first given in the order in which shards answered. Three tests expect the same order from any cursor, so an answer is put together by shard.
 
 The simulator's trainer reads with one to four ranks that stop anywhere, change in number, and go back with each restore and load. No seed failed, of 300 usual ones and 300 that lean toward loads. Three planted bugs of `repartition`

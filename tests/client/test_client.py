@@ -121,6 +121,19 @@ def test_it_fails_over_with_the_same_request_and_stays_with_the_worker_that_answ
     assert len({body["request_id"] for _, body in good.requests}) == 2
 
 
+def test_no_reading_of_the_feed_waits_again_for_a_worker_that_was_silent(worker):
+    with socket.create_server(("127.0.0.1", 0)) as off:
+        book = Rollbook([worker(no_endings(3)).url, f"http://127.0.0.1:{off.getsockname()[1]}"], TOKEN)
+        assert not list(book.follow(part=(1, 2), wait=False))
+        off.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            while True:
+                off.accept()[0].close()
+        assert not list(book.follow(part=(1, 2), wait=False))
+        with pytest.raises(BlockingIOError):
+            off.accept()
+
+
 def test_a_slow_worker_that_shows_signs_of_life_is_waited_for(worker, monkeypatch):
     monkeypatch.setattr(transport, "PROBE_EVERY_S", 0.01)
     slow, other = worker(checkpoint("prepared"), probes_first=5), worker(NOT_NOW)
