@@ -31,7 +31,8 @@ def slow(run, *workers, at=0):
     [
         ("went silent", [0], None),
         ("went silent", [0, 18], 30),
-        ("was cut off", [0, 200], 300),
+        ("was cut off", [0, 50], 75),
+        ("was cut off", [0, 200], 90),
         ("went silent", [0, 601, 1202], None),
         ("went silent", [10**6, 0], None),
         ("died", [0, 10], None),
@@ -54,6 +55,12 @@ def test_each_quarantine_is_twice_as_long_until_the_worker_has_behaved_for_long(
         run = barrier.join(quarantine.let_back(run, run.quarantined, at).run, ["h1/w0"]).run
     assert lengths == [30, 60, 120, 240, 480, 960, 960]
     assert slow(run, "h1/w0", at=700).quarantined["h1/w0"].steady_s == 30
+
+
+def test_a_later_quarantine_outlasts_the_last_good_spell():
+    run = lose(lose(cluster(5), "h1/w0", 0), "h1/w0", 200)
+    run = barrier.join(quarantine.let_back(run, run.quarantined, 300).run, ["h1/w0"]).run
+    assert lose(run, "h1/w0", 500).quarantined["h1/w0"].steady_s == 300
 
 
 def test_a_late_end_of_one_quarantine_does_not_end_the_next():

@@ -20,6 +20,8 @@ from rollbook.core.errors import ApiError
 USUAL_S = 30.0
 """How long a worker must be steady to end its first quarantine. The next two are multiples of that."""
 _REMEMBERED, _LONGEST = 20, 32
+_LONGEST_FIRST = 3
+"""Two losses may be chance. An SDK with one URL has retries for two minutes, and so outlives this."""
 _OVER_GAP = 1.5
 """A flapping worker stays out for this many times its last good spell, so that its next flap finds it out."""
 
@@ -65,7 +67,8 @@ def _recalled(run: Run, at: float, base_s: float) -> dict[str, Conduct]:
 def _confined(run: Run, worker: str, case: Quarantine, base_s: float) -> Run:
     """Each time is twice as long as the last."""
     times = run.conduct.get(worker, Conduct(case.since)).quarantines + 1
-    steady_s = min(max(base_s * 2 ** min(times - 1, 16), case.steady_s or 0), _LONGEST * base_s)
+    longest_s = (_LONGEST if times > 1 else _LONGEST_FIRST) * base_s
+    steady_s = min(max(base_s * 2 ** min(times - 1, 16), case.steady_s or 0), longest_s)
     return replace(
         run,
         quarantined=run.quarantined | {worker: replace(case, steady_s=steady_s, times=times)},
