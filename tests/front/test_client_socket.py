@@ -291,8 +291,10 @@ def drained(client):
     return got
 
 
-@pytest.mark.parametrize("looks", range(1, 6))
-def test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late(monkeypatch, looks):
+@pytest.mark.parametrize(("size", "looks"), [(5, 1), (5, 2), (5, 3), *((3000, n) for n in range(2, 6))])
+def test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late(monkeypatch, size, looks):
+    """There is a look before the first piece, and one after each. These replies have two and four."""
+
     async def scenario(client, transport):
         reply, ends, in_time = ClientSocket(transport), lease(), []
         theirs, left = transport.get_extra_info("socket").fileno(), looks
@@ -307,12 +309,12 @@ def test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late(mo
             return ends - 60 if left >= 0 else ends + 10
 
         monkeypatch.setattr(client_socket, "time", SimpleNamespace(monotonic=clock))
-        reply.write(b"reply", ends)
+        reply.write(bytes(size), ends)
         await until(lambda: (now := reply.progress()).unacknowledged == now.unsent or now.closed)
         assert len(in_time) == 1 and drained(client) == b""
         reply.release(reset=True)
 
-    asyncio.run(with_both_ends(scenario))
+    asyncio.run(with_both_ends(scenario, packet_size=1460))
 
 
 @connected

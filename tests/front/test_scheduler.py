@@ -157,6 +157,16 @@ async def test_at_a_reopening_the_queue_and_the_held_replies_go_before_anything_
     assert new.done()
 
 
+async def test_new_work_goes_on_while_held_replies_wait_for_the_network():
+    shared, paced = Scheduler(lambda: 0), False
+    shared.reopen([asyncio.get_running_loop().create_future()], [], lambda: paced)
+    new = asyncio.gather(shared.for_reply(), shared.for_request(retry=False))
+    await pass_turns(10)
+    assert not new.done()
+    paced = True
+    await asyncio.wait_for(new, 10)
+
+
 @pytest.mark.parametrize("called_off", [True, False])
 async def test_a_hush_keeps_all_but_the_queue_back_until_it_is_called_off_or_runs_out(called_off):
     moment, done = 1.0, []

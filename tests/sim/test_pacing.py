@@ -1,0 +1,101 @@
+"""The order and the pace at which held replies leave. Each script fails without its part."""
+
+from unittest.mock import patch
+
+from rollbook.protocol.workers import pacing
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.pacing import Pacer
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import Plant
+from tests.sim.stage import Scripts, perform
+from tests.sim.test_held_replies import generating_until
+
+script = Scripts()
+
+
+async def hold(stage, count):
+    """Returns the held calls' connections, and how to commit."""
+    worker = stage.workers[0]
+    session = stage.program(worker).session
+    connections = [generating_until(stage, worker, lambda: session.gate.closed) for _ in range(count)]
+    await stage.until(lambda: all(each.exchange.call for each in connections))
+    prepared = await stage.requests.prepare("c", 0, 28, "cancel")
+    await stage.until(lambda: all(each.exchange.ready_at < NEVER for each in connections))
+    await stage.until(lambda: {each.state for each in session.attempts.values()} == {"held"})
+    for connection in connections:
+        connection.address = lambda: "one"
+
+    async def commit():
+        checkpoint = await stage.requests.commit("c", prepared.epoch)
+        await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
+        assert checkpoint.counts.held == count
+
+    return connections, commit
+
+
+def written(connections):
+    return sorted(connections, key=lambda each: each.exchange.written_at)
+
+
+@script(Plant(Attempt.release, "self._caller.resend_s()", "0.02"), "its turn")
+async def the_replies_that_would_be_resent_late_go_first_and_all_are_held(stage):
+    connections, commit = await hold(stage, 12)
+    for place, connection in enumerate(connections):
+        connection.lost_s, connection.resend_s = 0.3, lambda place=place: 0.02 + place / 100
+    await commit()
+    last = written(connections)[-6:]  # The first went as their permissions came.
+    times = [each.exchange.written_at for each in connections if each in last]
+    assert times == sorted(times, reverse=True), "It waited its turn."
+
+
+@script(Plant(Pacer._let_go, "moment + _COUNTS_S", "moment"), "at once")
+async def replies_wait_for_those_that_are_unacknowledged(stage):
+    connections, commit = await hold(stage, 8)
+    for connection in connections:
+        connection.lost_s = 0.02
+    await commit()
+    times = [each.exchange.written_at for each in written(connections)]
+    assert all(third - first >= 0.02 for first, third in zip(times, times[2:], strict=False)), (
+        "Three at once."
+    )
+
+
+@script(Plant(Pacer._let_go, "until > moment and ", ""), "held up")
+async def slow_clients_hold_up_the_others_by_little(stage):
+    connections, commit = await hold(stage, 8)
+    for connection in connections:
+        connection.lost_s = 1.0
+    await commit()
+    first, *_, last = (each.exchange.written_at for each in written(connections))
+    assert last - first < 0.9, "It was held up."
+
+
+@script(Plant(Pacer.expect, "self._window * size / len(crowd)", "self._window"), "the slow machine")
+async def a_slow_machine_takes_only_its_share_of_the_window(stage):
+    connections, commit = await hold(stage, 12)
+    for connection in connections[:6]:
+        connection.address, connection.lost_s, connection.resend_s = lambda: "slow", 1.0, lambda: 1.0
+    await commit()
+    slow, quick = (
+        [each.exchange.written_at for each in written(part)] for part in (connections[:6], connections[6:])
+    )
+    assert quick[-1] < slow[3], "They waited for the slow machine."
+
+
+@script(Plant(Attempt._write, "if not self._is_fresh():", "if not (self._is_fresh() or True):"), "")
+async def a_permission_that_grew_old_in_the_line_is_asked_for_again(stage):
+    connections, commit = await hold(stage, 10)
+    for connection in connections:
+        connection.lost_s = 0.9
+    with patch.object(pacing, "_COUNTS_S", 2):
+        await commit()
+
+
+@script.each()
+@patch.object(pacing, "WINDOW", 2)
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    shape = {"pause_limit_s": 28, "clock_skew": 0, "small_buffers": False}
+    for seed in range(1, 6):
+        assert perform(function, seed, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, **shape) for seed in range(1, 6))
+    assert any(failure and symptom in failure.message for failure in failures)
