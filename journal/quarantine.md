@@ -51,6 +51,7 @@ The header that moves clients was measured by itself, with quarantine off and on
 - **That any second loss is a flap.** After a power cut, keepers start first and evict everybody. So a keeper blames only a worker that it has seen alive, and deaths need a third.
 - **That agents with one URL lose only what a dead host would cost them.** They used to outlive a flap. With a host frozen twice for 6 s, all 11 stock SDKs there spent their retries in 2 s and died, against none with quarantine off.
   Now `Retry-After` is up to 59 s for an SDK that came by the worker's own address, and a first quarantine is at most 90 s, so two retries span it. The price: a host that drops out every five minutes is let back in once more.
+- **That the event loop's time shows a busy worker.** One that rendered histories of 8,000 messages ran for 70% of the time, but its loop for 28%, and it was taken out as slow. All its threads count now.
 - **That only balancers ask `/healthz`.** `rollbook up` waits for it, and never got ready with a host in quarantine.
 
 ## Not covered

@@ -7,6 +7,8 @@ from rollbook.core.cluster import quarantine
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.errors import ApiError
+from rollbook.protocol.keepers.examination import Chart, Findings
+from rollbook.protocol.messages import Effort
 from rollbook.protocol.workers.lateness import Lateness
 
 
@@ -114,3 +116,9 @@ def test_a_worker_is_behind_only_while_requests_keep_waiting(waits, behind):
             lateness.note(moment := second + tenth / 10, waited_s)
             seen.append(lateness.is_behind(moment))
     assert any(seen) == seen[-1] == behind and not lateness.is_behind(moment + 5)
+
+
+@pytest.mark.parametrize(("all_ran_s", "slow"), [(0.6, True), (2.1, False)])
+def test_a_worker_that_is_late_for_its_own_threads_is_busy_and_not_slow(all_ran_s, slow):
+    chart = Chart([0.2, 0.2], [Effort(0, 0, 0), Effort(3, 0.5, 0, all_ran_s=all_ran_s)])
+    assert Findings({"h0/w0": chart}, 0.003, 0.1).is_slow("h0/w0") == slow

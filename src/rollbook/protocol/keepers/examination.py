@@ -5,7 +5,7 @@ The suspects and some other workers are asked the same question for a few second
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from statistics import fmean, median, median_high
 
@@ -44,10 +44,17 @@ class Chart:
         return len(self.efforts) == len(self.delays)
 
     def shares(self) -> tuple[float, float]:
-        """Of the time: how much it ran, and how much it waited for a core."""
+        """Of the time: how much its event loop ran, and how much that waited for a core."""
+        return self._share(lambda each: each.ran_s), self._share(lambda each: each.queued_s)
+
+    def working(self) -> float:
+        """Other threads count, since the event loop waits for one that renders a chat template."""
+        return self._share(lambda each: max(each.ran_s, each.all_ran_s))
+
+    def _share(self, total_s: Callable[[Effort], float]) -> float:
         first, last = (self.efforts[0], self.efforts[-1]) if self.efforts else (Effort(0, 0, 0),) * 2
         span_s = last.at - first.at if last.at > first.at else math.inf
-        return max(0, last.ran_s - first.ran_s) / span_s, max(0, last.queued_s - first.queued_s) / span_s
+        return max(0, total_s(last) - total_s(first)) / span_s
 
 
 @dataclass
@@ -66,7 +73,7 @@ class Findings:
         chart = self.charts[worker]
         if not chart.efforts or chart.efforts[-1].shedding:
             return False
-        return self.is_late(worker) and chart.shares()[0] < _WORKING
+        return self.is_late(worker) and chart.working() < _WORKING
 
     def is_steady(self, worker: str) -> bool:
         return self.charts[worker].answered_all and not self.is_late(worker)
