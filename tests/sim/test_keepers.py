@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
-from rollbook.core.cluster import run
 from rollbook.core.cluster.placement import Share
+from rollbook.core.cluster.versions import set_weights
 from rollbook.protocol.keepers import log
 from rollbook.protocol.keepers.keeper import Keeper, WrongCluster
 from rollbook.protocol.ports import Snapshot
@@ -109,7 +109,7 @@ def test_an_old_control_store_is_refused_even_once_its_serial_has_caught_up():
         random = stage.world.random
         process = Process("h0/k", None, View(Client(store, "h0/k", stage.world.loop), random), random)
         for version in range(200):
-            await process.view.update(lambda record, _, to=str(version): run.set_weights(record, to, None))
+            await process.view.update(lambda record, _, to=str(version): set_weights(record, to, None))
         disk = Mount(stage.cluster.drives["h0"], stage.world.loop)
         with pytest.raises(WrongCluster):
             await asyncio.wait_for(Keeper(process, disk, Share(), stage.cluster.hosts, 5).run(), 20)

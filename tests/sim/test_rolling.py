@@ -233,7 +233,9 @@ async def a_rollout_in_without_is_never_idle(stage):
 
     asking = stage.world.spawn(keep_asking())
     await asyncio.sleep(1)
+    limit = stage.world.loop.call_later(30, stage.world.fail, "progress", "The roll does not commit.")
     await committed(stage, await opened(stage), [prompt.rollout])
+    limit.cancel()
     asking.cancel()
     await asyncio.sleep(3)
 
