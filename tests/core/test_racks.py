@@ -7,7 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from rollbook.core.cluster import balance, hosts
+from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster.placement import first_placement
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.survival import survival
@@ -127,6 +127,15 @@ def test_what_is_survived_names_the_weak_point():
     assert survival(run, [("h0", "h1", "h2")], ()) == ("host", "without rack a, shard 0 would have one copy")
     assert survival(run, [("h0", "h2")], ()) == ("nothing", "without host h0, shard 0 would have one copy")
     assert survival(cluster("aabbc-"), copies, ()) == ("host", "host h5 names no rack")
+
+
+def test_a_rack_that_has_every_serving_worker_cannot_be_lost():
+    run = cluster("aaaabc")
+    copies = [each.voters for each in founded(run)]
+    run = quarantine.by_hand(run, "h4", 0).run
+    assert survival(run, copies, ()) == ("rack", None)
+    run = quarantine.by_hand(run, "h5", 0).run
+    assert survival(run, copies, ()) == ("host", "without rack a, every other host would be quarantined")
 
 
 def test_a_host_keeps_its_rack_until_it_is_given_another():

@@ -24,6 +24,8 @@ def survival(run: Run, copies: Sequence[Collection[str]], absent: Collection[str
                 return f"shard {shard} would have {'one copy' if left else 'no copy'}"
         if members and 2 * len(voting.difference(lost)) <= len(members):
             return "etcd would have no majority"
+        if set(run.hosts) <= {*lost, *run.quarantined}:  # Only an operator's outlast a shortage of workers.
+            return "every other host would be quarantined"
         return None
 
     for host in run.hosts:
