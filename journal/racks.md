@@ -56,6 +56,17 @@ Seven hosts of the previous release were reopened, grew to five members, and wer
 With two shards stalled and checkpoints being refused, calls on the others added 0.32 s at most. They had never been the trouble: `/healthz` was, since it spoke for the host's copies too.
 It still does, to pace restarts. Balancers and `base_url` ask `/readyz`.
 
+## What testing found
+
+**A dead worker's grant shut the window.** One seed had a call wait 3.96 s on a shard whose leader had survived. A lost worker had been granted room for a row, and a grant lasts over 4 s.
+Shorter grants were not built: on a narrow link they would call in more rows just when it is full. The leader instead pings a worker whose row is overdue while others wait. The same call then took 1.8 s.
+
+**Hosts without etcd.** The file implies five seats, so an older cluster's fourth host refused to start without the program. Founding with three and growing would have cured that,
+but three wiped hosts could then found a second cluster beside two that have data. So a host asks whether it really has a seat, and the run's record notes who lacks the program.
+
+**`host-gone` failed with `overtaken`, and the check was wrong.** Its audit stops the agents. One whose first try had gone to a dead worker was stopped in its retry and then counted afresh,
+which no header tells from that first try coming late. That explained all 84 such errors in two runs.
+
 ## Left open
 
 Raft changes one member at a time, so a move passes through four or six, and one rack may then have half. Removing first only moves the gap to another rack.

@@ -5,7 +5,7 @@ import asyncio
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol.control import hosts
-from rollbook.protocol.control.status import health_problem, serving_problem
+from rollbook.protocol.control.status import health_problem, inspect, serving_problem
 from rollbook.protocol.keepers import flow_control, membership
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
@@ -171,6 +171,24 @@ async def rows_that_a_lost_rack_had_offered_do_not_shut_the_window(stage):
     await asyncio.sleep(0.1)
     destroy(stage, *lost)
     await within(stage, 2.5, offer(stage.leader).done, "The row still waits.")
+
+
+@script(
+    Plant(membership._has_room, "tending.ungauged.add(host)", "pass"),
+    "is no room",
+    hosts=6,
+    racks="aabbcc",
+    shards=4,
+)
+async def a_dead_host_is_not_said_to_be_full(stage):
+    view = stage.program("h2/w0").process.view
+    destroy(stage, "h1")
+    await stage.start("h2/w0", hosts.drain(view, "h0"))
+    await asyncio.sleep(8)
+    for shard in range(4):
+        leader = placement(stage, shard).leader
+        state = await stage.start("h2/w0", inspect(stage.program("h2/w0").process, leader, 1))
+        assert "no room" not in repr(state), "It says that there is no room."
 
 
 def test_a_worker_that_changes_watchers_and_back_is_watched_once():

@@ -50,6 +50,8 @@ class _Tending:
     """The write that `leader.dropping` is for."""
     cramped: dict[str, float] = field(default_factory=dict)
     """The hosts that lately had no room for a copy, and when."""
+    ungauged: set[str] = field(default_factory=set)
+    """Those that were passed over only because they did not say what room they have."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
@@ -77,9 +79,9 @@ def _note_room(tending: _Tending) -> None:
     wanting = len(placement.voters) < COPIES or not set(placement.voters).isdisjoint(run.draining)
     if len(placement.voters) == 1 < leader.needed and not placement.learner and not was:
         leader.hindrances["copies"] = "no host runs in another rack: drain those that are gone for good"
-    elif was and wanting:
+    elif wanting and (full := sorted(was.keys() - tending.ungauged)):
         size = f"{leader.size / MIB:,.0f} MiB"
-        leader.hindrances["copies"] = f"there is no room for its copy of {size} on {', '.join(sorted(was))}"
+        leader.hindrances["copies"] = f"there is no room for its copy of {size} on {', '.join(full)}"
     elif not wanting or (placement.learner and leader.silence(placement.learner) < timing.PEER):
         leader.hindrances.pop("copies", None)
 
@@ -88,7 +90,9 @@ async def _has_room(tending: _Tending, host: str) -> tuple[bool, bool]:
     """Whether a new copy fits beside those being filled there, and whether it would beside any number."""
     process, leader = tending.process, tending.leader
     if not (gauged := await gauge(process, host, leader.shard, 0)):
+        tending.ungauged.add(host)
         return False, False
+    tending.ungauged.discard(host)
     # A lone voter can record no deletion until it has a second.
     room = gauged.spare if len(leader.placement.voters) > 1 else gauged.working
     filling = sum(each.learner == host for each in process.view.placements)  # Shards are about equal.
