@@ -1,5 +1,7 @@
 """Each model's weights in the run's record, as a cluster's tables change."""
 
+import pytest
+
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.run import Checkpoint, Rolling, Run
 from rollbook.core.cluster.versions import by_name, opening_of, set_weights, weights_of
@@ -48,3 +50,9 @@ def test_a_roll_has_the_weights_of_its_opening_and_its_restore_brings_them_back(
     assert (opening.trainers, opening.engines) == ("j1", ("e",))
     run = barrier.restore(run, run.rolling.checkpoint).run
     assert by_name(run) == {"policy": "1", "judge": "j1"} and weights_of(run, POLICY).served_as == "lora-1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only `set_weights` tells the record of roles.")
+def test_the_runs_version_is_that_of_a_renamed_policy():
+    run = after((POLICY, "1"))
+    assert run.weight_version == weights_of(run, Role("renamed")).version
