@@ -65,7 +65,7 @@ Shorter grants were not built: on a narrow link they would call in more rows jus
 but three wiped hosts could then found a second cluster beside two that have data. So a host asks whether it really has a seat, and the run's record notes who lacks the program.
 
 **`host-gone` failed with `overtaken`, and the check was wrong.** Its audit stops the agents. One whose first try had gone to a dead worker was stopped in its retry and then counted afresh,
-which no header tells from that first try coming late. That explained all 84 such errors in two runs.
+which no header tells from that first try coming late. That explained all 84 such errors in two runs. A third run had three more, from agents that were stopped between two tries, so the check now asks only whether the agent's own count fell.
 
 ## Left open
 

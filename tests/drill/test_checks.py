@@ -553,12 +553,14 @@ def test_an_error_elsewhere_counts_in_exactly_one_round(real_run, ended_s, error
 
 
 @pytest.mark.parametrize(
-    ("left", "count", "keyed", "errors"),
-    [("stopped", 1, False, 0), ("stopped", 1, True, 1), ("stopped", 0, False, 1), ("close", 1, False, 1)],
+    ("ended", "count", "keyed", "errors"),
+    [(2, 1, False, 0), (2, 1, True, 1), (2, 0, False, 1), (5, 1, False, 1)],
 )
-def test_only_an_agent_that_was_stopped_in_a_retry_may_be_overtaken(real_run, left, count, keyed, errors):
+def test_only_an_agent_that_counts_afresh_may_be_overtaken(real_run, ended, count, keyed, errors):
     real = records.load(real_run)
-    earlier = replace(real.attempts[0], sent=1, ended=2, error=None, left=left, role="next", retry=count)
+    earlier = replace(
+        real.attempts[0], sent=1, ended=ended, error=None, left="close", role="next", retry=count
+    )
     late = replace(earlier, sent=3, ended=4, error="503 overtaken", left=None, retry=0, keyed=keyed)
     strike = Strike("open", [], 0, 0, 10)
     history = History(Record(real.start, attempts=[earlier, late], strikes=[strike]))

@@ -12,13 +12,13 @@ from rollbook.drill.record import Attempt, Strike
 def _looks_late(history: History, attempt: Attempt) -> bool:
     """It is turned away after an equal request's retry, whose earlier try went to the lost worker.
 
-    It is another sample, or its agent has no key and counts afresh, since the drill stopped it in that retry.
+    It is another sample, or its agent has no key and counts afresh, which only the drill's stop causes.
     """
     tries = history.tries[attempt.timeline, attempt.request]
     higher = [each for each in tries if each.retry > attempt.retry and each.sent < attempt.ended]
     if attempt.error != "503 overtaken" or not higher:
         return False
-    restarted = any(each.left == "stopped" and each.ended <= attempt.sent for each in higher)
+    restarted = any(each.role == attempt.role and each.ended <= attempt.sent for each in higher)
     return attempt.role in ("parallel", "resample") or (restarted and not attempt.keyed)
 
 
