@@ -14,6 +14,8 @@ from pathlib import Path
 from rollbook.drill.matrix.disks import shim_environment
 from tests.independent.checks import judge
 from tests.independent.checks_lives import judge_lives
+from tests.independent.checks_long import judge_long
+from tests.independent.checks_mixed import judge_mixed
 from tests.independent.checks_rolls import judge_rolls
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
@@ -23,6 +25,8 @@ from tests.independent.forgeries import try_forgeries
 from tests.independent.forgeries_rolls import try_forgeries_of_rolls
 from tests.independent.habits import AnyModel
 from tests.independent.lives import Lives
+from tests.independent.long_rolls import LongRolls
+from tests.independent.mixed import Mixed
 from tests.independent.model import Model
 from tests.independent.probe import Bench
 from tests.independent.rolls import Rolls
@@ -65,7 +69,9 @@ def rolls(options, folder):
         size = options.hosts, options.workers
         cluster = Cluster(options.rollbook, folder, port, options.control, fleet.urls[0], *size)
         cluster.hurried = options.hurried
-        run = Rolls(cluster, fleet, options.seed, options.agents, options.cuts)
+        run = (LongRolls if options.only == "long" else Rolls)(
+            cluster, fleet, options.seed, options.agents, options.cuts
+        )
         try:
             cluster.start()
             run.play(options.duration, options.faults)
@@ -77,20 +83,22 @@ def rolls(options, folder):
 
 def lives(options, folder):
     network = private_network() if options.cuts else contextlib.nullcontext()
-    with network, port_block() as port, AnyModel(port + 999) as model:
-        size = options.hosts, options.workers
-        cluster = Cluster(options.rollbook, folder, port, options.control, model.url, *size)
+    with network, port_block() as port, AnyModel(port + 999) as model, AnyModel(port + 998) as second:
+        size, mixed = (options.hosts, options.workers), options.only == "mixed"
+        cluster = Cluster(options.rollbook, folder, port, options.control, not mixed and model.url, *size)
         (folder / "archive").mkdir()
         cluster.command += ["--archive", folder / "archive"]
         cluster.hurried, cluster.env = options.hurried, shim_environment(cluster.dir, segment_kib=128)
-        run = Lives(cluster, options.seed, options.agents, options.cuts)
+        common = cluster, options.seed, options.agents, options.cuts
+        run = Mixed(*common, model, second) if mixed else Lives(*common)
         try:
             cluster.start()
             run.play(options.duration, options.faults)
         finally:
             cluster.stop()
             model.shutdown()
-        record = json.dumps(run.record | {"generations": dict(model.generations)})
+            second.shutdown()
+        record = json.dumps(run.record | {"generations": model.generations | second.generations})
     (folder / "record.json").write_text(record)
     return json.loads(record)
 
@@ -208,9 +216,10 @@ def main(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
         "--only",
-        choices=["faults", "api", "stories", "churn", "rolls", "lives"],
+        choices=["faults", "api", "stories", "churn", "rolls", "long", "lives", "mixed"],
         help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts; "
-        "lives: amid rewinds, old agents and power cuts",
+        "lives: amid rewinds, old agents and power cuts; long: rolls with safe points, long holds and saved "
+        "tokens; mixed: lives with a judge, budgets, ranks, racks and quarantine",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
     parser.add_argument("--rounds", type=int, default=9, help="checkpoints that the stories go through")
@@ -223,15 +232,16 @@ def main(arguments=None):
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
         verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
         verdicts |= stories(options, folder) if options.only in (None, "stories") else {}
-        play = {"rolls": rolls, "lives": lives}.get(options.only, under_faults)
+        play = {"rolls": rolls, "long": rolls, "lives": lives, "mixed": lives}.get(options.only, under_faults)
         record = play(options, folder) if options.only not in ("api", "stories") else None
     if record and "rewinds" in record:
         describe_lives(record)
-        verdicts = judge_lives(record)
+        verdicts = judge_lives(record) | (judge_mixed(record) if "starts" in record else {})
     elif record and "pieces" in record:
         describe_rolls(record)
         verdicts = judge_rolls(record)
         verdicts["the checker notices planted violations"] = try_forgeries_of_rolls(record, verdicts)
+        verdicts |= judge_long(record) if "save_every" in record else {}
     elif record:
         describe(record)
         verdicts = judge(record) | verdicts

@@ -41,7 +41,7 @@ def unordered(lines):
 
 class History:
     def __init__(self, record):
-        self.__dict__ |= record
+        self.__dict__ |= {"starts": {}} | record
         self.named = {c["name"]: c for c in self.checkpoints if "calls" in c}
         self.closed = [t for t in self.timelines if "rows" in t]
         self.delivered = {
@@ -80,6 +80,14 @@ class History:
             and (found["reply"] or {}).get("content") == self.got[call][0]["reply"]["text"]
             and any(line["id"] == call for c in self.named.values() for line in c["unconfirmed"])
         )
+
+    def untrained(self, call):
+        a = self.got[call][0]
+        return a.get("judged") or self.starts.get(a["rollout"], {}).get("train") is False
+
+    def over_budget(self, a):
+        """Whether rightly is for `checks_mixed`."""
+        return a["code"] == "budget_spent" and a["rollout"] in self.starts
 
     def made(self, row):
         return self.generations.get(row["reply"]["content"], {})
@@ -129,7 +137,8 @@ def nothing_lost(h):
     for e in h.rewarded:
         times = Counter(trained(e["samples"]))
         for call in proven(h, e) | times.keys():
-            yield times[call] == 1, (life_of(e), call, times[call], e["word"], h.got[call])
+            want = 0 if h.got[call] and h.untrained(call) else 1
+            yield times[call] == want, (life_of(e), call, times[call], e["word"], h.got[call])
 
 
 def masking(proof):
@@ -183,6 +192,26 @@ def lose_a_reply(h):
         a["reply"]["id"] for a in h.receipts if a["timeline"] == t["number"] and life_of(a) not in h.ends
     )
     t["rows"] = [row for row in t["rows"] if row["id"] != call]
+
+
+def keeping_apart(named, text):
+    def keep_apart(h):
+        t = h.closed[-1]
+        used = (e["memory"]["used"] for e in h.rewarded if e["timeline"] == t["number"])
+        call = next(call for calls in used for call in calls if h.got[call][0]["timeline"] != t["number"])
+        t["rows"] = [row for row in t["rows"] if row["id"] != call]
+        reply = {"content": text or h.got[call][0]["reply"]["text"]}
+        t["unlisted"][call] = {"fate": "unconfirmed", "reply": reply}
+        for c in h.named.values():
+            c["unconfirmed"] = [line for line in c["unconfirmed"] if line["id"] != call] + [
+                {"id": call}
+            ] * named
+
+    return keep_apart
+
+
+forgery(keeping_apart(named=False, text=None))
+forgery(keeping_apart(named=True, text="another"))
 
 
 @forgery
@@ -321,7 +350,7 @@ def must_be_refused(h, a):
 def turned_away(h):
     for a in (a for a in h.attempts if a["status"]):
         if a["ended"] < h.end_of(a)["began"]:
-            yield a["status"] in (200, 503), a
+            yield a["status"] in (200, 503) or h.over_budget(a), a
         elif must_be_refused(h, a):
             yield a["status"] in (410, 503), a
     for e in h.endings:
@@ -387,7 +416,7 @@ def relayed(h):
     total = [f for f in h.faults if re.search("all|power|control", f["kind"])]
     for a in (a for own in tries.values() for a in own if a["stayed"] and a["ended"] < h.end_of(a)["began"]):
         outage = any(f["began"] < a["ended"] and a["began"] < f.get("mended", NEVER) for f in total)
-        yield a["reply"] or outage, a
+        yield a["reply"] or outage or h.over_budget(a), a
 
 
 @forgery

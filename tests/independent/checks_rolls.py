@@ -31,7 +31,7 @@ def times(cut):
 
 class History:
     def __init__(self, record):
-        self.__dict__ |= record
+        self.__dict__ |= {"save_every": None} | record
         self.inherited, self.cancelled = functools.cache(self.inherited), functools.cache(self.cancelled)
         self.committed = [c for c in self.checkpoints if "rows" in c]
         self.named = {c["name"]: c for c in self.committed}
@@ -97,6 +97,27 @@ class History:
         own = [c for c in self.checkpoints if c["timeline"] == timeline and c["on_doubt"] == "cancel"]
         told = {r for c in own for key in ("first", "final") for r in c.get(key, {}).get("doubted", ())}
         return told | {cut["rollout"] for c in own for cut in c["holds"] if cut["state"] == "ended"}
+
+    def may_have(self, timeline, rollout, piece):
+        """It was made in this timeline, or else saved by each pause's close or roll's release that led there."""
+        t = self.numbered[timeline]
+        if piece["start"] > t["began"]:
+            return True
+        source = self.named[t["from"]]
+        cut = source["cuts"].get(rollout)
+        saved = self.save_every and cut and piece["finish"] == "abort"
+        saved = saved and piece["end"] < cut["c1" if source["rolling"] else "p1"]
+        return saved and self.may_have(source["timeline"], rollout, piece)
+
+    def longest_hold(self, a, start, end):
+        limits = (
+            c["hold_limit_s"] + 2
+            for c in self.checkpoints
+            for cut in c["holds"]
+            if "hold_limit_s" in c and cut["rollout"] == self.rollout(a)
+            if cut["p0"] < end and start < cut.get("c1", 0)
+        )
+        return max([30, *limits])
 
     def omitted(self, c):
         asked = {
@@ -295,7 +316,8 @@ def refused(h):
         for cut in c["holds"]:
             if cut["state"] == "lapsed" and cut["ok"]:
                 yield (
-                    cut["c1"] - cut["p0"] > 27 or h.faults_in(cut["p0"] - 10, cut["c1"]),
+                    cut["c1"] - cut["p0"] > c.get("hold_limit_s", 28) - 1
+                    or h.faults_in(cut["p0"] - 10, cut["c1"]),
                     ("lapsed early", cut),
                 )
             if "c1" in cut and not cut["ok"]:
@@ -304,7 +326,7 @@ def refused(h):
                 yield lost and c["on_doubt"] == "refuse", cut
 
 
-@check("5 refused: no call waits over 30 s for the model, and no reply is held for over 30 s")
+@check("5 refused: no call waits over 30 s for the model, and no reply is held beyond its limit")
 def waits(h):
     late = {cut["rollout"] for cut in h.holds.values() if cut.get("c0", 0) - cut["p1"] > 20}
     for a in h.attempts:
@@ -314,8 +336,11 @@ def waits(h):
         moments += [m for p in own for m in (p["start"], p["end"]) if m and a["sent"] < m < end]
         # A frozen agent cannot tell when its connection ended.
         if a["status"] or h.rollout(a) not in late:
-            longest = max(after - before for before, after in pairwise(sorted(moments)))
-            yield longest <= 30, (f"{longest:.2f} s", a)
+            gaps = [(start, end) for start, end in pairwise(sorted(moments)) if end - start > 30]
+            over = [
+                f"{end - start:.2f} s" for start, end in gaps if end - start > h.longest_hold(a, start, end)
+            ]
+            yield not over, (over, a)
 
 
 @check("6 seen: an ended rollout trains on no reply that its agent lacks, and once on each that it used")
@@ -338,13 +363,20 @@ def seen(h):
                 call = h.requests[h.parts(rows[call])[0]["tag"]]["parent"]
 
 
-@check("adoption: tokens go to one call only, and never across a restore or after `abandon`")
+@check("adoption: tokens go to one call only, never after `abandon`, and across a restore only if saved")
 def adopted_once(h):
-    owners = {}
+    owners = {
+        (h.save_every and number, id(piece)): call
+        for number in h.rows
+        for call, row in h.inherited(number).items()
+        for piece in h.parts(row)
+    }
     for a, parts, row in h.received():
-        yield all(owners.setdefault(id(piece), a["id"]) == a["id"] for piece in parts), ("twice", a)
+        life = h.save_every and a["timeline"]  # Each restore of saved tokens may use them once.
+        yield all(owners.setdefault((life, id(piece)), a["id"]) == a["id"] for piece in parts), ("twice", a)
         if a["id"] not in h.inherited(a["timeline"]):
-            yield parts[0]["start"] > h.numbered[a["timeline"]]["began"], ("across a restore", a, parts[0])
+            stray = [piece for piece in parts if not h.may_have(a["timeline"], row["rollout"], piece)]
+            yield not stray, ("across a restore", a, stray[:1])
         for word in h.abandons:
             if (word["rollout"], word["timeline"]) == (row["rollout"], a["timeline"]) and word["ended"] < a[
                 "began"
@@ -410,11 +442,12 @@ def joined(h):
         yield fine and a["text"] == made.removesuffix(END).removesuffix(STOP), (a, made, length, len(parts))
 
 
-def restored_rolls(h, timeline, call):
-    """The rolling checkpoints that have the call, and whose restores led to that timeline."""
+def restored_rolls(h, timeline, call, piece):
+    """The rolling checkpoints that have the call or the piece, and whose restores led to that timeline."""
     while source := h.numbered[timeline]["from"]:
         c = h.named[source]
-        if c["rolling"] and (call in h.inherited(timeline) or call in c["unconfirmed"]):
+        saved = h.save_every and piece["start"] < h.numbered[timeline]["began"]
+        if c["rolling"] and (call in h.inherited(timeline) or call in c["unconfirmed"] or saved):
             yield c
         timeline = c["timeline"]
 
@@ -450,7 +483,7 @@ def went_on(h):
             parts, [*(later["start"] for later in parts[1:]), a["ended"]], strict=True
         ):
             allowed = labels_allowed(h, since, piece, answered)
-            for roll in restored_rolls(h, a["timeline"], a["id"]):
+            for roll in restored_rolls(h, a["timeline"], a["id"], piece):
                 allowed = after_restore(h, roll, asked, allowed)
             yield label_at(row, piece["before"]) in allowed, (allowed, row["weight_versions"], piece)
             since = piece["end"]

@@ -47,7 +47,7 @@ class Cluster:
     def __init__(self, program, folder, port, control, upstream, hosts=3, workers=2, tls=False):
         self.folder, self.dir, self.revived = folder, folder / "cluster", []
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
-        self.command += ["--upstream", upstream] + ["--tls"] * tls
+        self.command += ["--upstream", upstream] * bool(upstream) + ["--tls"] * tls
         self.size, self.hosts, self.up = (hosts, workers), [], None
         self.draining, self.wrapper, self.hurried, self.env = [], [], False, {}
 

@@ -34,6 +34,7 @@ def rendered(turns):
 class Fleet:
     def __init__(self, ports):
         self.pieces, self.numbers, self.aborts = {}, itertools.count(1), 0
+        self.named, self.crashes = set(), 0  # The requests to abort, and how often all were lost.
         self.servers = [Server(port, self) for port in ports]
         self.urls = [server.url for server in self.servers]
 
@@ -46,8 +47,9 @@ class Fleet:
             server.server_close()
 
     def generate(self, url, prompt, request, connection):
-        """The piece, or None if the worker hung up."""
-        number, aborts = next(self.numbers), self.aborts
+        """The piece, or None if the worker hung up or the server crashed."""
+        number, aborts, crashes = next(self.numbers), self.aborts, self.crashes
+        name = ("chatcmpl-{}" if "messages" in request else "cmpl-{}-0").format(request.get("request_id"))
         asked, _, before = prompt.rpartition(USER)[2].partition(END + ASSISTANT)
         tag, length, seconds, stop_at = asked.split()
         piece = {"tag": tag, "url": url, "start": time.time(), "end": None, "before": len(before)}
@@ -55,12 +57,12 @@ class Fleet:
         self.pieces[str(number)] = piece
         while not piece["finish"]:
             at = len(before) + len(piece["made"])
-            if self.aborts != aborts and at:
+            if (self.aborts != aborts or name in self.named) and at:
                 piece["finish"] = "abort"
                 break
             poll = select.poll()
             poll.register(connection, select.POLLRDHUP)
-            if poll.poll(1000 * float(seconds) / int(length)):
+            if poll.poll(1000 * float(seconds) / int(length)) or self.crashes != crashes:
                 return None
             letter = dict(enumerate(STOP, int(stop_at))).get(at) or random.choice(string.ascii_lowercase)
             piece["made"] += END if at == int(length) - 1 else letter
@@ -98,6 +100,9 @@ class Handler(model.Handler):
                 f"min_tokens must be less than or equal to max_tokens={limit}, got {request['min_tokens']}."
             )
             self.answer(400, {"error": {"message": message, "code": 400}})
+        elif self.path == "/inference/v1/abort_requests":
+            self.server.fleet.named.update(request["request_ids"])
+            self.answer(200, {})
         elif self.path == "/tokenize":
             self.answer(400, {})
         elif self.path == "/v1/responses":
@@ -112,7 +117,9 @@ class Handler(model.Handler):
             self.answer(404, {})
 
     def complete(self, prompt, request):
-        if not (piece := self.server.fleet.generate(self.server.url, prompt, request, self.connection)):
+        if request.get("user") == "rollbook-saving":
+            piece = {"made": "a", "logprobs": [-1.0], "finish": "length"}
+        elif not (piece := self.server.fleet.generate(self.server.url, prompt, request, self.connection)):
             self.close_connection = True
             return
         tokens, logprobs = ids_of(piece["made"]), piece["logprobs"]

@@ -15,6 +15,8 @@ from tests.network.rig import why_not
 CHURN = ["--only", "churn", "--duration", "150", "--workers", "1"]
 ROLLS = ["--only", "rolls", "--duration", "150", "--agents", "32"]
 LIVES = ["--only", "lives", "--duration", "150", "--agents", "48"]
+LONG = ["--only", "long", "--duration", "150", "--agents", "32"]
+MIXED = ["--only", "mixed", "--duration", "150", "--agents", "32", "--hosts", "6", "--workers", "1"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
     ("sqlite", 1, "engines"),
@@ -36,6 +38,10 @@ PARTS = [
     [*LIVES, "--control", "sqlite", "--workers", "1", "--hurried"],
     ["--only", "stories", "--stories", "120", "--workers", "1", "--control", "etcd"],
     ["--only", "stories", "--stories", "120", "--workers", "1", "--hurried"],
+    [*LONG, "--control", "etcd", *["--cuts"] * (not why_not())],
+    [*LONG, "--control", "sqlite", "--workers", "1", "--hurried"],
+    [*MIXED, "--control", "etcd", *["--cuts"] * (not why_not())],
+    [*MIXED, "--control", "sqlite", "--hurried"],
     *(
         ["--only", "api", "--control", control, "--workers", str(workers), "--probes", f"^({names}):"]
         for control, workers, names in PROBES

@@ -114,6 +114,25 @@ def adopt_across_a_restore(h):
     parts[0]["start"] = 1
 
 
+def new_replies(h):
+    return (
+        x for x in h.received() if x[0]["timeline"] > 1 and x[0]["id"] not in h.inherited(x[0]["timeline"])
+    )
+
+
+@forges("adoption: tokens")
+def use_tokens_that_were_saved_after_the_cut(h):
+    firsts = ((parts[0], h.numbered[a["timeline"]]["began"]) for a, parts, _ in new_replies(h))
+    piece, began = next((piece, began) for piece, began in firsts if piece["start"] < began)
+    piece["end"] = began
+
+
+@forges("adoption: tokens")
+def use_an_inherited_replys_tokens(h):
+    a, _, row = next(new_replies(h))
+    next(iter(h.inherited(a["timeline"]).values()))["logprobs"] = row["logprobs"]
+
+
 @forges("adoption: tokens")
 def adopt_after_abandon(h):
     a, parts, row = next(h.received())

@@ -3,6 +3,7 @@
 A history is a list of [what was asked, the reply]. A token is a character, and no two replies are equal.
 """
 
+import json
 import re
 import secrets
 import time
@@ -72,6 +73,22 @@ def reply_of(dialect, body):
     return {"id": body["id"], "text": text, "tools": tools}
 
 
+def reply_in_stream(dialect, stream):
+    """None if it ends in an error."""
+    events = [json.loads(line[5:]) for line in stream.splitlines() if line.startswith(b"data: {")]
+    if any(event.get("error") or event.get("type") in ("error", "response.failed") for event in events):
+        return None
+    if dialect == "responses":
+        return reply_of(dialect, events[-1]["response"])
+    if dialect == "chat":
+        deltas = [choice["delta"] for event in events for choice in event["choices"]]
+        tools = [call["id"] for delta in deltas for call in delta.get("tool_calls") or () if call.get("id")]
+        return {"id": events[-1]["id"], "text": "".join(map(text_of, deltas)), "tools": tools}
+    tools = [event["content_block"]["id"] for event in events if "id" in event.get("content_block", ())]
+    text = "".join(event.get("delta", {}).get("text", "") for event in events)
+    return {"id": next(e["message"]["id"] for e in events if "message" in e), "text": text, "tools": tools}
+
+
 class AnyModel(Model):
     """A request ends in `tag seconds tools rare`: how many tools to call, and whether to be unlikely."""
 
@@ -88,7 +105,8 @@ class AnyModel(Model):
         made = {"tag": tag, "start": time.time(), "prompt": prompt, "logprobs": logprobs}
         made["tool_ids"] = [call["id"] for m in messages for call in m.get("tool_calls") or ()]
         made["tool_ids"] += [m["tool_call_id"] for m in messages if m["role"] == "tool"]
-        self.generations[text] = made
+        made |= {"server": self.url, "model": request["model"], "temperature": request.get("temperature")}
+        self.generations[text] = made | {"seconds": float(seconds)}
         time.sleep(float(seconds))
         choice = {"index": 0, "finish_reason": "stop", "token_ids": tokens}
         usage = {"prompt_tokens": len(prompt), "completion_tokens": len(tokens)}

@@ -7,6 +7,7 @@ import threading
 import time
 from dataclasses import replace
 from signal import SIGKILL
+from types import MappingProxyType
 
 from rollbook.drill.matrix.disks import Disk
 from tests.independent.cluster import Stuck, send_signal, until
@@ -43,6 +44,9 @@ class PowerCut(Fault):
 
 
 class Lives(Run):
+    mortal = Mortal
+    faults = MappingProxyType({"cut power": PowerCut, "cut host": CutOff})
+
     def __init__(self, cluster, seed, agents, cuts):
         self.cluster, self.seed, self.random, self.cuts = cluster, seed, random.Random(seed), cuts
         self.record = {name: [] for name in LISTS.split()}
@@ -56,15 +60,21 @@ class Lives(Run):
         return [agent for agent in list(self.present.values()) if agent.is_alive()]
 
     def start(self, rollout, life, memory, rival=False):
-        self.present[rollout] = agent = Mortal(self, rollout, life, memory, rival)
+        self.present[rollout] = agent = self.mortal(self, rollout, life, memory, rival)
         agent.start()
         self.everyone.append(agent)
+
+    def begin(self, number):
+        self.start(f"r{number}", 1, Memory(self.cluster.new_head()))
+
+    def other_size(self):
+        return 7 - self.cluster.size[0], 1
 
     def keep_full(self):
         while not self.over:
             with self.starting:
                 for _ in range(0 if self.over else self.size - len(self.live())):
-                    self.start(f"r{next(self.names)}", 1, Memory(self.cluster.new_head()))
+                    self.begin(next(self.names))
             time.sleep(0.1)
 
     def plan(self, seconds, wanted):
@@ -108,7 +118,7 @@ class Lives(Run):
 
     def round(self, kind, phase):
         print(f"{time.strftime('%T')} {kind} / {phase}", flush=True)
-        self.fault = {"cut power": PowerCut, "cut host": CutOff}.get(kind, Fault)(self, kind, phase)
+        self.fault = self.faults.get(kind, Fault)(self, kind, phase)
         {"rewind": self.rewind, "commit": self.checkpoint, "resume": self.resume}[phase.split()[1]]()
         self.reach(phase)
         self.fault.join()
@@ -247,7 +257,7 @@ class Lives(Run):
             self.close_timeline()
             self.list_again()
             if preempted:
-                cluster.replace((7 - cluster.size[0], 1))
+                cluster.replace(self.other_size())
                 self.keep_disks()
             self.reach("in resume")
             note = {"from": source["name"], "preempted": preempted, "began": time.time()}

@@ -12,7 +12,7 @@ import traceback
 from dataclasses import asdict, dataclass, replace
 from urllib.parse import urlsplit
 
-from tests.independent.habits import reply_of, request_of
+from tests.independent.habits import reply_in_stream, reply_of, request_of
 from tests.independent.wire import Exchange
 
 TAGS = itertools.count()
@@ -93,6 +93,10 @@ class Mortal(threading.Thread):
             return self.shape != "edits"
         return self.shape == "appends" or bool(reply["tools"]) or asked.endswith("1")
 
+    def extras(self, tag):
+        """More fields for a request's body, and for the note of it."""
+        return {}, {}
+
     def attempt(self, asking, key, patience=75):
         """One try, as it is written down."""
         history, tag = self.memory.history, asking.split()[0]
@@ -100,11 +104,12 @@ class Mortal(threading.Thread):
         headers = {} if self.relayed else {"Idempotency-Key": key}
         headers |= {"Rollbook-Parent": parent} if parent and "names" in self.shape else {}
         path, body = request_of(self.dialect, self.shaped(history, tag), asking)
+        fields, noted = self.extras(tag)
         url, secret = (
             self.relay or self.random.choice(self.cluster.urls),
             self.cluster.key(self.rollout, self.memory.head),
         )
-        exchange = Exchange(url, "POST", f"/r/{self.rollout}/v1/{path}", secret, body, headers)
+        exchange = Exchange(url, "POST", f"/r/{self.rollout}/v1/{path}", secret, body | fields, headers)
         while not (over := exchange.wait(0.05)) and time.time() < exchange.sent + patience:
             if self.halt.is_set():
                 break
@@ -119,7 +124,11 @@ class Mortal(threading.Thread):
             "status": exchange.status,
             "code": exchange.code,
         }
-        note["reply"] = reply_of(self.dialect, exchange.json) if exchange.status == 200 else None
+        note |= noted | {"reply": None, "retry_after": exchange.headers.get("retry-after")}
+        if exchange.status == 200 and fields.get("stream"):
+            note["reply"] = reply_in_stream(self.dialect, exchange.body)
+        elif exchange.status == 200:
+            note["reply"] = reply_of(self.dialect, exchange.json)
         self.record["attempts"].append(note)
         return note
 

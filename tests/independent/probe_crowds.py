@@ -15,10 +15,11 @@ from tests.independent.probe import probe
 from tests.independent.probe_control import ids
 
 PADDING = noise("crowd", 1 << 20)
+BUSY = {"ledger_busy", "worker_busy"}
 
 
 class Crowd:
-    """Rollouts of one large call each, whose clients retry a 503 as an SDK would."""
+    """Rollouts of one large call each, whose clients retry a 503 when it says, as an SDK would."""
 
     def __init__(self, b):
         self.b, self.tries, self.threads = b, collections.defaultdict(list), []
@@ -55,7 +56,7 @@ class Crowd:
                     self.left.add(name)
             if exchange.done(0).status != 503:
                 return
-            time.sleep(1)
+            time.sleep(float(exchange.headers.get("retry-after", 1)))
 
     def checkpoint(self, finishing=()):
         """One client in five leaves during the pause. Gives what the trainer saw, and when."""
@@ -91,7 +92,11 @@ class Crowd:
                     longest, which = end - x.sent, (name, x.sent, x.code or x.status, end in starts[name])
                 if x.status not in (None, 200):
                     errors[x.code] += 1
-                    b.equal((x.status, "retry-after" in x.headers), (503, True), f"{x.code} for {name}")
+                    when = 1 <= float(x.headers.get("retry-after", 0)) <= 18
+                    b.equal((x.status, when), (503, True), f"{x.code} for {name}, and its Retry-After")
+                if x.code in BUSY:
+                    made = [start for start in starts[name] if x.began < start < x.ended]
+                    b.equal(made, [], f"generations for {name}, which got {x.code}")
         b.equal(longest <= 30, True, f"the longest wait for the model or an error, {longest:.1f} s: {which}")
         until(lambda: all(row["fate"] != "open" for row in b.rows("calls")), "no open call", 60)
         rows = [row for row in b.rows("calls?include=reply") if row["rollout"] in self.tries]
@@ -142,7 +147,7 @@ def large_first_calls(b):
         checkpoint = crowd.checkpoint(names[500:])
     b.equal(bool(crowd.left), True, "clients that left in the pause")
     b.equal(checkpoint["final"]["state"], "committed", f"the checkpoint: {checkpoint['final']}")
-    b.equal(crowd.judge(checkpoint).keys() - {"ledger_busy", "worker_busy"}, set(), "other errors")
+    b.equal(crowd.judge(checkpoint).keys() - BUSY, set(), "other errors")
     b.equal(standing(b), before, "the workers' processes and the shards' terms")
 
 
@@ -179,7 +184,10 @@ def slow_ledger(b):
             crowd.add(30)
         checkpoint = crowd.checkpoint()
         time.sleep(10)
+    mended = time.time()
     b.equal("ledger_busy" in crowd.judge(checkpoint), True, "ledger_busy among the errors")
+    late = [name for name, tries in crowd.tries.items() for x in tries if x.code and x.began > mended + 20]
+    b.equal(late, [], "calls refused 20 s after the ledger was mended")
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import MappingProxyType
 
 from tests.independent.cluster import Stuck, until
 from tests.independent.faults import KINDS, Fault
@@ -28,11 +29,13 @@ class OneKeeper(Fault):
 class CutOff(Fault):
     """Agents still reach the host's workers, and nobody reaches its peer ports. Only in a private network."""
 
+    verdict = "drop"
+
     def run(self):
         ports = [int(url.rpartition(":")[2]) for url in self.host["workers"]]
         time.sleep(self.delay)
         self.note["began"] = time.time()
-        set_rule("input", f"tcp dport {ports[-1] + 1}-{ports[-1] + len(ports) + 3} drop")
+        set_rule("input", f"tcp dport {ports[-1] + 1}-{ports[-1] + len(ports) + 3} {self.verdict}")
         self.record["faults"].append(self.note)
         self.struck.set()
         self.mend.wait(self.seconds)
@@ -41,6 +44,9 @@ class CutOff(Fault):
 
 
 class Rolls(Run):
+    sandbox = Sandbox
+    faults = MappingProxyType({"kill one": OneKeeper, "freeze one": OneKeeper, "cut host": CutOff})
+
     def __init__(self, cluster, fleet, seed, agents, cuts):
         self.cluster, self.fleet, self.seed, self.random = cluster, fleet, seed, random.Random(seed)
         self.record = {"requests": {}, **{name: [] for name in LISTS.split()}}
@@ -54,7 +60,7 @@ class Rolls(Run):
         return [sandbox for sandbox in list(self.sandboxes.values()) if sandbox.is_alive()]
 
     def start(self, rollout, disk=None, otherwise=False):
-        sandbox = self.sandboxes[rollout] = Sandbox(self, rollout, disk)
+        sandbox = self.sandboxes[rollout] = self.sandbox(self, rollout, disk)
         self.births.setdefault(rollout, (time.time(), sandbox.first))
         if otherwise:
             sandbox.ask_otherwise()
@@ -129,9 +135,7 @@ class Rolls(Run):
 
     def round(self, kind, phase):
         print(f"{time.strftime('%T')} {kind} / {phase}", flush=True)
-        self.fault = {"kill one": OneKeeper, "freeze one": OneKeeper, "cut host": CutOff}.get(kind, Fault)(
-            self, kind, phase
-        )
+        self.fault = self.faults.get(kind, Fault)(self, kind, phase)
         if phase == "paused":
             self.pause()
         elif phase in ("in restore", "trainer dies"):
@@ -219,22 +223,27 @@ class Rolls(Run):
             note["cuts"] = {r: cut | times | {"state": state, "before": before} for r, cut in cuts.items()}
             note["holds"] = [cut | {"rollout": r} for r, cut in note["cuts"].items() if "ready" in cut]
 
-    def hold(self, note, rollouts):
+    def hold(self, note, rollouts, **when):
         cuts = {r: {"rollout": r, "before": [row["id"] for row in self.open_calls(r)]} for r in rollouts}
         self.reach("in hold")
         began = time.time()
-        answer = self.step(note, "hold", rollouts=rollouts, on_doubt=note["on_doubt"])
+        answer = self.step(note, "hold", rollouts=rollouts, on_doubt=note["on_doubt"], **when)
         for told in answer.json.get("rollouts", []):
-            cuts[told["rollout"]] |= told | {"p0": began, "p1": answer.stamp, "id": str(time.time_ns())}
+            cuts[told["rollout"]] |= (
+                told | when | {"p0": began, "p1": answer.stamp, "id": str(time.time_ns())}
+            )
             note["holds"].append(cuts[told["rollout"]])
         return [cut for cut in cuts.values() if cut.get("state") == "held"]
+
+    def long_hold_s(self, note):
+        return LAPSE_S + self.random.uniform(-0.5, 3)
 
     def cut(self, note, rollouts):
         draw, held = self.random, self.hold(note, rollouts)
         self.reach("held")
         late, self.late = self.late and len(held) == 1, max(0, self.late - (len(held) == 1))
         for cut in held:
-            seconds = LAPSE_S + draw.uniform(-0.5, 3) if late else draw.choice([0, 0.1, 0.5, 1.5])
+            seconds = self.long_hold_s(note) if late else draw.choice([0, 0.1, 0.5, 1.5])
             self.snapshot(cut["rollout"], cut, seconds / len(held), "freeze" if late else None)
             cut["ok"] = draw.random() > 0.1
         self.reach("in release")

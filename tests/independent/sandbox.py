@@ -39,6 +39,8 @@ def reply_of(exchange, dialect):
 class Sandbox(threading.Thread):
     """`disk` is all that a snapshot keeps: the next request, the replies read, and the last one used."""
 
+    conducts, durations = CONDUCT, (0.05, 0.3, 0.6, 1.2, 2.5)
+
     def __init__(self, run, rollout, disk=None):
         super().__init__(daemon=True)
         self.world, self.cluster, self.record, self.rollout = run, run.cluster, run.record, rollout
@@ -59,7 +61,7 @@ class Sandbox(threading.Thread):
         stops = request["dialect"] not in ("responses", "messages") and draw.random() < 0.2
         request |= {"length": draw.randint(18, 24), "limit": draw.choice([99] * 5 + [17])}
         request |= {"stop_at": 12 if stops else 99, "history": history, "tokens": tokens}
-        turn = f"{tag} {request['length']} {draw.choice([0.05, 0.3, 0.6, 1.2, 2.5])} {request['stop_at']}"
+        turn = f"{tag} {request['length']} {draw.choice(self.durations)} {request['stop_at']}"
         request["turns"] = [*history, turn]
         request["prompt"] = tokens + rendered([turn]) if self.by_ids else rendered(request["turns"])
         self.record["requests"][tag] = request
@@ -128,7 +130,7 @@ class Sandbox(threading.Thread):
             self.ask_otherwise()
         for _ in range(1 + (plan == "twice")):
             self.send(marked=plan != "twice")
-        conduct = self.random.choices(list(CONDUCT), list(CONDUCT.values()))[0]
+        conduct = self.random.choices(list(self.conducts), list(self.conducts.values()))[0]
         return conduct, time.time() + self.random.random()
 
     def run(self):

@@ -38,6 +38,22 @@ def test_only_what_the_rewarded_agent_used_is_trained_on_through_rewinds_and_a_p
     assert "untried" not in output
 
 
+def test_a_judge_budgets_and_ranks_keep_their_promises_through_a_quarantine_and_a_resumption(capsys):
+    size = ["--hosts", "3", "--workers", "1", "--agents", "16"]
+    status = main(["--only", "mixed", "--duration", "0", "--faults", "quarantine", *size])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    for promise in ("models", "start", "adapters", "budgets", "ranks"):
+        assert any(line.startswith("kept") and f"mixed: {promise}" in line for line in output.splitlines())
+
+
+def test_a_roll_with_safe_points_and_saved_tokens_is_restored_exactly(capsys):
+    status = main(["--only", "long", "--duration", "0", "--workers", "1", "--agents", "16"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    assert any(line.startswith("kept") and "safe points" in line for line in output.splitlines()), output
+
+
 @pytest.mark.parametrize("commit", ["09acfcb", "85cd057", "0f3e9b8"])
 def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
     with port_block() as port:

@@ -1,0 +1,183 @@
+"""What a record of `long` must show beyond `checks_rolls`, and a forgery for each of those checks."""
+
+from tests.independent.checks_rolls import NEVER, History, times
+from tests.independent.forgeries import try_each
+
+CHECKS, FORGERIES = {}, []
+SAVE_S = 2
+"""For a server to abort, and a shard to store what came back."""
+
+
+def check(name):
+    return lambda function: CHECKS.setdefault(f"long: {name}", function)
+
+
+def forgery(function):
+    """For the check above it."""
+    FORGERIES.append((list(CHECKS)[-1], function))
+
+
+def holds(h, *states):
+    """(roll, hold, its rollout's tries) for the holds at safe points."""
+    for c in h.checkpoints:
+        own = [a for a in h.attempts if a["timeline"] == c["timeline"]]
+        for cut in (cut for cut in c["holds"] if cut.get("when") and cut["state"] in states):
+            yield c, cut, [a for a in own if h.rollout(a) == cut["rollout"]]
+
+
+def seemed_open(h, a, cut):
+    """As far as a server can tell. A client that has gone silent or lost its worker is found out late."""
+    if a["id"]:
+        return a["began"] < cut["p1"] < a["at"]
+    unnoticed = 10 if a.get("snapshot") == "silent" or h.struck(a) else 1
+    return a["began"] < cut["p1"] and cut["p0"] < a["ended"] + unnoticed
+
+
+@check(
+    "safe points: a rollout is held only while its agent waits in a call, and a repeat gets the same token"
+)
+def in_call(h):
+    for c, cut, tries in holds(h, "cut"):
+        yield any(seemed_open(h, a, cut) for a in tries), (c["name"], cut["rollout"], times(cut), tries[-2:])
+        yield cut["again"].get("token") == cut["token"], (c["name"], cut["token"], cut["again"])
+
+
+@forgery
+def hold_a_working_agent(h):
+    _, cut, tries = next(holds(h, "cut"))
+    cut["p0"] = cut["p1"] = min(a["began"] for a in tries) - 1
+
+
+@forgery
+def hold_afresh_on_a_repeat(h):
+    next(holds(h, "cut"))[1]["again"] = {"token": "another"}
+
+
+@check("safe points: `working` comes after `wait_s`, and never while the model has the rollout's call")
+def working(h):
+    for c, cut, tries in holds(h, "working"):
+        until = cut["p0"] + cut["wait_s"]
+        yield cut["p1"] > until - 0.05, ("early", c["name"], cut)
+        for a in (
+            a for a in tries if a["id"] and a["began"] < until and len(h.tries[a["timeline"], a["tag"]]) == 1
+        ):
+            own = [p for p in h.made[a["tag"]] if a["began"] < p["start"] < a["at"]]
+            if own and not h.faults_in(a["began"], cut["p1"]):
+                yield not (own[0]["start"] < until - 1 and cut["p1"] < own[-1]["start"]), (c["name"], cut, a)
+
+
+@forgery
+def give_up_at_once(h):
+    next(holds(h, "working"))[1]["wait_s"] += 100
+
+
+@forgery
+def miss_an_open_call(h):
+    for _, cut, _ in list(holds(h, "cut")):
+        cut |= {"state": "working", "wait_s": 0}
+
+
+def kept_replies(h):
+    """(roll, hold, the receipt, when its wait began) for replies that were made once and then kept."""
+    for c in (c for c in h.checkpoints if "hold_limit_s" in c):
+        for cut in (cut for cut in c["holds"] if "c1" in cut):
+            for a in h.replies_to.get((c["timeline"], cut["rollout"]), ()):
+                ends = [p["end"] for p in h.made[a["tag"]] if p["finish"] in ("stop", "length")]
+                calm = not h.faults_in(a["began"] - 10, a["at"]) and len(ends) == 1
+                if calm and a["began"] < cut["p1"] < a["earliest"] and ends[0] < cut["c0"]:
+                    yield c, cut, a, max(ends[0], cut["p1"])
+
+
+@check("long holds: a hold keeps a reply until its release, or else lapses at its `hold_limit_s`")
+def limited(h):
+    for c, cut, a, since in kept_replies(h):
+        limit, why = c["hold_limit_s"], (c["name"], c["hold_limit_s"], times(cut), since, a)
+        if since + limit + 2 < cut["c0"]:
+            yield cut["state"] != "cut" and a["earliest"] < since + limit + 2, why
+        elif cut["c1"] < cut["p0"] + limit - 1 and cut["ok"] and cut["state"] != "ended":
+            yield cut["state"] == "cut" and a["at"] > cut["c0"], why
+
+
+@forgery
+def outstay_the_limit(h):
+    next(kept_replies(h))[0]["hold_limit_s"] = -3
+
+
+@forgery
+def lapse_before_the_limit(h):
+    c, cut, _, _ = next(x for x in kept_replies(h) if x[1]["state"] == "cut")
+    c["hold_limit_s"], cut["state"] = 900, "lapsed"
+
+
+def must_be_saved(h, a, until):
+    """The pieces of this first try that a whole interval of work followed, before `until` or any fault."""
+    until = min([until, *(f["began"] for f in h.faults_in(a["began"] - 10, until))])
+    own = [p for p in h.made[a["tag"]] if a["began"] < p["start"] < until]
+    work = [min(p["end"] or until, until) - p["start"] for p in own]
+    return [p for at, p in enumerate(own) if sum(work[at:]) > h.save_every + SAVE_S]
+
+
+def spent(h, a, until):
+    finished = any(p["finish"] in ("stop", "length") and p["end"] < until for p in h.made[a["tag"]])
+    words = (w for w in h.abandons if w["rollout"] == h.rollout(a))
+    return finished or any(w["began"] < until and a["began"] < w["ended"] for w in words)
+
+
+def first_tries(h):
+    return {a["tag"]: a for a in sorted(h.attempts, key=lambda a: -a["began"])}
+
+
+def after_a_lost_server(h):
+    firsts = first_tries(h)
+    for a, parts, _ in h.received():
+        if a is firsts[a["tag"]] and len(h.tries[a["timeline"], a["tag"]]) == 1:
+            lost = [f for f in h.faults_in(a["began"], a["at"]) if f["kind"] == "kill engine"]
+            yield a, parts, must_be_saved(h, a, lost[0]["began"]) if lost else []
+
+
+def after_a_lost_call(h):
+    firsts = first_tries(h)
+    for a, parts, _ in h.received():
+        first, *later = h.tries[a["timeline"], a["tag"]]
+        if first is firsts[a["tag"]] and later == [a] and first["ended"] < a["began"] and a["marked"]:
+            yield a, parts, [] if spent(h, first, a["began"] + 1) else must_be_saved(h, first, first["ended"])
+
+
+def after_a_restore(h):
+    firsts = first_tries(h)
+    for a, parts, row in h.received():
+        first, source = firsts[a["tag"]], h.named.get(h.numbered[a["timeline"]]["from"])
+        if not source or first["timeline"] != source["timeline"] or len(h.tries[a["timeline"], a["tag"]]) > 1:
+            continue
+        cut, before = source["cuts"].get(row["rollout"]), h.tries[first["timeline"], a["tag"]]
+        if cut and sum(b["began"] < cut["p1"] for b in before) == 1 and not spent(h, first, cut["p1"]):
+            yield a, parts, must_be_saved(h, first, min(first["ended"], cut["p0"]))
+
+
+def add_loss(name, losses):
+    @check(f"saved tokens: {name} costs a reply at most one interval of its work")
+    def goes_on(h):
+        for a, parts, saved in losses(h):
+            if saved:
+                yield parts[: len(saved)] == saved, (a, [p for p in saved if p not in parts][:1], parts[0])
+
+    @forgery
+    def start_again(h):
+        a, parts, _ = next(loss for loss in losses(h) if loss[2])
+        h.pieces[str(number := len(h.pieces) + 1)] = parts[0] | {"start": NEVER}
+        h.rows[a["timeline"]][a["id"]]["logprobs"] = [-number / 1024]
+
+
+add_loss("a lost server", after_a_lost_server)
+add_loss("a timeout or a lost worker", after_a_lost_call)
+add_loss("a restore", after_a_restore)
+
+
+def judge_long(record):
+    history, verdicts = History(record), {}
+    for name, function in CHECKS.items():
+        cases = list(function(history))
+        verdicts[name] = len(cases), [why for held, why in cases if not held]
+    return verdicts | {
+        "the checker notices forged holds and saves": try_each(FORGERIES, CHECKS, History, record, verdicts)
+    }
