@@ -130,6 +130,7 @@ def line_by_line(options, folder):
         "engines",
         "crowds",
         "rolling",
+        "saved",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):

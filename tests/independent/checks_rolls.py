@@ -99,7 +99,7 @@ class History:
         return told | {cut["rollout"] for c in own for cut in c["holds"] if cut["state"] == "ended"}
 
     def may_have(self, timeline, rollout, piece):
-        """It was made in this timeline, or else saved by each pause's close or roll's release that led there."""
+        """It was made in this timeline, or else saved by each close or release that led there."""
         t = self.numbered[timeline]
         if piece["start"] > t["began"]:
             return True

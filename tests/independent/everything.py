@@ -19,7 +19,7 @@ LONG = ["--only", "long", "--duration", "150", "--agents", "32"]
 MIXED = ["--only", "mixed", "--duration", "150", "--agents", "32", "--hosts", "6", "--workers", "1"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
-    ("sqlite", 1, "engines"),
+    ("sqlite", 1, "engines|saved"),
     ("etcd", 1, "rolling|adoption|receipts|failover"),
     ("etcd", 2, "draining"),
     ("etcd", 2, "retention|hosts|verify|archives"),
