@@ -1,6 +1,6 @@
 """What a record of `long` must show beyond `checks_rolls`, and a forgery for each of those checks."""
 
-from tests.independent.checks_rolls import NEVER, History, times
+from tests.independent.checks_rolls import History, grouped, times
 from tests.independent.forgeries import try_each
 
 CHECKS, FORGERIES = {}, []
@@ -123,49 +123,60 @@ def spent(h, a, until):
     return finished or any(w["began"] < until and a["began"] < w["ended"] for w in words)
 
 
-def first_tries(h):
-    return {a["tag"]: a for a in sorted(h.attempts, key=lambda a: -a["began"])}
+def tries_of_requests(h):
+    return grouped(sorted(h.attempts, key=lambda a: a["began"]), lambda a: a["tag"]).values()
+
+
+def pieces_of(h, a, since, later):
+    """Those that began after `since` while the try was open, and before any of the `later` ones."""
+    until = min([a["ended"], *(b["began"] for b in later)])
+    return [p for p in h.made[a["tag"]] if since < p["start"] < until]
 
 
 def after_a_lost_server(h):
-    firsts = first_tries(h)
-    for a, parts, _ in h.received():
-        if a is firsts[a["tag"]] and len(h.tries[a["timeline"], a["tag"]]) == 1:
-            lost = [f for f in h.faults_in(a["began"], a["at"]) if f["kind"] == "kill engine"]
-            yield a, parts, must_be_saved(h, a, lost[0]["began"]) if lost else []
+    """(the pieces that must have been saved, those that were begun after the loss)"""
+    for first, *later in tries_of_requests(h):
+        for f in h.faults_in(first["began"], first["ended"])[:1]:
+            if f["kind"] == "kill engine":
+                yield must_be_saved(h, first, f["began"]), pieces_of(h, first, f["began"], later)
 
 
 def after_a_lost_call(h):
-    firsts = first_tries(h)
-    for a, parts, _ in h.received():
-        first, *later = h.tries[a["timeline"], a["tag"]]
-        if first is firsts[a["tag"]] and later == [a] and first["ended"] < a["began"] and a["marked"]:
-            yield a, parts, [] if spent(h, first, a["began"] + 1) else must_be_saved(h, first, first["ended"])
+    for first, retry, *later in (tries for tries in tries_of_requests(h) if len(tries) > 1):
+        follows = retry["timeline"] == first["timeline"] and first["ended"] < retry["began"]
+        if follows and retry["marked"] and not spent(h, first, retry["began"] + 1):
+            yield must_be_saved(h, first, first["ended"]), pieces_of(h, retry, retry["began"], later)
 
 
 def after_a_restore(h):
-    firsts = first_tries(h)
-    for a, parts, row in h.received():
-        first, source = firsts[a["tag"]], h.named.get(h.numbered[a["timeline"]]["from"])
-        if not source or first["timeline"] != source["timeline"] or len(h.tries[a["timeline"], a["tag"]]) > 1:
-            continue
-        cut, before = source["cuts"].get(row["rollout"]), h.tries[first["timeline"], a["tag"]]
-        if cut and sum(b["began"] < cut["p1"] for b in before) == 1 and not spent(h, first, cut["p1"]):
-            yield a, parts, must_be_saved(h, first, min(first["ended"], cut["p0"]))
+    for first, *others in tries_of_requests(h):
+        for t in (t for t in h.timelines[1:] if h.named[t["from"]]["timeline"] == first["timeline"]):
+            cut, tries = (
+                h.named[t["from"]]["cuts"].get(h.rollout(first)),
+                h.tries.get((t["number"], first["tag"])),
+            )
+            if (
+                cut
+                and tries
+                and not spent(h, first, cut["c1"])
+                and all(b["began"] > cut["c1"] for b in others)
+            ):
+                saved = must_be_saved(h, first, min(first["ended"], cut["p0"]))
+                yield saved, pieces_of(h, tries[0], tries[0]["began"], tries[1:])
 
 
 def add_loss(name, losses):
     @check(f"saved tokens: {name} costs a reply at most one interval of its work")
     def goes_on(h):
-        for a, parts, saved in losses(h):
-            if saved:
-                yield parts[: len(saved)] == saved, (a, [p for p in saved if p not in parts][:1], parts[0])
+        for saved, after in losses(h):
+            if saved and after:
+                kept = saved[-1]["prompt"] + saved[-1]["made"]
+                yield all(piece["prompt"].startswith(kept) for piece in after), (saved[-1], after[:2])
 
     @forgery
     def start_again(h):
-        a, parts, _ = next(loss for loss in losses(h) if loss[2])
-        h.pieces[str(number := len(h.pieces) + 1)] = parts[0] | {"start": NEVER}
-        h.rows[a["timeline"]][a["id"]]["logprobs"] = [-number / 1024]
+        saved, after = next(loss for loss in losses(h) if all(loss))
+        after[0]["prompt"] = saved[0]["prompt"]
 
 
 add_loss("a lost server", after_a_lost_server)

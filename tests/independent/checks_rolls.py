@@ -365,15 +365,16 @@ def seen(h):
 
 @check("adoption: tokens go to one call only, never after `abandon`, and across a restore only if saved")
 def adopted_once(h):
-    owners = {
-        (h.save_every and number, id(piece)): call
-        for number in h.rows
-        for call, row in h.inherited(number).items()
-        for piece in h.parts(row)
-    }
+    owners = defaultdict(set)
+    for number in h.rows:
+        for call, row in h.inherited(number).items():
+            for piece in h.parts(row):
+                owners[h.save_every and number, id(piece)].add(call)
     for a, parts, row in h.received():
         life = h.save_every and a["timeline"]  # Each restore of saved tokens may use them once.
-        yield all(owners.setdefault((life, id(piece)), a["id"]) == a["id"] for piece in parts), ("twice", a)
+        for piece in parts:
+            owners[life, id(piece)].add(a["id"])
+        yield all(len(owners[life, id(piece)]) == 1 for piece in parts), ("twice", a)
         if a["id"] not in h.inherited(a["timeline"]):
             stray = [piece for piece in parts if not h.may_have(a["timeline"], row["rollout"], piece)]
             yield not stray, ("across a restore", a, stray[:1])

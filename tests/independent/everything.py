@@ -15,8 +15,8 @@ from tests.network.rig import why_not
 CHURN = ["--only", "churn", "--duration", "150", "--workers", "1"]
 ROLLS = ["--only", "rolls", "--duration", "150", "--agents", "32"]
 LIVES = ["--only", "lives", "--duration", "150", "--agents", "48"]
-LONG = ["--only", "long", "--duration", "150", "--agents", "32"]
-MIXED = ["--only", "mixed", "--duration", "150", "--agents", "32", "--hosts", "6", "--workers", "1"]
+LONG = ["--only", "long", "--duration", "300", "--agents", "32"]
+MIXED = ["--only", "mixed", "--duration", "240", "--agents", "32", "--hosts", "6", "--workers", "1"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
     ("sqlite", 1, "engines|saved"),

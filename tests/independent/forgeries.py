@@ -190,7 +190,9 @@ def train_on_a_prompt(h):
 def train_on_an_unread_reply_to_a_request_that_was_made_again(h):
     def unread(t, row):
         again = row["reply"] and len(h.made[h.tag(row)]) > 1 and not h.requests[h.tag(row)]["twin"]
-        return again and row["id"] not in t.get("read", [row["id"]])
+        # A call whose generation was adopted has the very reply that was read.
+        same = (r["id"] for r in t["rows"] if h.generation(r) is h.generation(row))
+        return again and "read" in t and not set(same) & set(t["read"])
 
     t, row = pick(h.closed, unread)
     t["samples"].append({"state": "finished", "calls": [row["id"]]})

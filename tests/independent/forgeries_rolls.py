@@ -109,7 +109,7 @@ def adopt_twice(h):
 @forges("adoption: tokens")
 def adopt_across_a_restore(h):
     parts = next(
-        p for a, p, _ in h.received() if a["timeline"] > 1 and a["id"] not in h.inherited(a["timeline"])
+        parts for a, parts, _ in new_replies(h) if parts[0]["start"] > h.numbered[a["timeline"]]["began"]
     )
     parts[0]["start"] = 1
 

@@ -49,6 +49,10 @@ class LongRolls(Rolls):
         plan = [each for pair in zip(own, super().plan(seconds, ""), strict=False) for each in pair]
         return [each for each in plan if re.search(wanted, " / ".join(each))]
 
+    def round(self, kind, phase):
+        time.sleep(5)  # So that the fault meets long replies which no snapshot has dropped.
+        super().round(kind, phase)
+
     def begin(self, verb, **body):
         """Only the first long holds take their time."""
         limit = self.random.choice([5, 28, HOLD_LIMIT_S])

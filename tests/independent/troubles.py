@@ -82,4 +82,3 @@ class LostEngines(Trouble):
     def last(self):
         self.fleet.crashes += 1
         self.struck.set()
-        time.sleep(0.5)
