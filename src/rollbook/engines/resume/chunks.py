@@ -92,5 +92,6 @@ def unpack(data: list[bytes], body: bytes, restored: Container[str]) -> tuple[St
                 loads(each.completion), prompt, each.token_ids, each.logprobs, spans, each.experts
             )
             pieces.append(Piece(made, each.stepped, each.torn))
-    [(version, *_)] = weights.standing([(head.start.weight_version, 0, 0, None)], chunks[0].label, restored)
-    return Start(head.start.roll, version), pieces
+    began = [(head.start.weight_version, 0, 0, None)]
+    [(version, _, _, since)] = weights.standing(began, chunks[0].label, restored)
+    return Start(head.start.roll, version or since), pieces
