@@ -15,13 +15,14 @@ from tests.support.http import bearer, fetch
 from tests.support.waiting import until
 
 
-def init(directory, hosts):
+def init(directory, hosts, *racks):
     command = [ROLLBOOK, "init", "--host", hosts, "--upstream", "http://gpu/v1"]
+    command += [f"--rack={each}" for each in racks]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
 
 def test_init_writes_the_racks_and_etcd_is_founded_across_them(tmp_path):
-    init(tmp_path, "a0@a,a1@a,a2=192.0.2.1@a,b0=[2001:db8::1]:9000@b,b1@b,c0:8500@c")
+    init(tmp_path, "a0,a1,a2=192.0.2.1,b0=[2001:db8::1]:9000,b1,c0:8500", "a=a0,a1, a2", "b=b0,b1", "c=c0")
     config = load(path := tmp_path / "rollbook.toml")
     assert "".join(config.racks().values()) == "aaabbc"
     assert config.site("b0") == ("2001:db8::1", 9000)
@@ -31,9 +32,17 @@ def test_init_writes_the_racks_and_etcd_is_founded_across_them(tmp_path):
         load(path)
 
 
-@pytest.mark.parametrize("hosts", ["a@", "a@r1=192.0.2.1", "a@r1:8400"])
-def test_a_misplaced_rack_is_named_and_writes_nothing(tmp_path, hosts):
-    assert "cannot be a rack's name" in init(tmp_path, hosts).stderr
+@pytest.mark.parametrize(
+    ("racks", "words"),
+    [
+        (["r1"], "NAME=HOST,HOST"),
+        (["r1=b"], "no --host"),
+        (["r1=a", "r2=a"], "two racks"),
+        (["row 3=a"], "A rack is named by"),
+    ],
+)
+def test_a_misplaced_rack_is_named_and_writes_nothing(tmp_path, racks, words):
+    assert words in init(tmp_path, "a", *racks).stderr
     assert list(tmp_path.iterdir()) == []
 
 

@@ -25,12 +25,14 @@ def later():
 
 
 def test_an_instant_call_is_caught_and_what_it_quotes_is_proven_in_the_checkpoint(scene, book, later):  # noqa: F811
-    first = (agent := scene.agent()).turn()
+    # After an earlier test's restore, only the timeline shows the requests to be one agent's.
+    prefix = f"/t/{book.status().timeline}"
+    first = (agent := scene.agent()).turn(prefix=prefix)
     roll = Roll(scene)
     holding = later(roll.hold, agent, when="in_call", wait_s=20)
     until(lambda: roll.uncut()[agent.rollout], "replies to stop")
     assert not holding.done()
-    exchange = agent.send()
+    exchange = agent.send(prefix=prefix)
     assert holding.result(PATIENCE_S) == ["held"]
     scene.cluster.wait_for_calls("held", 1)
     assert roll.release(agent) == ["cut"]

@@ -49,9 +49,9 @@ def test_no_secret_of_the_configuration_is_logged(as_json):
 def test_a_log_that_takes_nothing_does_not_stop_its_process():
     program = """
 import logging
-from types import SimpleNamespace as Some
 from rollbook import logs
-logs.start("h0", Some(token="", upstreams=(), etcd=(), engine=Some(api_key="", admin_api_key="")))
+from rollbook.config import Config, Host
+logs.start("h0", Config("a-token-for-tests", [Host("a")], ["http://gpu/v1"]))
 for _ in range(20_000):
     logging.info("%s", "x" * 100)
 """

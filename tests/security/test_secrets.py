@@ -121,7 +121,8 @@ def test_nothing_can_load_a_pickle():
         assert "allow_pickle=True" not in text and "trust_remote_code=True" not in text, file
         assert not re.search(r"torch\.(\w+\.)*load|from torch[\w.]* import .*load", text), file
     hook = "agent/background.py"
-    assert users == {"sim/batch.py", "stub/server.py", "trainers/trl.py", "trainers/trl_rows.py", hook}
+    stub = "stub/server.py", "stub/updates.py"
+    assert users == {"sim/batch.py", *stub, "trainers/trl.py", "trainers/trl_rows.py", hook}
     used = set(re.findall(rf"\b(?:{'|'.join(risky)}|ProcessPoolExecutor)[\w.]*", (source / hook).read_text()))
     allowed = "util", "util.Finalize", "util.is_exiting", "parent_process"
     assert used == {f"multiprocessing.{name}" for name in allowed}

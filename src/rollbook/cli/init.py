@@ -20,8 +20,12 @@ def init(
     host: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="NAME[=ADDRESS][:PORT][@RACK]", help="A host. Repeat it, or separate hosts with commas."
+            metavar="NAME[=ADDRESS][:PORT]", help="A host. Repeat it, or separate hosts with commas."
         ),
+    ] = None,
+    rack: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=HOST,HOST", help="A rack, and the names of its hosts. May be repeated."),
     ] = None,
     upstream: Annotated[
         list[str] | None,
@@ -61,7 +65,7 @@ def init(
     \b
     Examples:
       rollbook init --host policy0,policy1,policy2=10.0.0.12 --upstream http://gpu0:8000/v1
-      rollbook init --host a0@a,a1@a,b0@b,b1@b,c0@c,c1@c --upstream http://gpu0:8000/v1
+      rollbook init --host a0,a1,b0,c0 --rack a=a0,a1 --rack b=b0 --rack c=c0 --upstream http://gpu0:8000/v1
       # After writing or editing the file yourself:
       rollbook init --config /etc/rollbook.toml
     """
@@ -71,6 +75,8 @@ def init(
     from rollbook.host.init import initialize
 
     hosts = [_host(entry) for listed in host or () for entry in entries(listed)]
+    for typed in rack or ():
+        _put_in_rack(hosts, typed)
     variables = {"api_key": "ROLLBOOK_UPSTREAM_KEY", "admin_api_key": "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
     keys = {name: key for name in variables if upstream and (key := os.environ.get(variables[name]))}
     engine = keys | pins.settings(model, sampling)
@@ -97,16 +103,22 @@ def init(
 
 
 def _host(entry: str) -> dict[str, Any]:
-    from rollbook.config import HOST_NAME, HOST_NAME_RULE, RACK_NAME_RULE
+    from rollbook.config import HOST_NAME, HOST_NAME_RULE
 
-    entry, at, rack = entry.partition("@")
-    if at and not re.fullmatch(HOST_NAME, rack):
-        how = "Write it last, as in NAME=ADDRESS:PORT@RACK."
-        fail(f"rollbook init: {rack!r} cannot be a rack's name. {RACK_NAME_RULE} {how}", Exit.FAILED)
     port = re.fullmatch(r"([^:]*|[^:]*\[.*\]):([0-9]{1,5})", entry)  # A bare IPv6 address has no port.
     name, _, address = (port[1] if port else entry).partition("=")
     if not re.fullmatch(HOST_NAME, name):
         how = "Write NAME, NAME=ADDRESS or NAME=ADDRESS:PORT."
         fail(f"rollbook init: {name!r} cannot be a host's name. {HOST_NAME_RULE} {how}", Exit.FAILED)
-    site = {"address": address.strip("[]"), "port": int(port[2]) if port else None}
-    return {"name": name, **site, "rack": rack or None}
+    return {"name": name, "address": address.strip("[]"), "port": int(port[2]) if port else None}
+
+
+def _put_in_rack(hosts: list[dict[str, Any]], typed: str) -> None:
+    rack, _, listed = typed.partition("=")
+    if not listed.strip():
+        fail(f"rollbook init: Write --rack as NAME=HOST,HOST, and not as {typed!r}.", Exit.FAILED)
+    for name in entries(listed):
+        if not (host := next((each for each in hosts if each["name"] == name), None)):
+            fail(f"rollbook init: --rack names {name!r}, which no --host does.", Exit.FAILED)
+        if host.setdefault("rack", rack.strip()) != rack.strip():
+            fail(f"rollbook init: Host {name} is in two racks.", Exit.FAILED)

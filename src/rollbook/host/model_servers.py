@@ -8,8 +8,10 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+from rollbook import paths
 from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.engines import digest
+from rollbook.durable import write_private
 
 _VETTED = "model-servers"
 
@@ -17,7 +19,7 @@ _VETTED = "model-servers"
 def require_right_samples(config: Config, directory: Path) -> None:
     """`directory` is the host's. A server that does not answer passes."""
     note = directory / _VETTED
-    if note.exists() and note.read_bytes() == _name(config):
+    if paths.exists(note) and note.read_bytes() == _name(config):
         return
     vet(config)
     note_vetted(config, directory)
@@ -38,7 +40,7 @@ def note_vetted(config: Config, directory: Path) -> None:
     # A full disk must not keep a host down, and without the note it only asks again.
     with suppress(OSError):
         directory.mkdir(0o700, parents=True, exist_ok=True)
-        (directory / _VETTED).write_bytes(_name(config))
+        write_private(directory / _VETTED, _name(config))
 
 
 def _name(config: Config) -> bytes:
