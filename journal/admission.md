@@ -43,6 +43,11 @@ Only first tries count as growth. A fleet that starts slowly enough can be taken
 A row comes a whole generation after its call was admitted. So the leader limits the open calls to what it stores in a generation's time and one second more. Workers tell it that time, with the rows that had to wait.
 This replaced the workers' quotas, a state of every call, and five timeouts.
 
+That limit is a forecast. While a fleet with long generations starts, few rows come and only the quickest, so the pace and the generation's time are both far too low.
+In the simulator, at 20 calls a second and generations of 2 to 78 s, a link that was narrow for 7 s had 351 of 800 calls refused, up to the last, by a shard that was idle again.
+A shard now refuses nothing once its rows have not waited for 2 s, and forgets the overload after 12 s of that. Then 60 were refused, all within 5 s of the link's mending.
+The price is that a true overload whose rows pause for 2 s admits every call until rows wait again.
+
 ## What failed
 
 | Tried | Result |

@@ -2,12 +2,14 @@
 
 Only the leader sees enough of a shard's calls to judge that. Rows come long after their calls were admitted,
 so it counts the open calls: those beyond what it stores in a generation's time will have to wait.
+That is a forecast, and far out while the first long generations are still running. So it only counts while
+rows really wait.
 """
 
 import math
 
 from rollbook.core import commands
-from rollbook.core.backlog import STANDING_S, Backlog
+from rollbook.core.backlog import CALM_S, STANDING_S, Backlog
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.waiting import now
 
@@ -25,7 +27,9 @@ class _Calls:
         self._backlog = Backlog(SHORT_S, _LEAST_CALLS)
         self._open = self._delayed = 0
         self._waited_s = 0.0
-        self._counted = self._reported = -math.inf
+        self._counted = self._reported = self._jammed = -math.inf
+        self._clear_s = 0.0
+        """For how long rows have been stored with hardly a wait."""
 
     def refusal_s(self, new: int) -> int:
         moment = now()
@@ -36,6 +40,8 @@ class _Calls:
             self._open = sum(not call.stored and self._first != bool(call.parent.id) for call in calls)
             self._counted, self._waited_s = moment, self._waited_s * bool(self._open)
         refusal_s = self._backlog.refusal_s(moment, self._open, self._waited_s, new)
+        if self._clear_s > CALM_S:
+            refusal_s = 0
         self._open += not refusal_s
         return refusal_s
 
@@ -49,6 +55,11 @@ class _Calls:
             backlog.lead_s += (delay.generated_s - backlog.lead_s) / self._delayed
         else:
             self._waited_s /= 2
+        if self._waited_s > SHORT_S / 2:
+            self._jammed, self._clear_s = now(), 0
+        elif backlog.stands:
+            self._clear_s = now() - self._jammed
+            backlog.stands = self._clear_s < STANDING_S
 
 
 class Admission:
