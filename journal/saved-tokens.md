@@ -35,6 +35,21 @@ So the worker first runs the continuation's checks on a one-token answer, and le
 On vLLM 0.36 and SGLang 1.0.1, greedy stories and tool calls had the same tokens when each worker was lost at its first save, in both modes. So did a reply through a real cluster's restore,
 and replies whose abort was timed to fall in a `keep`, `in_place` or `retract` pause.
 
+## What a comparison with real engines found
+
+Some 30 kinds of request were each sent twice to both engines, once undisturbed and once with up to 17 saves. "Every rule is used as it stands" proved to cut both ways: the abort's rare faults now reached every long reply.
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| A token-in reply had 60 tokens on a vLLM with `max_new_tokens` 25 | Only chat mode asked for the cap, and each piece got it anew | Text completions ask too, once a minute |
+| With `min_tokens` 8, SGLang stopped at a string after 3 tokens, and the saved reply after 10 | Only vLLM lets a stop string pass before `min_tokens`. The mock had both do so | The worker follows each engine |
+| A tool call that a limit cut off was served as text, where SGLang drops it | The parser's text was used only if it had found a call | It is always used |
+| `content` was null where SGLang says "", and the reverse on vLLM | One form for both | Each engine's own |
+| A seeded vLLM reply differed from run to run | Each piece got a new seed, which only the older model runner needs | See below |
+
+Leaving all seeded replies unsaved was the simple cure, but the manual advises a seed for each parallel sample. A release's number does not say which runner is in use. So the worker has the server draw four seeded tokens, and then the last three again.
+If they agree the seed is kept. If not, the reply gets no break. SGLang's seeds were read and not run, since its kernel for them is absent on the CPU.
+
 ## A full server
 
 This is where the design misses its aim. The one-token request was meant only to keep a queued request from being aborted, since it comes back once the earlier one has begun.

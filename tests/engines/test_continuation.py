@@ -49,6 +49,7 @@ class Reciter:
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
+        self.cap, self.seeds_by_position = None, False
         self.step, self.special, self.forces = 0, {END: b"<end>"}, True
         """SGLang makes `step` more tokens for an aborted request. Text hides the `special` ones."""
         self.routes = {}
@@ -114,7 +115,7 @@ class Reciter:
                 return made, self.decode(made), "abort", None
             made.append(self.tokens[start + len(made)])
             text = self.decode(made)
-            for stop in stops if len(made) > body.get("min_tokens", 0) else ():
+            for stop in stops if self.sglang or len(made) > body.get("min_tokens", 0) else ():
                 if (at := text.find(stop, max(0, len(self.decode(made[:-1])) - len(stop)))) >= 0:
                     keep = body.get("no_stop_trim" if self.sglang else "include_stop_str_in_output", 0)
                     return made, text[: at + len(stop) * keep], "stop", stop
@@ -129,8 +130,11 @@ class Reciter:
         return self.answer(await request.json(), chat="chat" in request.path)
 
     def answer(self, body, *, chat):
-        if body.get("min_tokens", 0) > (body.get("max_tokens") or CONTEXT):
-            return web.json_response({"error": {"message": "No."}}, status=400)
+        if self.cap:
+            body["max_tokens"] = min(body.get("max_tokens") or CONTEXT, self.cap)
+        if body.get("min_tokens", 0) > (most := body.get("max_tokens") or CONTEXT):
+            message = f"min_tokens must be at most max_tokens={most}." if self.cap else "No."
+            return web.json_response({"error": {"message": message}}, status=400)
         if self.strict and len(PROMPT) + body.get("max_tokens", 1) > self.context:
             return web.json_response({"error": {"message": "Too long."}}, status=400)
         if forced := body.get("allowed_token_ids"):
@@ -144,6 +148,10 @@ class Reciter:
             [token] = map(int, bias) if self.forces else [self.tokens[0]]
             reply = answer_of(tokens=[token] * (1 if token == END else 2))
             return web.json_response(reply)
+        if body.get("ignore_eos") and "seed" in body:
+            start = len(body["prompt"]) * self.seeds_by_position
+            drawn = range(start, start + body["max_tokens"])
+            return web.json_response(answer_of(tokens=drawn, logprobs=[-9.0] * len(drawn)))
         if body.get("ignore_eos"):
             penalty, noise = body.get("repetition_penalty", self.penalty), random.Random(self.paths.total())
             values = [-1 * (penalty if at >= 2 else 1) + noise.uniform(-0.01, 0.01) for at in range(64)]
@@ -388,6 +396,54 @@ async def test_a_seed_does_not_give_the_same_random_numbers_twice(name, seeds):
     async with asking(engine.serve()) as upstreams:
         await ask(upstreams, "ids", {"seed": 7})
     assert len({request["seed"] for request in engine.requests}) == seeds
+
+
+@pytest.mark.parametrize("by_position", [False, True])
+@pytest.mark.parametrize("seed", [7, -7])
+async def test_a_seed_is_kept_where_its_numbers_depend_on_the_position(seed, by_position):
+    engine = Reciter("vllm", "Plain text.")
+    engine.aborts, engine.seeds_by_position = [2], by_position
+    async with asking(engine.serve()) as upstreams:
+        await ask(upstreams, "chat", {"seed": seed})
+    assert [request["seed"] == seed for request in engine.requests] == [True, by_position]
+
+
+@pytest.mark.parametrize("route", ["chat", "ids"])
+async def test_vllms_cap_counts_the_whole_reply(route):
+    engine = Reciter("vllm", PROSE)
+    engine.aborts, engine.cap = [4, 8], 9
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, route, {"max_tokens": 99})
+    assert (made.token_ids, made.completion["choices"][0]["finish_reason"]) == (engine.tokens[:9], "length")
+
+
+@pytest.mark.xfail(strict=True, reason="No route shows SGLANG_MAX_NEW_TOKENS_LIMIT")
+async def test_sglangs_cap_counts_the_whole_reply():
+    engine = Reciter("sglang", PROSE)
+    engine.aborts, engine.cap = [4], 9
+    async with asking(engine.serve()) as upstreams:
+        assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens[:9]
+
+
+@pytest.mark.parametrize("name, nothing", [("vllm", None), ("sglang", "")])
+@pytest.mark.parametrize("text", ["<think>Hm, so", "<call>sh{}</call>"])
+async def test_a_reply_with_no_text_says_so_as_its_engine_does(name, nothing, text):
+    engine = Reciter(name, text)
+    engine.aborts = [5]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert (made.completion["choices"][0]["message"]["content"], made.restarts) == (nothing, 0)
+
+
+async def test_a_call_that_sglang_would_drop_is_not_served_as_text():
+    async def parse(request):
+        return web.json_response({"normal_text": (await request.json())["text"].split("<")[0], "calls": []})
+
+    engine = Reciter("sglang", "Run.<call>sh{")
+    engine.aborts, engine.routes = [1], {"/parse_function_call": parse}
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert made.completion["choices"][0]["message"]["content"] == "Run."
 
 
 IMAGE = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:,"}}]}]

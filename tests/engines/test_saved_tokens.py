@@ -88,6 +88,13 @@ async def test_a_reply_that_might_have_to_start_again_is_left_alone(name, fields
     assert (made.restarts, saves.chunks, upstreams.outcomes) == (0, [], {"reply": 1})
 
 
+async def test_a_seeded_reply_is_left_alone_if_it_would_come_out_otherwise():
+    async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
+        await (drawn := Saves()).during(hello(upstreams, 0.5, seed=7))
+        await (greedy := Saves()).during(hello(upstreams, 0.5, seed=7, temperature=0))
+    assert greedy.chunks and not drawn.chunks
+
+
 @pytest.mark.xfail(strict=True, reason="Only an abort shows its tokens, and may fall inside the grammar")
 async def test_every_long_reply_is_saved():
     async with asking(stub("vllm"), save_every_s=0.1) as upstreams:

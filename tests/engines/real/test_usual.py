@@ -74,6 +74,12 @@ async def test_a_reply_that_workers_go_on_with_from_its_saves_is_the_same(server
     await unchanged_by_lost_workers(server, fields, token_in=token_in)
 
 
+@pytest.mark.xdist_group("vllm")
+async def test_so_is_a_seeded_one(vllm):
+    """SGLang has no kernel for seeds here."""
+    await unchanged_by_lost_workers(vllm, STORY | {"seed": 7, "temperature": 1}, token_in=False)
+
+
 async def test_a_later_turn_has_the_servers_own_tokens(server):
     text = "The file:\n     1\tdef f(x):\n     2\t    return 10"
     async with server.worker(token_in=True) as upstreams:

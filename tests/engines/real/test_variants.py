@@ -26,7 +26,7 @@ KINDS = "limit", "stop", "split characters", "two calls", "thought and call", "p
 @pytest.mark.parametrize("name, options", [("vllm", AS_ADVISED), ("sglang", ())], ids=["vllm", "sglang"])
 async def test_each_kind_of_reply_goes_on_at_a_server_that_the_doctor_passes(tmp_path, name, options):
     with real(tmp_path, name, *options) as server:
-        assert (await tokens(server.url, Engine(), None)).level == "ok"
+        assert (await tokens(server.url, Engine(admin_api_key="trainer"), None)).level == "ok"
         for kind in KINDS:
             assert not (await unchanged_by_an_abort(server, cases(server.root)[kind][1])).restarts, kind
 
@@ -35,6 +35,12 @@ async def test_vllms_default_penalty_lasts_through_an_abort(tmp_path):
     with real(tmp_path, "vllm", '--override-generation-config={"frequency_penalty": 1.5}') as server:
         for token_in in False, True:
             assert not (await unchanged_by_an_abort(server, STORY, token_in=token_in)).restarts
+
+
+async def test_vllms_cap_lasts_through_an_abort(tmp_path):
+    with real(tmp_path, "vllm", '--override-generation-config={"max_new_tokens": 25}') as server:
+        for token_in in False, True:
+            assert len((await unchanged_by_an_abort(server, STORY, token_in=token_in)).token_ids) == 25
 
 
 async def test_a_grammar_that_sglangs_environment_asks_for_lasts_and_is_noted(tmp_path):

@@ -181,8 +181,11 @@ class Partial:
         return ends_within(self.text, self.stops)
 
     def find_stop(self) -> bool:
-        """Ends the reply if the latest piece, of one token, has completed a stop string."""
-        if len(self.token_ids) <= (self._request.get("min_tokens") or 0):
+        """Ends the reply if the latest piece, of one token, has completed a stop string.
+
+        Only vLLM lets one pass before `min_tokens`.
+        """
+        if not self.sglang and len(self.token_ids) <= (self._request.get("min_tokens") or 0):
             return False
         if found := self.to_first_stop(self.text, self._joint):
             self.end(len(self.token_ids), *found)
@@ -207,17 +210,16 @@ class Partial:
         self.choice = self.choice | {"finish_reason": "length" if stop is None else "stop"}
         self.choice["matched_stop" if self.sglang else "stop_reason"] = stop
 
-    def settings(self, most: int | None, *, stops: bool) -> Json:
+    def settings(self, most: int | None, *, stops: bool, new_seed: bool) -> Json:
         """What changes in the request for a next piece of at most so many tokens. None drops a field."""
-        made, least, seed = len(self.token_ids), self._request.get("min_tokens"), self._request.get("seed")
+        made, least = len(self.token_ids), self._request.get("min_tokens")
         changes: Json = {"max_tokens": most, "max_completion_tokens": None} | (
             {} if stops else {"stop": None}
         )
         if least:
             changes["min_tokens"] = min(max(0, least - made), most or least)
-        if type(seed) is int and seed >= 0 and not self.sglang:
-            # vLLM would draw the first piece's random numbers again. SGLang's depend on the position.
-            changes["seed"] = (seed + made * 0x9E3779B97F4A7C15) % 2**63
+        if new_seed:
+            changes["seed"] = (self._request["seed"] + made * 0x9E3779B97F4A7C15) % 2**63
         if counts_tokens(self._request):
             changes["logit_bias"] = self._bias()
         return changes

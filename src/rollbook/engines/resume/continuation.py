@@ -48,6 +48,7 @@ CHAT, TEXT = b"/chat/completions", b"/completions"
 
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
+_NO_SEED = -1
 _TAIL_TOKENS = 8
 _STEPPING_S = 10.0
 """How long a reply may go on one token at a time. On a full server each token waits in the queue."""
@@ -161,6 +162,8 @@ class Continuation:
             raise CannotContinue("grammar")
         if counts_tokens(request):  # A bias stands in for that, and has limits of its own.
             raise CannotContinue("sampling")
+        if await self._needs_new_seed(server, reply):  # It would come out otherwise each time.
+            raise CannotContinue("sampling")
         await self._check_penalty(server, reply)
         if await self._text_of(server, reply.token_ids) is None:
             raise CannotContinue("unsupported")
@@ -168,6 +171,13 @@ class Continuation:
             settled = await split_chat.settled(server, _given(request), reply.token_ids)
             if not settled or split_chat.grammar_of(settled):
                 raise CannotContinue("grammar")
+
+    async def _needs_new_seed(self, server: Server, reply: Partial) -> bool:
+        """Or the next piece might get the first one's random numbers. SGLang's depend on the position."""
+        seed, model = self._request.get("seed"), self._request.get("model")
+        if reply.sglang or type(seed) is not int or seed == _NO_SEED or self._request.get("temperature") == 0:
+            return False
+        return not await self._habits.setup.seeds_by_position(server, model)
 
     async def _ends_at_step(self, server: Server, reply: Partial) -> bool:
         """Some releases of SGLang say `length` for an end token at the limit, which is one token here."""
@@ -233,7 +243,12 @@ class Continuation:
         if asked is not None and type(asked) is not int:
             raise CannotContinue("unsupported")
         if not self._chat:
-            return asked or _TEXT_LIMIT
+            limit = asked or _TEXT_LIMIT
+            return (
+                limit
+                if sglang
+                else min(limit, await self._habits.setup.vllms_text_cap(server, model) or limit)
+            )
         if sglang:
             return asked
         if not (card := questions.model_card(await questions.look_up(server, b"/models"), model)):
@@ -341,7 +356,8 @@ class Continuation:
     async def _next_request(
         self, server: Server, reply: Partial, most: int | None, skip_experts: int
     ) -> tuple[bytes, bytes]:
-        request = _given(self._request | reply.settings(most, stops=not self._stepped))
+        new_seed = await self._needs_new_seed(server, reply)
+        request = _given(self._request | reply.settings(most, stops=not self._stepped, new_seed=new_seed))
         if not self._chat:
             return with_prompt(dumps(request), reply.prompt), TEXT
         try:
@@ -416,6 +432,8 @@ class Continuation:
         logprobs = whole.completion["choices"][0].pop("logprobs")
         made = conversation.as_chat(whole, parsed, secrets.token_hex(8))
         made.completion["choices"][0]["logprobs"] = logprobs
+        if not parsed.content and (parsed.reasoning or parsed.calls):
+            made.completion["choices"][0]["message"]["content"] = "" if reply.sglang else None
         if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.
             made.completion["choices"][0]["finish_reason"] = reply.choice["finish_reason"]
         return made

@@ -50,7 +50,7 @@ class LastSteps:
             if end := await self._end_token(server, request, reply, first, special):
                 endings.append((end, 1, reply.token_ids[end - 1]))
         if any(stop in (reply.text if written is None else written) for stop in reply.stops):
-            endings += await _stop_string(decode, reply, start, max(first, request.get("min_tokens") or 0))
+            endings += await _stop_string(decode, reply, start, first)
         if not endings:
             return False
 

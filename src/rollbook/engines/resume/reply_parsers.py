@@ -124,7 +124,7 @@ async def _find_calls(server: Server, request: Json, parser: Any, text: str) -> 
     match await questions.look_up(server, b"/parse_function_call", body, root=True):
         case {"normal_text": str(content), "calls": list(found)}:
             made = [ToolCall(call["name"], call["parameters"]) for call in found]
-            return Parsed(content if made else text, None, made)
+            return Parsed(content, None, made)  # As its chat endpoint does, it drops a broken call.
     return None
 
 

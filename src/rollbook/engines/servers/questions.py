@@ -95,12 +95,23 @@ async def detokenised(server: Server, tokens: list[int], model: Any, skip_specia
 
 
 async def reply_limit(server: Server, model: Any, asked: int | None) -> int | None:
-    """The most tokens that vLLM would generate for a short prompt, if the request's limit were `asked`.
+    """The most tokens that vLLM would generate for a short prompt, if the request's limit were `asked`."""
+    body = {"model": model, "messages": GREETING, "max_tokens": asked}
+    return await _named_limit(server, b"/chat/completions", body)
 
-    Its own default and its cap are listed nowhere, but it names the limit when it refuses a `min_tokens`.
-    """
-    body = {"model": model, "messages": GREETING, "max_tokens": asked, "min_tokens": 2**30}
-    status, answer = await ask(server, b"/chat/completions", body)
+
+async def text_cap(server: Server, model: Any) -> int | None:
+    """The most tokens that vLLM gives a text completion, whatever its limit."""
+    card = model_card(await look_up(server, b"/models"), model)
+    if not card or not is_vllm(card):
+        return None
+    body = {"model": model, "prompt": [0], "max_tokens": room_for_reply(card, 1)}
+    return await _named_limit(server, b"/completions", body)
+
+
+async def _named_limit(server: Server, path: bytes, body: dict[str, Any]) -> int | None:
+    """vLLM lists neither its default nor its cap, but names the limit when it refuses a `min_tokens`."""
+    status, answer = await ask(server, path, body | {"min_tokens": 2**30})
     found = _LIMIT.search(error_in(answer)[1]) if status != 200 else None
     return int(found[1]) if found else None
 

@@ -15,6 +15,9 @@ from rollbook.wire.tool_use import ToolUse
 Shown = bool | Literal["unknown"]
 
 _PENALTIES = ("presence_penalty", "frequency_penalty", "repetition_penalty")
+_AT_RANDOM = {"seed": 1, "temperature": 2, "top_p": 1, "top_k": -1, "min_p": 0, "ignore_eos": True}
+_UNLIKELY = -10.0
+"""Tokens with a higher logprob in all might come twice by chance."""
 
 
 class Setup(Memory):
@@ -26,6 +29,23 @@ class Setup(Memory):
     async def vllms_penalties(self, server: Server, model: Any) -> Json | None:
         """What a request gets that names none. It may lack `repetition_penalty`."""
         return await self.recall((server, str(model)), partial(_penalties, server, model))
+
+    async def vllms_text_cap(self, server: Server, model: Any) -> int | None:
+        """Its `max_new_tokens`, which it would grant anew to each piece of a reply."""
+
+        async def question() -> int | None:
+            with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+                return await questions.text_cap(server, model) or 0
+            return None
+
+        return await self.recall((server, str(model), "cap"), question) or None
+
+    async def seeds_by_position(self, server: Server, model: Any) -> bool:
+        """Whether vLLM has shown that a seeded reply goes on as it would have, if it keeps its seed.
+
+        Its newer model runner draws from the seed and the position. The older has a stream for each request.
+        """
+        return await self.recall((server, str(model), "seeds"), partial(_seeds_by_position, server, model))
 
     async def makes_grammar(
         self, server: Server, model: Any, use: ToolUse, *, sglang: bool, within_s: float | None = None
@@ -66,6 +86,18 @@ async def _sglang_makes_grammar(server: Server, model: Any, use: ToolUse) -> Sho
     ending = {"ignore_eos": True, "logit_bias": {str(end): 100}}
     made = await questions.generated(server, body | use.example() | ending)
     return made.token_ids != [end] * 3 if made else "unknown"
+
+
+async def _seeds_by_position(server: Server, model: Any) -> bool:
+    """A few tokens are drawn, and then all but the first again."""
+    body = _AT_RANDOM | ASK_FOR | {"model": model, "logprobs": 0}
+    with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+        whole = await questions.generated(server, body | {"prompt": [0], "max_tokens": 4})
+        if whole and sum(whole.logprobs[1:]) < _UNLIKELY:
+            first, *others = whole.token_ids
+            rest = await questions.generated(server, body | {"prompt": [0, first], "max_tokens": 3})
+            return bool(rest and rest.token_ids == others)
+    return False
 
 
 async def _penalties(server: Server, model: Any) -> Json | None:
