@@ -1,14 +1,18 @@
 """Rewinds whose tries race with one another."""
 
 import asyncio
+from functools import partial
 
 from rollbook.core.commands import Rewind
 from rollbook.core.shard import rewinding as rule
 from rollbook.protocol.control.rewinding import rewind
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.keepers.janitor import Janitor
+from rollbook.sim import rewinds
+from rollbook.sim.oracle.evidence import Evidence
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
+from tests.sim.test_storage_scripts import checkpoint
 
 
 async def a_try_from_before_the_deletion_comes_after_the_answer(stage):
@@ -39,3 +43,34 @@ def test_a_rewind_that_was_told_no_checkpoint_never_acts(monkeypatch):
     forgetful = Plant(rule._without_acting, "remember=not command.is_open", "remember=False")
     assert perform(script, 1) is None
     assert "acted after all" in perform(script, 1, forgetful).message
+
+
+async def a_reply_is_discarded_and_brought_back(stage, *, quoted_in_between):
+    """The second rewind takes a second to reach its shard."""
+    world, requests = stage.world, stage.requests
+    await requests.read_checkpoint(before := await checkpoint(stage, "before"))
+    first = await stage.call(stage.workers[0])
+    await requests.read_checkpoint(after := await checkpoint(stage, "after"))
+    await rewinds.rewind(world, requests, before, {first.prompt.rollout: 1})
+    ask = requests.ask
+
+    async def ask_late(*arguments):
+        await asyncio.sleep(1)
+        return await ask(*arguments)
+
+    requests.ask = ask_late
+    second = world.spawn(rewinds.rewind(world, requests, after, {first.prompt.rollout: 2}))
+    await asyncio.sleep(0.1 if quoted_in_between else 2)
+    await (quote := stage.send(stage.workers[0], stage.fleet.next_prompt(first))).over
+    assert quote.exchange.error == ("discarded_history" if quoted_in_between else None)
+    assert [each.state for each in await second] == ["rewound"]
+    quote.exchange.error = "discarded_history"
+
+
+def test_the_oracle_allows_a_refusal_from_before_a_rewind_only_if_the_two_raced():
+    raced = partial(a_reply_is_discarded_and_brought_back, quoted_in_between=True)
+    later = partial(a_reply_is_discarded_and_brought_back, quoted_in_between=False)
+    last_life_only = Plant(Evidence.lives_met, "life - 1)", "life - 1) + 1")
+    assert perform(raced, 1) is None
+    assert "wrongly told" in perform(raced, 1, last_life_only).message
+    assert "wrongly told" in perform(later, 1).message

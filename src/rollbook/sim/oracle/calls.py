@@ -124,17 +124,23 @@ def check_restores(evidence: Evidence) -> None:
 def _check_history(evidence: Evidence, exchange: Exchange) -> None:
     """A request is turned away if it shows a call that was discarded. It may be if it names an owed one."""
     prompt, timeline = exchange.prompt, exchange.timeline
-    named, rows = [*prompt.by_id, *filter(None, [prompt.part])], evidence.inherited(timeline) or {}
-    if exchange.error == "discarded_history":
-        shown = list(filter(None, (prompt.parent, *named)))
-        owed = any(call in rows and rows[call].held for call in (shown if exchange.stale else named))
-        if not owed and all(evidence.surely_has(call, timeline, NEVER) for call in shown):
-            raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
+    if exchange.error == "discarded_history" and all(
+        _has_history(evidence, exchange, life) for life in evidence.lives_met(exchange)
+    ):
+        raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
     for call in prompt.by_id if exchange.call else ():
         if not evidence.belongs(call, timeline) and not evidence.may_be_forgotten(call, timeline):
             raise Violation(
                 "continuous", f"{exchange} was served, though it names {call}, which is discarded."
             )
+
+
+def _has_history(evidence: Evidence, exchange: Exchange, timeline: int) -> bool:
+    prompt, rows = exchange.prompt, evidence.inherited(timeline) or {}
+    named = [*prompt.by_id, *filter(None, [prompt.part])]
+    shown = list(filter(None, (prompt.parent, *named)))
+    owed = any(call in rows and rows[call].held for call in (shown if exchange.stale else named))
+    return not owed and all(evidence.surely_has(call, timeline, NEVER) for call in shown)
 
 
 def _equals(evidence: Evidence, timeline: int, exchange: Exchange) -> list[Exchange]:

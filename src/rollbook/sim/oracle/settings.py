@@ -43,10 +43,7 @@ def _is_started(evidence: Evidence, timeline: int, rollout: str, by: float) -> b
         return True
     if not (start := history.starts.get(timeline)):
         return False
-    if any(
-        each.rollout == rollout and each.acted and each.answered_at == start.answered_at
-        for each in history.rewinds
-    ):
+    if evidence.began_with_a_rewind(timeline, rollout):
         return _is_started(evidence, timeline - 1, rollout, by)
     return _is_started(evidence, start.base.timeline, rollout, start.base.began_at)
 
