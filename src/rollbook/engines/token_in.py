@@ -267,11 +267,11 @@ class TokenIn(Upstreams):
     def _as_chat(
         self, conversation: Conversation, made: Generation, tokens: _Sequence, call: str
     ) -> Generation:
-        check_vocabulary(made, self._format.decode)
         choice, tail = made.completion["choices"][0], tokens.prompt.tail()
         parsed = self._format.parse(
             tail, shown(self._format, tokens.reply, choice, conversation), conversation
         )
+        check_vocabulary(made, parsed, self._format.decode)
         if conversation.may_call and not parsed.calls and str(matched_stop(choice)).lstrip().startswith("<"):
             closed = self._format.parse(
                 tail, tokens.reply, conversation

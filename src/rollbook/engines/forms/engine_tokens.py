@@ -5,7 +5,7 @@ import re
 import secrets
 from collections.abc import Callable, Iterator
 from copy import copy
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import Any, NamedTuple
 
 from msgspec import Raw
@@ -75,7 +75,9 @@ def framing_of(request: dict[str, Any]) -> str | None:
         return None
     others = [request.get(key) for key in ("thinking", "reasoning", "task", "add_special_tokens")]
     shown_tools = None if request.get("tool_choice") == "auto" else request.get("tool_choice")
-    return json.dumps([_options(request), shown_tools, others], sort_keys=True, default=str)
+    if not (options := _options(request)) and others.count(None) == len(others) and shown_tools is None:
+        return ""
+    return json.dumps([options, shown_tools, others], sort_keys=True, default=str)
 
 
 class Conversation:
@@ -253,10 +255,11 @@ def marked_reply(calls: list[dict[str, Any]]) -> Message:
     return {"role": "assistant", "content": MARKER} | ({"tool_calls": marked} if marked else {})
 
 
-def check_vocabulary(generation: Generation, decode: Callable[[list[int]], str]) -> None:
+def check_vocabulary(generation: Generation, parsed: Parsed, decode: Callable[[list[int]], str]) -> None:
     """With the wrong tokenizer every prompt would be nonsense to the model, and nothing else would say so."""
     words = _WORD.findall(str(generation.completion["choices"][0].get("text"))[:200])
-    texts = map(decode, (generation.token_ids[:48], generation.token_ids))  # The first is usually enough.
+    read = f"{parsed.reasoning} {parsed.content} {parsed.calls}"  # It is usually enough.
+    texts = chain([read], map(decode, [generation.token_ids]))
     if len(words) >= 4 and all(2 * sum(word in text for word in words) < len(words) for text in texts):
         raise wrong_tokenizer()
 

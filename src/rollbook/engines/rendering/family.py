@@ -80,6 +80,8 @@ class Family:
 
     def _renderer(self, conversation: Conversation) -> Any:
         """Like a template, it ignores the options that it does not know."""
+        if not conversation.options:
+            return self._with_options("{}", threading.get_ident())
         known = self._config.template_field_names()
         options = {key: value for key, value in conversation.options.items() if key in known}
         return self._with_options(json.dumps(options, sort_keys=True), threading.get_ident())

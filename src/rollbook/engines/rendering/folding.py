@@ -5,10 +5,13 @@ While it renders, the middle of such a text is one negative id, which it passes 
 
 from collections.abc import Callable
 from contextvars import ContextVar
+from functools import lru_cache
 from typing import Any
 
 _EDGE_TOKENS = 16
 """It compares the start of a turn with the few tokens that open a reply."""
+_SHORT_CHARACTERS = 32
+"""The markup around turns, which it encodes again for each."""
 
 _folded: ContextVar[list[list[int]] | None] = ContextVar("folded", default=None)
 
@@ -18,12 +21,15 @@ class Folding:
 
     def __init__(self, tokenizer: Any) -> None:
         self._tokenizer = tokenizer
+        self._encode_short = lru_cache(256)(tokenizer.encode)
 
     def __getattr__(self, name: str) -> Any:
         setattr(self, name, found := getattr(self._tokenizer, name))
         return found
 
     def encode(self, text: str, **how: bool) -> list[int]:
+        if len(text) <= _SHORT_CHARACTERS:
+            return list(self._encode_short(text, **how))
         ids: list[int] = self._tokenizer.encode(text, **how)
         if len(ids) <= 3 * _EDGE_TOKENS or (folded := _folded.get()) is None:
             return ids
