@@ -238,3 +238,33 @@ async def test_a_costly_rollout_rests_as_long_again_and_then_waits_behind_a_reop
     held.set_result(None)
     await resting
     assert parsed == ["other", "costly"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Retries overtake those that were admitted.")
+async def test_a_fleet_that_is_too_large_for_its_worker_is_refused_at_once():
+    """It has 30 s of work, and each agent calls again as soon as it is answered."""
+    clock, refused_after_s = [0.0], []
+    shared = Scheduler(lambda: clock[0])
+
+    async def agent():
+        retry = False
+        while clock[0] < 90:
+            asked = clock[0]
+            if not (after_s := shared.refusal_s(retry=retry)):
+                try:
+                    await shared.for_request(retry=retry)
+                    clock[0] += 0.1
+                except ApiError as error:
+                    after_s = error.retry_after_s or 1
+                    refused_after_s.append(clock[0] - asked)
+            retry, until = bool(after_s), clock[0] + after_s
+            while clock[0] < min(until, 90):
+                await asyncio.sleep(0)
+
+    async def time_passes():
+        while clock[0] < 90:
+            clock[0] += 0.001
+            await asyncio.sleep(0)
+
+    await asyncio.gather(time_passes(), *(agent() for _ in range(300)))
+    assert max(refused_after_s, default=0) < 2
