@@ -41,3 +41,19 @@ A prune's marker lapsed after 120 s. A prune that was suspended for longer woke 
 
 The save checks after it has written its manifest, which also covers a save that is itself suspended. That costs each save one more
 listing of the data files. A file's name is its digest, so a copy needs another: a pack takes the digest of its digest, and an index is padded.
+
+## What a prune and a save promise each other
+
+With no checkpoint named, `verify` also names any damaged file in `doomed/` or `pruned/`, says when to delete it, and exits with 1.
+
+With no options, `prune` removes only what unfinished saves left. It works on a full disk, if that still takes an empty file. It may run while a cluster saves, and then leaves the
+unused files to the next prune. `--keep` reads the checkpoints that it would keep, and removes nothing if one is damaged. Any error
+from the disk or the bucket stops a prune, so a file that could not be read is never taken to be absent.
+
+A save never uses a file that is on a list in `doomed/`, and writes a copy under another name. So a prune that is
+suspended for any length of time cannot delete a file of a checkpoint that was saved meanwhile. The list of a prune that
+failed or was killed stays, since nothing shows that its process will not wake. So does one of files whose deletion took several tries. You may delete it once you know that.
+If a list is damaged, the next save reuses no file that is there, so it needs room for a whole checkpoint.
+
+A save reads every file that it reuses, and writes a damaged or unreadable one again. So to repair one that `verify` names, save the affected checkpoints again
+from a cluster that has them.

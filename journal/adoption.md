@@ -69,3 +69,14 @@ began after the reopening were dropped too. With that corrected, none was genera
 
 A cluster test then showed that any retry within 10 s of a pause was offered its earlier try's generation, even one that began after
 that pause. A call that arrives in a pause is now marked, since its epoch does not tell it from a later one.
+
+## The rules in full
+
+When a call with nothing sent is abandoned in a pause or a hold, because its client left, went
+silent or retried, its generation goes on. A worker may learn only later that the connection has gone. So the same holds for a call that was open in a pause and is
+abandoned within 10 s of the reopening, and for one that was open in a hold and is abandoned later in that roll.
+
+At any time, the generations also go on when a retry with no key replaces one or more of several tries that may be its own. They wait 10 s for their clients' retries.
+
+- It waits at the gate like any call, and then counts as having reached the model, however long the generation still takes.
+- A generation goes to one request only. If that request's connection is dropped in a later checkpoint, the next one adopts from it.

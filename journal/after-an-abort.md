@@ -52,3 +52,31 @@ We took a reply with no reasoning so far for plain text. But the `olmo3` parser 
 
 The first version sent the continuation a quarter of a second after the abort. vLLM 0.32 and SGLang hold such a request through the pause, so its tokens got the
 trainer's old version unless the new one had been set at once. The worker now waits for the server that aborted to resume, unless the engine names its versions itself.
+
+## What going on takes
+
+`max_tokens`, `min_tokens` and `usage` count the whole reply, but `usage` lacks its count of reasoning tokens. An engine looks for stop strings only in what it
+has just generated, so it would miss one that began before the abort. If the abort may have fallen inside a stop string or a character, the worker therefore asks for one token at a time until it is past that place. On vLLM's older model runner the rest gets another `seed`, derived from the request's.
+
+SGLang runs one more step for an aborted request, and reports an abort even if that step ended the reply. So the worker looks for an end token, a stop string and the limit among the
+last tokens, and ends the reply there. To learn whether a special token is an end token, it has the server generate that token.
+
+Reasoning and tool calls are read from the whole reply. A chat endpoint parses only what it has just generated, so that takes another parser:
+
+| The call | Its parser |
+| --- | --- |
+| Token ids, or no tools on offer and no reasoning parser in the server | It needs none |
+| Token-in mode | The worker's renderer |
+| Chat mode on vLLM | The server's own, through `/v1/chat/completions/derender`. **Start vLLM with `--enable-scale-out`**, which turns that route on |
+| Chat mode on SGLang | The server's own, through `/separate_reasoning` and `/parse_function_call`. Kimi's and GLM's tool calls cannot be read that way |
+
+Some requests take more than a prompt of ids. A default penalty of vLLM's counts as the request's. On vLLM these need `--enable-scale-out` too, unless a penalty comes with `repetition_penalty=1`.
+
+| The request has | It goes on |
+| --- | --- |
+| `frequency_penalty` | With a `logit_bias` for the tokens so far. vLLM's newer model runner takes up to 1,024 different ones |
+| `presence_penalty` | In the same way, but with **one request for each token**, for about 10 s. If that does not finish it, it starts again, and for ten minutes that worker starts such replies again at once. It also starts again if one token waits for over 3 s while the server makes others. So pause in a mode that aborts nothing |
+| Images | On vLLM from its ids. On SGLang from its text, if that is tokenised as it was sampled. One token is made first, to check the prompt |
+| A grammar, in a chat request | While the model is still thinking. On vLLM, `strict` tools also allow it until the first call begins. On SGLang, a forced call never does |
+
+| was aborted and went on | each piece. After an abort the worker waits while that server is listed and says that it is paused. After 20 s it takes any other, if one has been running for 10 s |

@@ -51,3 +51,13 @@ not as `from_timeline`: an old trainer that restored the same checkpoint as its 
 A memory image with `/t/1/` in its URL gets 410 in timeline 2, just as the agent that it was copied from does. Without `/t/`, an old agent that has had no reply
 since the checkpoint sends the same bytes as its copy, so no rule at the server can stop one and serve the other. `base_url` therefore still names no timeline by default,
 and the guide cancels the rollout of any sandbox that it cannot confirm is gone, and starts the task under a new id. That costs one rollout's progress for each such sandbox.
+
+## Which refusals spend a request's id
+
+A `restore`, a `resume` or a `load` that is refused has spent its `request_id`. So has a `commit` that is refused as `uncut`, or while its checkpoint is still `preparing`.
+A `load` that succeeds spends its id in the same way, so that no copy brings the checkpoint back once it is deleted.
+Any refusal of a `commit` with no `epoch` spends its id for later attempts of that name too. A copy that arrives later gets 409 `request_spent` where it would have acted. The last 64 refusals of each kind are remembered.
+
+Every request about a rollout takes `timeline`, even one that only reads.
+Send it, or a `finish` that is repeated after a restore will end the restored rollout. A request without it gets
+a 503 if it reached the host before its worker heard of the latest restore, and so does an agent's call without `/t/`.

@@ -49,3 +49,18 @@ The final errors are 502 with `x-should-retry: false`. A 503 would have the SDK 
 `finish_reason`, `model`, `sampling` and `media` are read from the stored request and reply when samples are built. That adds nothing to
 a call, and older rows get them too. Only `restarts`, and the settings that token-in mode adds, needed a new format of row.
 `sampling` leaves out known bookkeeping and keeps all else, since a list of known samplers would hide the next one.
+
+## Endings that a server hides
+
+Up to 0.32, vLLM reports `tool_calls` even for a reply that was aborted or reached its limit. The worker recognises those releases by their
+`system_fingerprint` or `/version`, and asks the server, with a request for one token, whether the reply's last token ends a turn. If it does not, the reply was cut short: by `length` if it is
+at a limit, and otherwise by an abort. A server that will not say gives 502 `unknown_ending`.
+
+With `parallel_tool_calls: false`, vLLM serves only a reply's first call, though a parser with no grammar lets the model write more. So that no sample has a call that its agent lacked, the worker reads the reply's text.
+It takes that from the logprobs, or else from `/detokenize`.
+
+| The text has | The reply |
+| --- | --- |
+| Only the call that was served | Is left whole |
+| Another call, as JSON or Python, or in Qwen's, GLM's, Gemma's or Mistral's tags | Ends before that call, for the agent and the sample alike. It has no end token to train on |
+| Anything else that may be a call | Is drawn once more with parallel calls allowed, which counts in `restarts`. If that reply has several calls and cannot be cut, the agent gets them all |

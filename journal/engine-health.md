@@ -56,3 +56,33 @@ last was then proof that the others had hung. It must now have generated after t
 - A hang of one data-parallel rank, or of one server behind a router, is hidden by the replies of the rest.
 - If only the watcher cannot reach a server, and that server gives no reply for 10 s, its calls are moved needlessly.
 - A server that only some workers cannot reach is avoided by those, after 5 s for a new connection or 20 s for an open one. The status does not say so.
+
+## How a server is examined
+
+A server that answers but shows no progress may only be full. So its calls wait for 1.5 times the longest recent generation, within those bounds, unless its own health check has failed.
+
+A server gets its rollouts back within a few seconds of recovering. If no server is well, each rollout tries its usual one first. Workers learn a
+verdict within a second, or within 5 s when there are 1,000 of them.
+
+A call that is moved loses what it has not saved, and long generations are the likeliest
+to be hit. So calls move only to a server that has been well for 10 s and has generated since the other stopped. A slow call alone never counts against
+its server, since a long generation is as silent as a hang. A call that has been moved is not moved again for a minute, and for longer after each further move.
+
+A server that has calls gets `GET /metrics` every 30 s. If one of vLLM's ranks counts no tokens while another does, it is asked for a token. It is hung if it gives none in about 30 s, and another still works.
+Otherwise a server that gives replies is asked nothing. One that has been quiet for a second gets `GET /v1/models`. If it has kept calls waiting for 2 s
+with no reply to any worker, or for 30 s if it is the only server, the watcher *examines* it in these steps. During a checkpoint's pause it asks for no token, and goes by the first step and the token counts in `/metrics`.
+
+1. `/is_paused` and `/is_sleeping` (vLLM) or `/ready` (SGLang) say whether it is paused.
+2. `/health_generate` (SGLang, and vLLM 0.36) says whether it generates, without queueing behind calls.
+3. A server without that route is asked for one token, with `"user": "rollbook-health"`. A full server queues this request, so a rise of the token
+   counts in its `/metrics` passes too. Leave those on in vLLM 0.32: without them, a full server that finishes no call for 20 s looks hung.
+
+A worker also puts questions to a server, such as `/tokenize` and `/detokenize`. One goes to another server as soon as its own is `hung`, or after 30 s. A question that needs a token
+generated moves as a call does, and may take `update_patience_s` longer. Once unanswered ones add up to `update_patience_s`, the call gets a 503.
+
+Two rules apply without waiting for the watcher. A call that has less than 20 s left of its 30 s first checks that its server answers, so that
+it can still go to another in time. And a request whose `x-stainless-retry-count` is 2 or more starts at its rollout's second server, in case the first
+has a fault that it does not show.
+
+Once that has answered, no worker sends a new generation to a server that is not listed. Generations that are under way on a removed server finish there, so
+wait for them before you stop it. Otherwise they go on from their saved tokens on another server, as they also do if the removed one fails two examinations in a row, 15 s apart.

@@ -121,3 +121,36 @@ Rules 4 and 5 together spare 15% of those clients, and added no unseen row here.
 after a client has left for good, and after a try that really was late.
 
 Not built: a 307 to the same route would show which tries still have a client, and spend no retry. It needs a mark in the URL, and clients that follow redirects.
+
+## The rules in full
+
+For a request with a key, the earlier call is the one with that key, unless that has since been replayed to a request without it. Another key's
+call is replayed to it only after a restore, since a restored agent may have drawn its keys afresh, and never once it is acked. With no key, nothing says
+which client a retry is from. But one client's retry count only rises, so the counts decide:
+
+1. A call that is in doubt, cut off, owed, or restored with no child matches at any count, unless another request is replaying it.
+   One that is merely restored gives way to one whose replay a lower count has claimed or taken.
+2. Otherwise the earlier call is one that has a lower count, has no child, ack or receipt, and has not been replaced. One whose count is exactly one lower
+   is preferred, and among those an abandoned one, then an open one, and then the one delivered last. An open one comes before an abandoned one that has a key, or was abandoned before a later equal call arrived.
+   If it is an open one, the other open ones with no key end too, since any of them may be the client's own. Streams that have had a keep-alive are spared that. A replay raises a call's count to its request's.
+3. With none, the request is a new call. So equal requests with equal counts never disturb each other.
+
+The repeat of a request that was still unanswered in the restored checkpoint is not replayed another key's reply, or a proven one.
+
+An earlier call is not replayed if the new request has a parent and that call had another, or none that matched. Such a call
+came from another client, such as an agent of a lost cluster that nobody stopped, and a replay would give the new request the wrong link.
+
+A worker takes a rollout's requests to the ledger in the order in which they reached its host. A retry can still overtake an earlier try that
+is slow to upload, or that went to another worker. The late try must not then replace its own retry. So a request that states its retry count gets 503 `overtaken`, and makes no call, in three cases:
+
+- An equal request with a higher count is open and unsent. If the late one has a key, the other must have the same key.
+- Neither has a key, and an equal call was made by a retry whose try with this count has not been seen, or was replayed to a higher count. Once eight more equal calls have
+  been made, the retry of a request that was turned away is let through.
+- The late one is a marked retry, and an equal request with a higher count has taken a reply that already has a child.
+
+A new sample, or a loop around the SDK, counts from 0 again, so it may get `overtaken` until its count catches up. It is then a new call, and is not replayed a delivered reply.
+A restore resets the counts for these purposes.
+
+- **A retry may replace another client's equal request.** That client gets a 503, and its SDK tries again. Clients that allow the same number of
+  retries all get a reply, since nothing replaces or overtakes the highest count. But each is left with fewer retries for faults of its own. If the retry is taken for that of a client which has left, or has had its reply, its own earlier
+  try may become a row through a socket that stayed open.

@@ -68,3 +68,29 @@ version removed the end token before parsing and put a standard one back, which 
 
 On a real vLLM 0.32, 21 of 22 sets of options gave the same prompt, tokens and text in both modes, or the same refusal. The other set `ignore_eos` and
 turned `skip_special_tokens` off: that server's tool parser removed the special tokens anyway, and token-in mode did not.
+
+## The rules in full
+
+- A reply that was cut by length has its turn closed before the next one begins.
+- New turns that change earlier ones have the history rendered in full, which starts a new sample. Such are a system message that `deepseek-v3` moves to the front, and a user message at which one expires.
+- So does a setting that changes how the prompt starts: another `reasoning_effort` where the template prints it, or a `tool_choice` that shows tools which the parent's prompt lacked.
+- New text is tokenised by `fastokens`, which is quicker, if it agrees with the model's tokenizer on a probe when the worker starts. Otherwise, and for any text that it refuses, `tokenizers` does it.
+
+- The parts of a message that follows a reply are joined as the server joins them, or by newlines if it has no `/tokenize`.
+- Grammars that vLLM's chat endpoint adds by itself, as for `--tool-strict-level`, do not apply.
+- With `parallel_tool_calls: false`, a reply with several calls is cut after the first, for the agent and the sample alike. If the renderer cannot tell where that ends, the agent gets them all.
+- Text that cannot fit the server's `max_model_len`, or over 8 MiB to tokenise in one call, gets a 400 in the engines' words, with the code `context_length_exceeded`.
+- Text is split as the server's `/tokenize` splits it: by `tokenizer.json`, or as transformers reads that. If neither agrees, `rollbook up` refuses the server.
+- In that case, or if the engine's text is not what the tokenizer makes of its ids, a call gets 502 `wrong_tokenizer`.
+
+The text endpoint lacks the chat endpoint's defaults, so the worker asks a server for them once a minute. Set all servers up alike.
+
+| Default | In token-in mode |
+| --- | --- |
+| The template and `--default-chat-template-kwargs` | A prompt that extends no parent is rendered by the server's `/tokenize`. On later turns the renderer must open the reply in the same way, or the call gets 502 `wrong_template`. If the server writes a kind of turn otherwise, such as a tool's result, it renders those new turns too, in their place in the history. For `gpt-oss`, whose template vLLM's chat endpoint does not use, and without `/tokenize`, the renderer's own defaults apply, and `rollbook doctor` fails if they differ |
+| `reasoning_effort` | `none` turns thinking off, and any other turns it on, unless `chat_template_kwargs` says otherwise |
+| The model's `temperature`, `top_p`, `top_k`, `min_p` and `repetition_penalty` | vLLM applies them itself. For SGLang they are read from the tokenizer's `generation_config.json`. If it needs them and there is no such file, the call gets 502 `no_generation_config` |
+| `max_tokens` | What the prompt leaves of the `max_model_len` that the server lists. On vLLM its own default applies if that is lower, and on other servers 32 tokens are kept spare |
+
+A worker loads the tokenizer before it joins the cluster. Across machines, name a folder that every host has, so that a
+restart does not depend on the hub. A worker keeps up to 64 MiB of recent tokens, and reads any others from the ledger.

@@ -64,3 +64,17 @@ one image of 3 KB took 12 to 32 ms to read, and one with twenty of 750 KB took 2
 With the real routers before a mock engine, `sglang-router` 0.3.2 dropped `return_token_ids`. An earlier run had shown `vllm-router` 0.2.0 stopping calls for 58 s after a pause of 3 s. Both list their servers at
 `/workers`, so a worker could go round them by itself. We did not build that: it would send the API key to addresses that nobody configured, and break
 a router that separates prefill from decoding. The doctor prints the command that names them.
+
+## Keeping a control token's spelling as text
+
+An engine's chat endpoint would turn the `<|im_end|>` in a file into the token that ends a turn. The worker keeps such text as text. It has the server work out the prompt's ids, with a request for one token,
+and sends those beside the messages. Other requests go as they are.
+
+It needs `/tokenize` and `/detokenize`. Text takes more of the context than the token that it spells.
+
+Both chat endpoints take ids, but not beside an image, `echo` or `truncate_prompt_tokens`. Where ids are not taken, the model and the sample get a zero-width space inside each spelling of a token.
+A request that has such a space of its own gets another invisible character. The worker takes that character out of the reply.
+A stop string that spells the token is also sent with the character in it. If that makes over four stop strings, the request gets a 400.
+
+In a request with media, a user's message may still place one or set a task, with a token named for that, such as `<|image_pad|>` or `<|box_start|>`.
+On any other server without `/tokenize`, each `<|...>` and the commonest tags get the invisible character.
