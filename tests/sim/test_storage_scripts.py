@@ -2,6 +2,7 @@
 
 import asyncio
 from copy import copy
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
@@ -12,6 +13,8 @@ from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.commands import Seal
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.state import labour
+from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.storage import frames, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts, recovery, restoring
@@ -19,6 +22,7 @@ from rollbook.protocol.keepers import janitor, membership
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.quorum import Quorum
@@ -100,6 +104,36 @@ async def compaction_rests_when_moving_rows_makes_as_much_waste_as_it_frees(stag
         end = log_on(stage, stage.leader).end
         await asyncio.sleep(3)
     assert log_on(stage, stage.leader).end == end, "The log grows without end."
+
+
+@script(Plant(Lookup.version, ", rollout.oldest)", ")"), "never ended")
+async def a_long_rollouts_rows_move_while_a_thread_makes_its_record(stage):
+    beside, moved = Leader._beside, []
+
+    async def move_meanwhile(leader, job):
+        result, log = await beside(leader, job), leader._log
+        if (
+            not moved
+            and isinstance(job, partial)
+            and job.args[0] == (id, "record")
+            and id in log.book.rollouts
+        ):
+            moved.append(log.book.rollouts[id].oldest)
+            chores, end = Janitor(leader._process, leader, log), log.end
+            while log.segments[-1] < end:
+                await chores._step(lambda decision: decision.attach(bytes(500)))
+            await chores._relocate([id])
+        return result
+
+    prompt = stage.fleet.first_prompt()
+    id = prompt.rollout
+    with patch.object(Leader, "_beside", move_meanwhile):
+        for _ in range(labour.LONG_CALLS):
+            await (connection := stage.send(stage.workers[0], prompt)).over
+            prompt = stage.fleet.next_prompt(connection.exchange)
+        await stage.until(lambda: moved and id not in log_on(stage, stage.leader).book.rollouts)
+    await trim_past(stage, moved[0])
+    assert len(await stage.requests.calls(None)) == labour.LONG_CALLS
 
 
 @script(Plant(Janitor._relocate, "if self._leader.deposed:", "if False:"), "after its term")
