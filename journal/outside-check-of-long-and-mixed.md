@@ -33,6 +33,7 @@ Not checked: one model's outage, two trained models, children's settings and tok
 | 8 replies went on from tokens that were saved during their hold | The check's. It took the hold for the cut, which is the release. Such tokens go only to an equal request, so they do no harm |
 | A reply lost tokens from 3 s before its client left | The check's. Weight updates had kept it waiting, and it lost 0.8 s of work. The promise is of work, so the check now adds up pieces |
 | A `since` that was one version too old, in 1 of 3,736 | Probably neither's. At a load of 200 on 32 cores, the request took 5.8 s to reach the model, and the check allows 5. The bound was true. The check stands |
+| A story's reply was `unproven`, in 1 of 72,752 | The check's. The rollout ended straight after a restore. Requests count with no time limit in the life of the ending, and the check took that for the last life with a request |
 | 4 of 780 clients of a slow ledger got no reply | The probe's. They tried 20 times, a second apart, and a refusal now comes at once. They now obey `Retry-After`, and no refusal may generate or come 20 s after the ledger is mended |
 
 Judging saved tokens by received replies gave no case for a lost server, since snapshots drop most long calls first. So the check looks at the prompt of the next piece.

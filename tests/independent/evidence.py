@@ -44,6 +44,7 @@ class Evidence:
     def __init__(self, life=(1, 1)):
         self.calls, self.requests, self.clock, self.begun = {}, [], 0, False
         self.life, self.state, self.last_named, self.one_agent = life, "live", False, False
+        self.ended_in = None
         self.unanswered = set()  # The requests, with their keys, that were open in the restored checkpoint.
         self.discarded = set()  # Likewise those that were unconfirmed in it, and have been given up.
 
@@ -149,6 +150,7 @@ class Evidence:
         for call in self.having("owed"):
             call.fate = "abandoned"
         self.state, self.last_named, self.one_agent = state, bool(last_call), one_agent
+        self.ended_in = self.life
 
     def agent_of(self, request):
         """Equal for the requests that are known to be one agent's, and None if nothing is known."""
@@ -166,7 +168,8 @@ class Evidence:
             if calls:
                 call = calls.pop()
                 last = call.asked[-1]
-                whole = last.life == self.requests[-1].life or agents[id(last)] == "the only one"
+                whole = last.life == (self.ended_in or self.requests[-1].life)
+                whole |= agents[id(last)] == "the only one"
                 same = [r for r in self.requests if agents[id(last)] and agents[id(r)] == agents[id(last)]]
                 requests += [call.asked[0], *(r for r in same if whole or r.arrival < call.order)]
             elif id(request := requests.pop()) not in counted:

@@ -44,14 +44,15 @@ class LongRolls(Rolls):
 
     def plan(self, seconds, wanted):
         """Every other fault is of a kind that only this run has."""
-        kinds = ["kill engine", "slow host", "flap host"] + ["lossy host"] * self.cuts
-        own = [(kind, self.random.choice(PHASES)) for kind in self.random.sample(kinds, len(kinds)) * 9]
+        kinds = ["slow host", "flap host"] + ["lossy host"] * self.cuts
+        kinds = [*self.random.sample(kinds, len(kinds)), "kill engine"] * 9
+        own = [("kill engine", "in open"), *((kind, self.random.choice(PHASES)) for kind in kinds)]
         plan = [each for pair in zip(own, super().plan(seconds, ""), strict=False) for each in pair]
         return [each for each in plan if re.search(wanted, " / ".join(each))]
 
-    def round(self, kind, phase):
-        time.sleep(5)  # So that the fault meets long replies which no snapshot has dropped.
-        super().round(kind, phase)
+    def roll(self):
+        time.sleep(4)  # So that its faults and cuts meet long replies which no snapshot has dropped.
+        return super().roll()
 
     def begin(self, verb, **body):
         """Only the first long holds take their time."""
