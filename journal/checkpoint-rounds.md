@@ -66,3 +66,12 @@ whether its shard knew of the pause, which it did if it had answered. Any such p
 | Let a leader answer the second doubts alone | A deposed one would hide a successor that has not heard of the pause, and takes a rewind |
 | gRPC in place of etcd's JSON gateway | A write is 3 to 4 ms above its floor, and a gRPC client is a large dependency |
 | Keep the trainer's connection from prepare to commit | It saves one trip. The client holds nothing between requests, so that it can move between loops and processes |
+
+## What keeps the stall short
+
+Four things keep the stall short. The coordinator sends one message to each host, whose keeper passes it to the workers there, and it asks a
+worker directly only if that fails. Its connections, to the shards and to etcd's leader, are made beforehand.
+A worker reports as soon as its clients have taken their replies, while those outcomes are still on their
+way to the shards; a shard that lacks one says so, and is asked again. And a busy worker puts a checkpoint's steps before calls, and at the
+reopening puts held replies and queued calls before new requests, for up to a second. Held replies leave as fast as their acknowledgements return,
+48 at a time from each worker, shared among the clients' addresses.

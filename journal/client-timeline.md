@@ -61,3 +61,12 @@ Any refusal of a `commit` with no `epoch` spends its id for later attempts of th
 Every request about a rollout takes `timeline`, even one that only reads.
 Send it, or a `finish` that is repeated after a restore will end the restored rollout. A request without it gets
 a 503 if it reached the host before its worker heard of the latest restore, and so does an agent's call without `/t/`.
+
+## A first use that gets no answer
+
+A client's first `base_url` or `key` may ask the cluster for the timeline, and blocks for that one request even in
+`AsyncRollbook`. If no worker answers within 3 s it returns all the same, and asks again at a later use. The answer then says whether a restore has come since,
+so the client is still in the timeline of its first URL or key.
+
+Requests that only read checkpoints, and `calls()` and `all_samples()` of the whole run, name no timeline. `follow` keeps to its cursor's unless you name another,
+and with no cursor it reads the present one.

@@ -47,3 +47,15 @@ We expected about one for each host lost: a host sends 31 replies a second, and 
 for 40 ms. The status showed 2 in 42 losses at full size. That undercounts: it is polled twice a second, and a doubt that
 the agent's retry or next call settles before the worker is evicted never shows. It is the ones that last that can
 refuse a checkpoint.
+
+## Other changes to a shard's copies
+
+| Situation | What happens |
+| --- | --- |
+| A voter is silent for 5 s | It becomes a learner, and a voter again once it has caught up. After `rebuild_after_s`, another host takes its place, in a rack that has no voter |
+| One of only two voters is silent for 2 s, and so is the learner | A spare becomes the learner at once. If it is in the silent voter's rack, it replaces that voter once it has caught up |
+| A copy is damaged | It is mended from another. One that ends before the leader's log starts is emptied, and filled from there |
+| The shard's *home*, the host that is meant to lead it, is back | It takes the lead after following for 5 s, which keeps the leads spread evenly |
+| A worker cannot reach the leader, or another worker | It goes through a keeper on a third host, and tries the direct way again every 5 to 10 s |
+| The control store is older than a shard's log, as after it was put back from a backup | The keeper refuses to start, and running processes refuse to write to the store |
+| The leader finds that it is partly cut off | It says so in its heartbeats, and a follower takes over |

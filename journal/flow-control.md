@@ -159,3 +159,18 @@ Without it a call took 5.7 ms of CPU, the same as with it. But the machine was t
 - That a leader could lend all of its room. A prepare waits for the rows under way, and took over the 3 s that its test allows.
 - That a queue from which nothing is served stands. The replies to a crowd come together and go first, and a drill with 3,600 rollouts on three workers
   got 354 wrong 503s. Replies now count as progress, and a short queue never stands. Two runs on four and six cores, a setting that had shown the fault, then had none.
+
+## The three mechanisms under load
+
+Three mechanisms keep this cheap under load:
+
+- **Group commit.** Calls share a sync. Outside a pause, a worker that is over 70% busy, or whose event loop runs late, lets the shard leave up to 50 ms
+  between syncs, because it would not read a quicker answer anyway. While a worker with many calls waits for a core over 0.6 times as long as it runs, its commands
+  and their rounds go on a 25 ms beat that all hosts share. That saves CPU and adds about 40 ms to a call. It is off during a checkpoint, and for 10 s after one or a restore.
+- **Batched commands.** A worker gathers its commands until its event loop's turn ends, and sends a shard its arrivals
+  as one message, and its rows and outcomes as another. Each becomes one log entry. So a quiet worker adds no wait, while a reopening costs a shard a few entries for each
+  worker, not one for each call. Rows over 32 KiB, and commands that are being retried, go alone (`protocol/workers/batching.py`).
+- **Flow control.** A crowd of large rows would fill the network that replication needs, so rows wait in their workers for credit. The leader's
+  window is about what it stored in the last 0.6 s, between 128 KiB and 16 MiB. Each answer gives the worker a share of it, and a row that exceeds the share
+  asks for room of its own. The leader keeps that line short by refusing arrivals (`core/backlog.py`), and its workers then refuse most of those for it.
+  Heartbeats and bulky rows have connections of their own, so on a narrow link nothing small waits behind a row.

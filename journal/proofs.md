@@ -91,3 +91,20 @@ An agent that has that reply and prunes the turn before it can send the same ids
 
 **`"latest"` after a late request stays an assumption.** It could be refused unless the last request shows a reply that was delivered after every unproven call arrived.
 But any side call or sub-agent just before an agent's last turn would then cost it that turn, which is the one that earned the reward.
+
+## Whose requests count
+
+All but an echo also make a row of a reply that was in doubt. A request's proofs count if the request is known to be the rewarded agent's:
+
+1. The request of a proven call counts.
+2. So do the requests that the same agent made before that call was delivered, and all of them in the life in which the rollout ended. This keeps sub-agents and the threads before a compaction.
+   A reply that was replayed to another agent speaks for neither.
+3. With no `last_call`, the requests of the last life that made any count, if it had just one agent.
+
+Each restore or rewind begins a *life*. Requests are known to be one agent's if their key was made for that life, or their URL names the timeline and the rollout has not been rewound.
+After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.
+
+| If | Pass |
+| --- | --- |
+
+| The agent exited by itself, and you have no id | `last_call="latest"`. It gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it or goes on from its parent. If a judge spoke last, the policy's last reply must have proof |

@@ -62,3 +62,19 @@ sixteen would otherwise send every call to six of them.
 On one machine there is no round trip to save. Against random routing, side by side, the workers' CPU for a call went from 4.70, 4.66 and 4.34 ms to 4.45, 4.49 and 4.11,
 and the added p50 from 15.7, 11.8 and 9.1 ms to 15.0, 11.8 and 9.0. That gain is probably from keeping to one worker, which `base_url` did before. Two of the three random runs
 did not pass: with no hold, their one checkpoint held no reply, so exactness was untested. They broke no promise.
+
+## The client's choice of a worker
+
+It stays with one worker, and moves to the next if it cannot connect, loses the connection or gets a 503. While
+it waits for an answer it probes that worker's `/healthz` every 0.5 s, and moves on when a probe has no answer for 2 s.
+Of each kind of request, at most 64 are under way on one event loop. The rest wait, which counts against `timeout_s` only while none is answered.
+A stopped host costs about 2.5 s, and a slow `prepare` is left to finish. Retries carry the same `epoch`,
+`from_timeline` or `request_id`, so they do not act twice, within limits. After `Unavailable`, the
+same client's next `prepare` of that name takes up the same attempt, and one of another name aborts it. A `with` block that cannot begin tries for 10 s more to abort it.
+
+Any worker can serve any rollout, but `base_url` prefers one on the host that leads the rollout's shard, which saves each call some round trips. It picks
+among all of the client's `urls` instead if the cluster did not say which hosts those are, if `urls` are not exactly their workers (as with a proxy or a subset), or if some
+hosts lead more shards than others and would get too many agents.
+
+It then asks that worker's `/readyz`, unless it did in the last 0.5 s, and picks another if the answer is not a 200. So `base_url` blocks for one request, or for up to 3 s
+the first time that it meets a silent host. A worker that failed is asked again in the background. If no worker is well, it gives its first choice.

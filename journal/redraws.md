@@ -13,3 +13,13 @@ Long generations are the likeliest to be lost so, and the trainer could not see 
 No rejected option was built. A call that is simply delivered adds no fact to the log.
 
 **What is left.** A retry that arrives before its first try's worker has reported counts that try as one, though it may have been none or several.
+
+## What counts
+
+| A lost generation counts if it | For |
+| --- | --- |
+| Failed, may have hidden a tool call, or was aborted and could not go on | The same call |
+| Was abandoned with nothing sent, as after a timeout or a worker's death, and was not adopted | Its retry, or else one equal request with no other key |
+| Was under way at a checkpoint, or its reply was unconfirmed there | One equal request after a restore or a rewind |
+
+A generation that goes on from its saved tokens is not lost. A call whose worker has not reported on it counts as one generation. A request that differs inherits nothing.

@@ -42,3 +42,9 @@ on a 32-core Xeon with a load average of about 55.
 
 By the medians, entries of 100 shorten that one wait by less than half, and the rewind takes 2.4 times as long. So it is 1,000, as for listings.
 Nothing was timed on an idle machine.
+
+## In the protocol
+
+A rewind is one entry in the rollout's shard, and nothing in the control store. The entry ends the rollout's open calls and hold, and puts a copy of what the checkpoint holds
+in its place, dated at one epoch. Earlier checkpoints hold the old life, so nothing in the new one is dated earlier. A leader that knows of a pause refuses a rewind, and
+a prepare asks every leader, so none comes between a prepare's answer and its commit. If a worker or a leader dies midway, a repeat finishes the other rollouts.

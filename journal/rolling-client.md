@@ -94,3 +94,19 @@ and held 21 replies. It was restored once on the same cluster and once from its 
 calls, tokens and mask that its agent's own files gave.
 
 The first version dropped every connection, and so its checkpoints held no reply at all.
+
+## What `each` does
+
+| The snapshot | `each` |
+| --- | --- |
+| returns a string, bytes, a path, a UUID or an integer | commits that, as a string, as the rollout's entry in the checkpoint's `.snapshots` |
+| raises, even `SystemExit` in a thread, or takes so long that its hold lapses | releases the rollout and tries again after half a second. After three tries the rollout goes in `without` |
+| cannot begin, because the hold answers `sending` or `in_doubt` | asks again every half second. After 30 s the rollout goes in `without` |
+| waits for a safe point | asks again until `wait_s`, 120 by default, even through doubts. Then the rollout goes in `without` |
+| is of a rollout that has ended meanwhile | does not need it |
+
+Each hold and each release is a request of its own, and they go to all of the workers in turn. They are not batched, because every rollout in a batch would stay held until the slowest had settled.
+If the roll is aborted or runs out of time, `each` waits for the snapshots that are running in threads, and raises `CheckpointRefused`.
+
+A cancelled or interrupted `each`, as by a deadline, also waits for those threads, and takes up to 10 s more to end its holds. Every rollout is then cut with its id, or uncut. Call `each` again,
+or add `roll.uncut()` to `roll.without`. A rollout whose release never had an answer goes in `without`, and the next `each` takes it out if it was cut after all.

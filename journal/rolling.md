@@ -72,3 +72,7 @@ fresh seeds passed, the last 1,500 of them with adoption too. They committed 7,5
 | 4 | A reply was sent during a hold | A second cluster judged the first one's holds again, by its own lapse time |
 | 2 | A commit found rollouts uncut | A late copy of an `open` with no `request_id` had begun another attempt, and the simulated trainer took that for its own |
 | 1 | A rollout that began too late was in the checkpoint | The simulated trainer had started an agent of the old timeline after stopping its fleet for a restore |
+
+## When a hold lapses
+
+A hold lapses by itself once it has kept a reply for `hold_limit_s` (28 by default, and at most 900 or `limit_s`), however often its client retried meanwhile. If over 300 replies are held on one worker, that is up to 5 ms less for each further one, and half of it at least. If a reply's worker is lost, and no leader is left that knows when its wait began, as when all keepers restart, the hold may lapse as soon as it keeps a reply again. One that keeps no reply lasts for as long as the snapshot takes.

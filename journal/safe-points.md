@@ -60,3 +60,8 @@ The drill's `safe-points` lost a worker, a keeper, a host and the trainer among 
 
 Of 1,200 simulator seeds with these holds, one failed, and the oracle was at fault. A reply had been cut off before the snapshot, and its replay was the held row. After the restore an old agent quoted it,
 which delivers it, since the snapshot may have it too. The oracle allowed that only for unconfirmed replies.
+
+## In the protocol
+
+For a safe point, the shard holds at once and lets the agent run into that hold. When a request is open and none is being sent, it logs a second hold in the
+first one's place. That has a new token, and goes on with the first one's clock.

@@ -75,3 +75,8 @@ It catches four planted ones.
 
 The drill once reported a sample with altered tokens. It was the first call after a move to a new cluster, whose stub had been started again and did not know the reply that it was asked to finish.
 The drill's stubs now share that memory in a file, and the scenario has passed since.
+
+## In the protocol
+
+A long generation also sends its shard its tokens so far, in chunks that are dated by epoch. They have one writer at a time. The shard gives them to an
+equal request in the entry that logs its arrival, and spends them in the entry that stores a reply (`core/shard/saving.py`).
