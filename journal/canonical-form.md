@@ -95,3 +95,11 @@ which 1,000 are new, 300 generated tokens, and random text:
 
 Logprobs are stored as 32-bit floats when that loses nothing, else as 64-bit. A client that asks for token ids makes
 its rows large, since a replay must return the whole prompt's ids without reading the row's ancestors.
+
+## Odd text, and equal candidates after a restore
+
+Tool arguments that are not JSON are compared as text. A lone surrogate, which Node leaves when it cuts an emoji in
+two, is recorded as it came. The model server gets U+FFFD in its place, since tokenizers refuse it.
+
+With the reason `ambiguous`, several calls have this history and reply, and `candidates` lists the last eight. That lasts through a restore that discards all
+but one of them, until that one is replayed.

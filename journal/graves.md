@@ -53,3 +53,13 @@ A client that looped on one keyed request, or on any refusal, added to its rollo
 such requests, and any that still has a claim. They are there to make a late copy of an arrival harmless, and one that is later than that opens a call that is never sent.
 
 A page was cut by bytes only after its 100 records had been read, so listing 200 MB of endings read 5 GB. A record's size now counts before it is read, and the listing reads 200 MB.
+
+## What a deletion leaves
+
+Deleting a rollout writes a few hundred bytes, or about 1 KB for each of its calls during a checkpoint's pause. It frees nothing while a
+checkpoint has it, so when space is short, delete old checkpoints too.
+
+So that late calls still get 410, each deleted or discarded rollout leaves about 64 bytes for its id and ending, and 16 for each reply, on disk for good, in the log and again in the index. That is about
+a three-hundredth of what its rows took. It takes no memory, and no listing reads it. Archives carry it too, so each save reads all of it.
+
+If you call `abandon` on an id that never has a call or an ending, there is nothing to delete. The id is forgotten once its shard has seen 1,000 more rollouts.

@@ -46,3 +46,14 @@ A request with a prefill is always read whole, where others go on from the worke
 References cost a read of every earlier row. Through a cluster, on a machine with a load of over 100, the 12th, 100th and 400th short turns took 20, 21 and 61 ms
 with references, and 13, 15 and 28 ms with whole items. Each is the median of ten calls in one run. The `ai` package 7.1.24 at its defaults, and a real vLLM 0.32 with
 each of the three habits, gave one sample a rollout.
+
+## A prefill's parent
+
+| The prefill is | The parent is |
+| --- | --- |
+| An earlier reply, such as one that was cut by length | That call |
+| Anything else | The call that the history before it quotes |
+| The request's only assistant turn, and no earlier reply | Unresolved. The rollout is still one sample |
+| Sent after those same turns were answered with no prefill or another one | Unresolved, since it may be that answer with an edit |
+
+If the model added nothing to a prefill, sending that prefill again is no quote of the empty reply, since a client that never had the reply would send the same.

@@ -69,3 +69,18 @@ and the recipe turns it off.
 
 Compaction by the agents, images, interactive sessions, Codex's sub-agents, token-in mode behind an agent, and
 restoring an agent that was frozen in the middle of a call.
+
+## Changes that keep a link, and how the agents are restored
+
+| Client | Change |
+| --- | --- |
+| Claude Code, LiteLLM's `anthropic/` | Drops text that is only white space, beside a tool call. |
+| Claude Code | Adds `"replace_all": false`, the schema's default, to an `Edit` call. |
+| Claude Code | Removes `cd WORKDIR &&` from the start of a command, and spaces from the ends of lines in `Write` and `Edit`. |
+| `@anthropic-ai/sdk` | Writes `1.0` as `1` in a tool's input. |
+| Node's `runTools`, and loops that join only `content` and `tool_calls` | Drops the reasoning. |
+
+Anthropic's tool runner first asks for a server-side `thread`, gets a 400, and goes on with whole histories by itself.
+
+Both commands install what they need, and CI runs both. Each agent is restored and rewound while it waits in a tool, which imitates a memory image. The last three also
+go back between two prompts, with their directories put back and a new key. Every reply of each client's main line is then trained on.

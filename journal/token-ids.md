@@ -45,3 +45,24 @@ It is still only a read, so it needs no new kind of arrival.
 
 In one process on a busy machine, with threads of 50 calls and a prompt of 5,000 ids, the shard took 0.6 ms and the worker 7 ms at 50,000 calls, against 6 and 23 ms for the whole list of 4,000.
 Building the index took 97 ms at 20,000 calls and 290 ms at 50,000, once each time that such a rollout comes into a leader's memory.
+
+## The rules in full
+
+| The prompt | Its link |
+| --- | --- |
+| Starts with the prompt and reply tokens of calls that the client may have received | `verified`, to the longest of them. That may be a chat call |
+| The same, but a second one ends inside the longest one's reply, or at its end | `unresolved`, as `ambiguous`, since the client may have had either |
+| The same, but a call with another prompt has already gone on from that one, and this agent may have its reply, even an unconfirmed one | `unresolved`, as `no_match`, since the rest may hold a later reply. It still proves the call that it starts with |
+| Either of the last two, with `Rollbook-Parent` naming a call that it would link to | `verified`. So a search over a tree should send the header |
+| The longest is a call that a restore or a rewind discarded | The call gets 410 `discarded_history` |
+| Extends no call, and the rollout has had no reply yet or a root had the same prompt | `root` |
+| Extends no call otherwise | `unresolved`, as `no_match` |
+
+A pruned prompt still proves each of the last 16 replies that it holds whole, end token included. That excludes replies that are likely, were cut by length or were in their own prompt.
+
+| Request | Why |
+| --- | --- |
+| A prompt of text, embeddings or images, `suffix` or `truncate_prompt_tokens` | The parent and the sample rest on the very ids that were sent |
+| Several prompts, `n` or `best_of` above 1, or beam search | A call has one reply, which is a draw from the model |
+| `echo`, `prompt_logprobs` or a `logprob_start_len` inside the prompt | Only the reply's logprobs are recorded |
+| At `/generate`, any other extra output, such as `top_logprobs_num` or hidden states, or a null `max_new_tokens` | A text completion cannot give it. Routed experts are in the samples |

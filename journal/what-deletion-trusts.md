@@ -47,3 +47,17 @@ been away through 64 starts of keepers is compared only by serial, term, epoch a
 | A manifest, written over | `Save.run` | That it has this checkpoint's id, or fails its checksum twice at its listed size | The new one's digests must add up to the record's, and its files must be there |
 | A checkpoint in a cluster that has an `archive` | `custody.find_saved` | Its saved copy, or a newer one if a prune dropped it | The manifest and the files' sizes are read for each deletion, and so are the contents. If that is slow, a worker's reading of that same manifest counts for a day, unless any worker has since met [damage](bugs/one-workers-old-reading-hides-anothers-damage.md) |
 | The record and seals of a lost checkpoint | `Loader.load` | The copy that has just been loaded | That is sealed, and its digests equal the manifest's, before the record is replaced |
+
+## The rules in full
+
+The calls that a restore discarded can be explained until their rollout, or every checkpoint from before that restore, is deleted. An agent
+that goes on from one gets 410 `discarded_history` even after that.
+
+| `request_spent` | A deletion of checkpoints with this `request_id` has been answered, even with a refusal, or one of rollouts has kept a live one. The last 64 are remembered, with host changes among them. | Give a new deletion a new `request_id`. |
+
+A deletion, or its dry run, first reads the archive's copy against its checksums. If that takes over 20 s, the checkpoint is kept as `archive_unread` and the
+reading goes on. Ask any worker again later: the first in the roster does the readings if it can, and keeps each result for a day.
+Once any worker finds damage, earlier readings of those files no longer count.
+If a prune has dropped the copy that was read, the answer says `outrun`, and `keep_last` waits for the new reading. To avoid that wait, call it before the prune.
+
+An archive refuses a second checkpoint of the same name, so one that reuses a saved name stays `not_saved`.

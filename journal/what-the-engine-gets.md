@@ -78,3 +78,13 @@ A stop string that spells the token is also sent with the character in it. If th
 
 In a request with media, a user's message may still place one or set a task, with a token named for that, such as `<|image_pad|>` or `<|box_start|>`.
 On any other server without `/tokenize`, each `<|...>` and the commonest tags get the invisible character.
+
+## System messages and the order of tool results
+
+In Responses and Messages, the results of parallel tool calls reach the model in the order of the calls, whatever order
+the client lists them in.
+
+Codex opens with two system messages, and Claude Code sends more after the first user message. They reach the model as they are if its template takes
+them, but many templates do not. After a 400, the worker finds out what the template refuses by sending the server a minimal conversation of the same shape, and then adapts as below. The agent
+
+If a template lacks the role `developer`, one such message makes vLLM move every later system message to the front. The worker detects that, and sends `system` instead, so they keep their places.
