@@ -79,4 +79,4 @@ Some requests take more than a prompt of ids. A default penalty of vLLM's counts
 | Images | On vLLM from its ids. On SGLang from its text, if that is tokenised as it was sampled. One token is made first, to check the prompt |
 | A grammar, in a chat request | While the model is still thinking. On vLLM, `strict` tools also allow it until the first call begins. On SGLang, a forced call never does |
 
-| was aborted and went on | each piece. After an abort the worker waits while that server is listed and says that it is paused. After 20 s it takes any other, if one has been running for 10 s |
+After an abort the worker waits while that server is listed and says that it is paused. After 20 s it takes any other, if one has been running for 10 s.

@@ -86,13 +86,12 @@ quote a server's answer, so only the S3 error code is passed on.
 A save answers once a second host has seen its manifest, so a host that lacks the mount saves nothing to its own disk. The other hosts do the
 work of one that cannot use the archive, and a request gets 424 only if none can. A load that would take a host's disk to its `full` mark gets 507 `disk_full` before it copies anything.
 
-`from` default to that archive. Loaded checkpoints are saved there too, and so are all kept ones when the setting changes.
+With the `archive` setting, loaded checkpoints are saved too, and so are all kept ones when the setting changes.
 A kept one that could not be saved, or has gone from the archive other than by a prune, is tried again after each commit.
 
-Most of a long run's checkpoint is ended rollouts, which the agents do not need in order to resume. If more than 50,000 of its calls are in files that hold only such rollouts,
+`load` answers early if more than 50,000 calls are in files that hold only ended rollouts. Until the rest is in:
 
 - A call to a rollout that is still to come gets 410, as it will later.
-
 - A run that was restored from it can take and restore checkpoints. Their calls, samples and saving wait for the load too, and this one cannot be deleted meanwhile.
 - If an earlier release saved it, `load` first reads all of its indexes, unless this cluster's number of shards divides that of the one that saved it.
   If one of those is damaged, new checkpoints are refused as `still_loading` until the load has ended.

@@ -162,7 +162,7 @@ Without it a call took 5.7 ms of CPU, the same as with it. But the machine was t
 
 ## The three mechanisms under load
 
-Three mechanisms keep this cheap under load:
+Three mechanisms keep replication cheap under load:
 
 - **Group commit.** Calls share a sync. Outside a pause, a worker that is over 70% busy, or whose event loop runs late, lets the shard leave up to 50 ms
   between syncs, because it would not read a quicker answer anyway. While a worker with many calls waits for a core over 0.6 times as long as it runs, its commands

@@ -151,6 +151,6 @@ is slow to upload, or that went to another worker. The late try must not then re
 A new sample, or a loop around the SDK, counts from 0 again, so it may get `overtaken` until its count catches up. It is then a new call, and is not replayed a delivered reply.
 A restore resets the counts for these purposes.
 
-- **A retry may replace another client's equal request.** That client gets a 503, and its SDK tries again. Clients that allow the same number of
-  retries all get a reply, since nothing replaces or overtakes the highest count. But each is left with fewer retries for faults of its own. If the retry is taken for that of a client which has left, or has had its reply, its own earlier
-  try may become a row through a socket that stayed open.
+A retry may replace another client's equal request. That client gets a 503, and its SDK tries again. Clients that allow the same number of
+retries all get a reply, since nothing replaces or overtakes the highest count. But each is left with fewer retries for faults of its own. If the retry is taken for that of a client which has left, or has had its reply, its own earlier
+try may become a row through a socket that stayed open.

@@ -104,7 +104,4 @@ All but an echo also make a row of a reply that was in doubt. A request's proofs
 Each restore or rewind begins a *life*. Requests are known to be one agent's if their key was made for that life, or their URL names the timeline and the rollout has not been rewound.
 After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.
 
-| If | Pass |
-| --- | --- |
-
-| The agent exited by itself, and you have no id | `last_call="latest"`. It gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it or goes on from its parent. If a judge spoke last, the policy's last reply must have proof |
+`last_call="latest"` gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it or goes on from its parent. If a judge spoke last, the policy's last reply must have proof.

@@ -65,7 +65,7 @@ did not pass: with no hold, their one checkpoint held no reply, so exactness was
 
 ## The client's choice of a worker
 
-It stays with one worker, and moves to the next if it cannot connect, loses the connection or gets a 503. While
+The Python client stays with one worker, and moves to the next if it cannot connect, loses the connection or gets a 503. While
 it waits for an answer it probes that worker's `/healthz` every 0.5 s, and moves on when a probe has no answer for 2 s.
 Of each kind of request, at most 64 are under way on one event loop. The rest wait, which counts against `timeout_s` only while none is answered.
 A stopped host costs about 2.5 s, and a slow `prepare` is left to finish. Retries carry the same `epoch`,

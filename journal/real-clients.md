@@ -82,5 +82,5 @@ restoring an agent that was frozen in the middle of a call.
 
 Anthropic's tool runner first asks for a server-side `thread`, gets a 400, and goes on with whole histories by itself.
 
-Both commands install what they need, and CI runs both. Each agent is restored and rewound while it waits in a tool, which imitates a memory image. The last three also
+Each agent is restored and rewound while it waits in a tool, which imitates a memory image. Claude Code, Codex and OpenCode also
 go back between two prompts, with their directories put back and a new key. Every reply of each client's main line is then trained on.

@@ -60,7 +60,7 @@ Building the index took 97 ms at 20,000 calls and 290 ms at 50,000, once each ti
 
 A pruned prompt still proves each of the last 16 replies that it holds whole, end token included. That excludes replies that are likely, were cut by length or were in their own prompt.
 
-| Request | Why |
+| A request that is refused | Why |
 | --- | --- |
 | A prompt of text, embeddings or images, `suffix` or `truncate_prompt_tokens` | The parent and the sample rest on the very ids that were sent |
 | Several prompts, `n` or `best_of` above 1, or beam search | A call has one reply, which is a draw from the model |

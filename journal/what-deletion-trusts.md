@@ -53,7 +53,7 @@ been away through 64 starts of keepers is compared only by serial, term, epoch a
 The calls that a restore discarded can be explained until their rollout, or every checkpoint from before that restore, is deleted. An agent
 that goes on from one gets 410 `discarded_history` even after that.
 
-| `request_spent` | A deletion of checkpoints with this `request_id` has been answered, even with a refusal, or one of rollouts has kept a live one. The last 64 are remembered, with host changes among them. | Give a new deletion a new `request_id`. |
+A deletion is kept as `request_spent` in two cases. A deletion of checkpoints with this `request_id` has been answered, even with a refusal, or one of rollouts has kept a live one. The last 64 are remembered, with host changes among them.
 
 A deletion, or its dry run, first reads the archive's copy against its checksums. If that takes over 20 s, the checkpoint is kept as `archive_unread` and the
 reading goes on. Ask any worker again later: the first in the roster does the readings if it can, and keeps each result for a day.

@@ -85,6 +85,6 @@ In Responses and Messages, the results of parallel tool calls reach the model in
 the client lists them in.
 
 Codex opens with two system messages, and Claude Code sends more after the first user message. They reach the model as they are if its template takes
-them, but many templates do not. After a 400, the worker finds out what the template refuses by sending the server a minimal conversation of the same shape, and then adapts as below. The agent
+them, but many templates do not. After a 400, the worker finds out what the template refuses by sending the server a minimal conversation of the same shape, and then adapts the request.
 
 If a template lacks the role `developer`, one such message makes vLLM move every later system message to the front. The worker detects that, and sends `system` instead, so they keep their places.
