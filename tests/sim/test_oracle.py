@@ -8,10 +8,12 @@ import pytest
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.fates import Ruling
+from rollbook.core.shard.state import verdicts
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.hold import Hold
-from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Start
-from rollbook.sim.oracle.evidence import Evidence, Moment
+from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Rewind, Start
+from rollbook.sim.oracle import calls, rewinds, samples
+from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
@@ -200,3 +202,56 @@ def test_an_old_agents_quote_confirms_an_owed_reply_only_once_its_replay_has_beg
     quote.arrived_at, quote.admitted_at, quote.refusal = 2, NEVER if refusal else 2, refusal
     evidence = Evidence(History([replay, quote]), 0, calm=True)
     assert evidence.old_agent_may_confirm(2, SimpleNamespace(id="owed", rollout="r"), NEVER) == excused
+
+
+async def the_policy_and_a_judge_speak(stage, order):
+    """Nothing proves the policy's reply, and the trainer names the judge's as the last."""
+    digests, said = {"policy": bytes(6), "judge": bytes([6] * 6)}, {}
+    for who in order:
+        await (connection := stage.send(stage.workers[0], Prompt("rm1", digests[who], None))).over
+        said[who] = connection.exchange
+        await asyncio.sleep(0.5)
+    said["judge"].used_at = stage.world.now
+    await stage.requests.declare("finish", "rm1", said["judge"].call)
+    await asyncio.sleep(0.1)
+    stage.world.tends = lambda habit, _: habit == "trains_unproven"
+    await stage.requests.read_samples("rm1")
+
+
+def test_a_risk_may_be_taken_up_to_a_judges_proven_reply_and_no_further():
+    before = partial(the_policy_and_a_judge_speak, order=("policy", "judge"))
+    after = partial(the_policy_and_a_judge_speak, order=("judge", "policy"))
+    assert perform(before, 1) is None
+    assert perform(after, 1) is None
+    assert perform(before, 1, Plant(samples._check_risked, "is_untrained(each)", "False")).check == "seen"
+    assert perform(after, 1, Plant(verdicts._by_proof, "if stopped", "if False")).check == "seen"
+
+
+async def an_agent_acts_on_a_part_of_a_reply_that_equals_the_one_before(stage):
+    """Its harness has rewritten the earlier one's ids."""
+    world, worker = stage.world, stage.workers[0]
+    world.habits |= {"tools", "equal_replies"}
+    world.tends = lambda habit, _: habit == "rewritten_ids"
+    while True:
+        first = await stage.call(worker)
+        await (second := stage.send(worker, stage.fleet.next_prompt(first))).over
+        earlier, later = (world.history.calls[each.call] for each in (first, second.exchange))
+        if later.acts and earlier.mark.whole == later.mark.whole:
+            break
+    await stage.send(worker, stage.fleet.after_a_part(second.exchange)).over
+    await stage.requests.calls(None)
+
+
+def test_a_quote_may_be_unresolved_if_its_last_mark_is_of_an_equal_reply():
+    play = partial(perform, an_agent_acts_on_a_part_of_a_reply_that_equals_the_one_before, 1)
+    assert play() is None
+    assert play(Plant(calls._points_at_an_equal_reply, "if not (", "if True or (")).check == "parent"
+
+
+def test_only_a_stall_hides_that_a_rewind_has_ended_a_life():
+    told = Exchange(1, Prompt("r", b"", None), 1, False, "w", 1, refusal="life_ended")
+    unanswered = Rewind("r", 1, 1, None, "id", True, asked_at=2)
+    rewinds.check_rewinds(History([told], rewinds=[unanswered], stalled=True))
+    for history in History([told], rewinds=[unanswered]), History([told], stalled=True):
+        with pytest.raises(Violation, match="its life had ended"):
+            rewinds.check_rewinds(history)

@@ -109,6 +109,7 @@ class Story:
         counts = self._world.counts
         if self._cluster.problem() and self._faults.vandal.excuses_stall():
             counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_empty_copy"] += 1
+            self._world.history.stalled = True
             judge(self._world, count_known_bugs=True)
             self._world.scheduler.stopped = True
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from rollbook.core.commands import Row
-from rollbook.sim.history import NEVER, Exchange, Listing
+from rollbook.sim.history import NEVER, Exchange, Listing, Prompt
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 
 
@@ -36,6 +36,7 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
     elif link.link == "unresolved":
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
         right |= has_equals and link.reason == "ambiguous"
+        right |= _points_at_an_equal_reply(evidence, prompt)
     else:
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
         if right and link.id != prompt.parent:
@@ -43,6 +44,13 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
             evidence.known_bugs.append(Violation("equal_parent", message))
     if not right:
         raise Violation("parent", message)
+
+
+def _points_at_an_equal_reply(evidence: Evidence, prompt: Prompt) -> bool:
+    """It has no mark of its parent, and ends with one of another call that said the same."""
+    if not (prompt.part and prompt.parent) or prompt.parent in prompt.marks:
+        return False
+    return evidence.history.calls[prompt.part].mark.whole == evidence.history.calls[prompt.parent].mark.whole
 
 
 def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:

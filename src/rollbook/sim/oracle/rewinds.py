@@ -79,6 +79,16 @@ def _check_life_held(history: History, pause: Pause, rollout: str) -> None:
         raise Violation("rewind", f"{pause.name} wrongly holds life {life} of {rollout}.")
 
 
+def _may_have_acted_unseen(history: History, exchange: Exchange) -> bool:
+    """A shard that stalls for good never answers a rewind, and no later entry shows that it was confirmed."""
+    own = exchange.timeline, exchange.prompt.rollout, exchange.life
+    return history.stalled and any(
+        (each.timeline, each.rollout, each.life) == own and each.asked_at < exchange.served_until
+        for each in history.rewinds
+        if not each.answers
+    )
+
+
 def _check_fence(history: History, exchange: Exchange) -> None:
     timeline, rollout = exchange.timeline, exchange.prompt.rollout
     lives = lives_between(history, timeline, rollout, exchange.sent_at, exchange.served_until)
@@ -89,7 +99,7 @@ def _check_fence(history: History, exchange: Exchange) -> None:
         others = history.exchanges if exchange.credential and exchange.credential.name else ()
         return [each for each in others if each.names == (timeline, life) and each.prompt.rollout == rollout]
 
-    if exchange.refusal == "life_ended" and len(lives) == 1:
+    if exchange.refusal == "life_ended" and len(lives) == 1 and not _may_have_acted_unseen(history, exchange):
         raise Violation("rewind", f"{exchange} was told that its life had ended.")
     if exchange.written_at < NEVER and not (exchange.told_life == exchange.life in lives):
         raise Violation("rewind", f"{exchange} came in life {exchange.life}, and was answered in another.")

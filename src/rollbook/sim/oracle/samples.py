@@ -161,7 +161,8 @@ def _check_risked(
     has_old_key = any(each.stale and each.credential and each.credential.name for each in made.values())
     touched = has_old_key or any(each.life > 1 for each in made.values())
     touched |= any(life.sure and not evidence.ended(life.moment, rollout).may for life in earlier)
-    sends = [each for call in proven for each in evidence.sends[call] if each.ready_at < NEVER]
+    shown = [*proven, *(call for call, each in made.items() if is_untrained(each) and proofs.offered(call))]
+    sends = [each for call in shown for each in evidence.sends[call] if each.ready_at < NEVER]
     for call in risked:
         superseded = any(made[each].prompt.digest == made[call].prompt.digest for each in proven)
         if touched or superseded or (closed.must and all(e.settled_at < made[call].sent_at for e in sends)):
