@@ -88,3 +88,18 @@ joins until a shard's copies have vouched for the store, and a member whose host
 
 etcd does not check what it reads from its file, so every value has a CRC, and a read that fails it goes to the next member. etcd's own corruption check was argued
 against, since its alarm stops all writes until an operator comes. Each supervisor compares its member with the other two instead, and rebuilds it if it is outvoted.
+
+## How a member comes back
+
+The etcd member decides what to do before each start, and logs it:
+
+| The other members | This disk | What happens |
+| --- | --- | --- |
+| Have a quorum | Anything | The member is removed and wiped. Unless another host has its place, it is added as a learner and promoted |
+| Have no quorum | Has data | It starts from its disk |
+| Are all running with no data | Empty | A new cluster forms |
+| Anything else | Empty | It waits, and logs for whom |
+
+A member that gives no answer to ten checks in a row, 1 to 2 s apart, while the others have a quorum is killed, and starts again by this table. The status names it until it votes.
+
+One damaged member is passed over, and rebuilt within five minutes. A host that comes back with no copy that counts has a file named `filling`, and fails `/healthz`, until every shard has all of its copies.

@@ -70,3 +70,25 @@ All on a shared machine, with a load average between 25 and 110.
   43 MiB, one for each disk thread. With one arena they held 86 to 99 MiB at 610 s.
 - Workers grew by 1.5 KB a call. Wrong guess: the drill's listings, but 43 rounds of them left a worker at 72 MiB. The
   growth stops after about ten minutes, at about the size of the workers' 16 MiB cache of bookmarks.
+
+## The rules as built
+
+A host's first keeper measures its free space twice a second, against [two marks](../docs/reference/configuration.md).
+
+| Level | What happens |
+| --- | --- |
+| `low` | The keeper logs a warning and compacts more eagerly. The host is in `crowded` in `/v1/status`, and its `/healthz` has `"disk": "low"`. |
+| `full` | If a shard's other two hosts have plenty of room, this copy stands aside until it fits again or is rebuilt elsewhere, and calls go on. Once the others have freed deleted rollouts, it is emptied and filled afresh. Otherwise the shard's new calls get 503 `disk_full`, with `Retry-After` and the host's name. `rollbook status` exits 5. |
+
+The room that is left is for open calls, finishes, deletions, checkpoints and compaction, which all go on, even past a quota. `/healthz`
+stays 200 unless a copy has stood aside, so that those requests get through a load balancer. A level ends by itself once there is a quarter more room
+than its mark. A host that dies while full stops counting within seconds.
+
+Work that rollbook begins leaves the room that deleting needs. If it has to wait, the status says what room it lacks.
+
+| Work | Starts only if |
+| --- | --- |
+| A new copy, for a rebuild, a drain or a balance | All of it fits above the `full` mark. It stops if that room goes |
+| Compaction of a segment | The rollouts that it must copy fit in three quarters of each copy's free space. Where room is short, shards take turns |
+
+The reserve is 32 MiB, or 2.5% of a smaller disk. rollbook stores about 1 KB in etcd for each checkpoint, so a full etcd usually means history that nothing compacts, or another program's keys.

@@ -63,3 +63,16 @@ These are single runs with three hosts in network namespaces, on 32 cores with a
 - A knock's packet is at most 9,000 bytes, so a path that drops only larger ones is not noticed.
 - Only peer ports are tried. A blocked way to the model servers [shows in `/healthz`](bugs/healthy-with-no-way-to-the-model.md), and a blocked agents' port does not.
 - An etcd that rollbook does not run is not frozen, and the simulator's control store has no members, so only the tests in namespaces cover etcd.
+
+## The rules as built
+
+A bad firewall rule or MTU can leave a host's heartbeats flowing while nobody can use it. So twice a second, each keeper and
+worker opens a new connection to another host's keeper, sends one packet of the full size, and has that keeper do the same in
+return. A process is *cut off* once this has failed with two hosts for about 2 s. Kernels answer these connections, so a busy
+machine or a change of leader does not cause it.
+
+| The process is | While it is cut off |
+| --- | --- |
+| A worker | It answers new calls, and those that wait at its gate or for the ledger, at once with 503 `ledger_unavailable`, and its `/healthz` is 503 with the reason. It leaves the roster, which refuses a pause under way, and it does not join again. |
+| A keeper | Other hosts take over the shards that it leads, and it takes none back. Its copies go on following if they can. |
+| An etcd member that rollbook runs | If large packets are dropped, its node freezes it, because it could otherwise go on leading and commit nothing. |

@@ -38,3 +38,15 @@ The `verify` drill damages old segments and garbles an index at once. If the kee
   matched the other copies. The drill had compared files, and now compares the log's positions. We took the joined file to be harmless.
 - **It was not.** A review mended a third copy from it, and bytes of two segments went into that copy's first file. Reads then skipped the second, so
   a bit flipped there outlived scrubbing and verifying. A mend now writes each segment's part to its own file. The simulator's disk is flat, and could not show this.
+
+## What is checked and repaired
+
+A verification covers what was confirmed when it began, and Ctrl-C stops it within 10 s. Keepers also read their logs back by themselves, at up to 4 MiB/s.
+
+| `kind` | What is checked | Repair |
+| --- | --- | --- |
+| `log` | Every frame's checksum, and that no segment is short or missing | An old segment is mended in place from another copy. Damage in the latest ones takes a restart of that keeper |
+| `copies` | That all copies of a segment have the same SHA-256 | If the other two agree, the keeper restarts and fetches the whole copy again |
+| `index` | SQLite's pages, each entry, each rollout's record, and the counts and sizes that the log gives | The keeper restarts and makes it again from the log |
+| `checkpoint` | The calls of every kept checkpoint against its digest, in each copy. One pass serves them all | If one copy differs, as for `index`. If all do, none |
+| `host` | That the shard has a leader, and the copy's keeper answers | None: the copy is `unchecked` |
