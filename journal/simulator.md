@@ -49,3 +49,105 @@ machine, depending on its load.
   catches the planted bug.
 - One planted bug seemed caught when it had only confused the oracle's record of when a reply was ready. Each planted
   bug is therefore tied to the check that should catch it.
+
+## The rules in full
+
+What a run does and demands, as of release 0.3.0. [The manual](../docs/contributing/simulator.md) says how to use it.
+
+1. The seed picks the cluster's *shape*: 1 to 5 hosts (mostly 3 or 4), 1 to 4 shards, one or three keepers a host, 2 to 7 agents, speeds, and a few of the
+   faults below. So that a short run takes the paths of a long one, half of the faulty seeds cut the slower timeouts to a quarter, and some seeds
+   shrink pages and buffers. In half of all seeds, rollouts leave memory at once and segments are tiny, so the log is compacted all the time.
+2. Agents and a trainer work under those faults for 2 to 14 virtual seconds, or up to 60 in one seed of 50. Half the
+   faults strike at random times. The rest wait for a step, such as a disk write, a seal or the release of a held
+   reply, and strike within five callbacks of it.
+3. Everything heals. Within 90 s every shard must have three voters that are up to date, every worker must serve a call, and a
+   checkpoint must commit. Some seeds first lose a host for good, once no other disk is bad, and their 90 s start then.
+   - A seed may make the scrub of a damaged log, or the moves of copies, so slow that 90 s cannot be enough. Its limit is then 30 s more
+     than two passes of the scrub, or all of the moves, need.
+4. Every checkpoint, every row and every sample is read back and judged.
+5. In one seed of five, the trainer then deletes everything. The shards must free every row with no further traffic, and
+   in the end keep only the tombstones that turn late calls away.
+6. Half the seeds that saved a checkpoint then start a second cluster of another shape, which loads and restores it and
+   goes through the same steps.
+
+### What goes wrong
+
+| where | how |
+| --- | --- |
+| processes | A process or host crashes, freezes, stops gracefully or loses power, between any two callbacks. A host flaps, runs slowly, is short of CPU, has a slow or narrow link, or is quarantined by hand. Clocks run up to 15% fast or slow. A lost worker's kernel goes on sending what it was given. |
+| network | Messages are lost, delayed, repeated and reordered. Partitions are one-way or two-way, whole or partial. Firewalls drop or reject connections, and large messages vanish in one direction. |
+| control store | It is slow, absent, or cut off from some. A write that failed may have landed, or may land seconds later. |
+| disks | An unfinished write is dropped, cut short or garbled. A disk is slow or full, fails to sync, flips a bit, loses a file, or comes back old or empty. |
+| clients | At each step of a call they close, reset, vanish, or give up behind a proxy that hides it. They read slowly, late or never. They retry with or without a count or key, and a first try may arrive after its retry. |
+| agents | Each is a process apart from its kernel, so it can be stopped with a reply unread. Agents sample in parallel, fork, make side calls, throw replies away, act on part of one, and prune or edit their histories. They send quotes, marks, echoes, `Rollbook-Parent` and receipts, or none of these. |
+| sandboxes | After a restore or a rewind, one comes from its memory with the old key, or from a disk that may lag. The old one may live on, and its harness may try to end the rollout. |
+| models | In one seed of four, some turns go to a judge or a second trained model. In one of four, rollouts are started with pins, budgets or `train: false`. |
+| engine | Equal requests get different replies, or in some seeds equal ones. Prompts rewrite the end of the last reply, and generations fail. |
+| trainer | It checkpoints, restores, rewinds, acks, ends, follows and deletes, also late, twice, in a pause and after a restore. It gives `last_call`, `used` and `one_agent` in some endings, and never falsely. It walks away, loses answers, commits as the timer fires, and races a second trainer. |
+| rolls | In about one seed of three, most checkpoints are rolling ones. Snapshots fail or come late, so holds lapse. Some rolls wait for safe points, or choose their holds' limit. The trainer commits too early, tries to redo a cut, and reuses ids. |
+| operator | Hosts are added, drained and removed in about one seed of five. Checkpoints are saved to and loaded from unreliable archives in one of seven, and `rollbook verify` runs in one of ten. |
+
+### What is checked
+
+The oracle reads a shard's log only to learn the life in which a request landed.
+
+Samples are built by the real code, for the live run and for every checkpoint, including those loaded from an archive. They must have two properties:
+
+1. **Nothing that the rewarded agent lacked is trained on.** Each sandbox keeps a list of the replies that it acted on, which its snapshots copy.
+2. **Every reply with a proof is trained on.** When a request races with a checkpoint or a reading, its proofs may count or not.
+
+A rewind must leave a rollout as a restore would, so each of its lives is judged as a timeline, by every check.
+
+A rolling checkpoint gets the same checks for each rollout, with that rollout's hold and release in place of the pause. It must also resume only rollouts
+that were cut, hold nothing of one that began after it opened, keep no reply beyond its limit, and cut a rollout `in_call` only while it has a request open.
+
+A failure names one of these checks, and its message gives the details.
+
+| check | fails if |
+| --- | --- |
+| `exact`, `rollouts` | A checkpoint has the wrong calls, kinds, counts or unconfirmed calls, or resumes the wrong rollouts. |
+| `immutable`, `archive` | A committed checkpoint reads differently later, or after it was saved and loaded. |
+| `silence`, `admission` | Between the answer to `prepare` and the reopening, a reply goes out, even from a fenced worker, or a call reaches the model. |
+| `abandoned`, `fate` | A reply is sent after a retry, abandon or cancel should have kept it out, or a call's fate contradicts what its client did. |
+| `durable`, `agreement` | A reply is written before its row is synced on two disks, or is later missing or altered, or two copies take different bytes to be confirmed. |
+| `continuous`, `owed`, `replay` | A restore loses a call, or a discarded one is listed, linked or replayed. A held reply is generated afresh, or a replay goes to the wrong request. |
+| `saving` | Two replies of one life share saved tokens. A call is given some that are altered, another request's, abandoned or later than its checkpoint. Or, in calm weather, it is given none where it should be. |
+| `parent` | A link is wrong, or is unresolved though only one call fits. |
+| `guessed` | A checkpoint commits though a worker was lost in its pause, or left a doubt that the trainer did not keep. |
+| `wait` | A call waits over 30 s for the model, by its worker's clock and not counting freezes. |
+| `seen`, `left_out`, `proof` | Samples train on a reply that the agent lacks, mask one that has a proof, or give the wrong reason or proof. |
+| `rewind`, `replaced` | A rewind acts twice or gives the wrong answer, or a request, a word or a hold counts in the wrong life. An old key is wrongly served or refused. |
+| `samples` | A sample's tokens are not the model's, or a delivered call is not trained on or left out exactly once. |
+| `settings`, `budget` | A call has the wrong model or lacks its rollout's settings, or a budget refuses too early or too late. |
+| `adoption` | A generation is adopted against [the rules](../docs/reference/api.md#adoption), or in a calm seed is not adopted or is kept for too long. |
+| `deleted`, `endings` | A deletion or an ending has the wrong effect, or an ending goes to no rank, to the wrong one or to two, or is one that a restore undid. |
+| `book`, `leak` | A copy's state differs from what replaying the whole log gives, something stays after everything is deleted, or compaction never comes to rest. |
+| `moves` | Moving a copy leaves the latest reply on fewer than two voters or an older one on fewer than three, or too many copies move at once. |
+| `racks` | With three racks, two voters share one, or a reply is sent while it is synced in one. Or after a rack is lost with its disks, a call elsewhere fails or waits over 3 s, or no checkpoint commits in 15 s. |
+| `verify` | `rollbook verify` blames a disk that had no fault, an index or a checkpoint. |
+| `refusal`, `error` | A calm seed has a refusal or an error, or any seed has one that nothing explains or that a client would not retry. |
+| `progress` | The cluster does not recover once everything has healed, or does not end up balanced after hosts changed. |
+| `exception` | Anything raises, a broken invariant included. |
+
+### What is excused
+
+- **A send whose outcome the ledger cannot know.** If the worker was lost or the client reset or went silent, and then the
+  trainer abandons or cancels the rollout, the call may be left out even though the client has it.
+- **An identical twin.** A trained call may be another one than the agent used, if its prompt and reply are the same tokens. This is counted as `sample.twins`.
+- **A disk that lags its snapshot,** until its agent has a row or the trainer names its last call. Till then it looks like a true copy.
+- **An old agent's quote of an unconfirmed reply,** or of an owed one whose replay had begun and was not acknowledged. It makes the call a row, which must not be trained on.
+- **`unproven=train`, for a rollout that the ledger first hears of after a restore.** Its old agent's replies may be trained on, if its key names no life.
+- **A bad disk beside a copy that has yet to finish a write.** That copy looks like a second lost disk, so the shard stalls, says why, and needs `rollbook recover`.
+  This is counted as `stall.bad_disk_and_empty_copy`.
+- **What a disk fault destroyed.** A copy that was synced counts toward `durable` even if it is lost afterwards. After a disaster, old damage may stay if the keeper reports it,
+  a call or a trainer's request may get `calls_lost` if the entry that it names is damaged in every copy, and a shard that had yet to answer anyone may start afresh.
+- **What the trainer has deleted.** A moved copy may lack the replies of a deleted rollout. That includes one whose id was deleted and used again, once a checkpoint from between the two is restored.
+- **What an archive does not keep.** In another cluster, a quote of a call that the checkpoint lacks is `unresolved`.
+
+Three broken [assumptions](../docs/assumptions.md) are detected. A sweep counts the first two as `known_bug.NAME`, and fails on the third. A script fails on all, and `tests/sim/test_known_bugs.py` has one for each.
+
+| name | what is wrong |
+| --- | --- |
+| `anothers_retry` | A keyless retry replaces an abandoned try that was open beside its own, and so generates where it could adopt. |
+| `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. |
+| `sent_twice` | A row is `held`, though its agent read it before the close. Neither that send nor its replay at the reopening was acknowledged. |
