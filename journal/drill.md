@@ -250,3 +250,38 @@ and each machine of agents holds, snapshots and releases its own. A roll that wa
 | `engine_calls_percent_of_normal` | The rate at which calls reached the stub while snapshots were being started, as a share of the normal rate. That is measured between rolls, and in the second half of the time before the first. |
 | `longest_held_reply_s` | From when a reply was ready and its rollout held, until it arrived. |
 | `dropped_calls_generated_again` | Of the `dropped_calls`, those whose retry went to the stub again. |
+
+## The stub in full
+
+With `--tokenizer`, the stub splits one word of each reply in two, so that, as with a real model, tokenising the text again can give other tokens. It needs `rollbook[tokens]`.
+`--routed-experts` returns what `rollbook.stub.routed_experts(token_ids)` computes.
+
+| Route | Answer |
+| --- | --- |
+| `POST /v1/chat/completions` | One unstreamed choice. `return_token_ids`, `return_tokens_as_token_ids`, `logprobs`, `seed`, `tool_choice` and `max_tokens` work as in vLLM. A disconnect cancels it. Its `system_fingerprint`, `stub-ID-TIME+LATE`, tells the drill which stub answered, the Unix time at which it finished, and how many seconds late that was. |
+| `POST /v1/completions` | The same for a `prompt` of token ids. `max_tokens` defaults to 16, as in both engines. |
+| `POST /pause`, `/resume`, `GET /is_paused` | As vLLM, with `?mode=` `abort`, `wait` or `keep`. New requests get 503, or wait under `keep`. |
+| `POST /pause_generation`, `/continue_generation`, `GET /ready` | As SGLang, with `mode` `abort`, `retract` or `in_place`. New requests wait. |
+| `GET /weight_info` (vLLM), `GET /model_info` (SGLang) | The `weight_version`. |
+| `POST /update_weight_version` | `{"new_version": "7"}`. A reply that it interrupts reports half of its tokens under each version. |
+| `GET /v1/models` | One model, `stub`. Requests may name any model. |
+| `POST /inference/v1/abort_requests`, or SGLang's `/abort_request` | Aborts the requests that it names. |
+| `GET /stats` | `requests`, `in_flight`, `generating`, `completed`, `cancelled` and `failed`, over all processes. A pause aborts those that are `generating`, and takes the others in flight for new. |
+
+It also has the engines' health routes, and those that a worker needs to [go on after an abort](../docs/reference/engines.md#after-an-abort). An aborted answer has the tokens that were due by
+then, and a prompt that ends with those gets the rest of the same reply. With `--memory FILE`, so it does from any stub that has that file.
+
+The reply, its logprobs and its latency follow from the options, the prompt, and the request's `seed`, `tool_choice`, `max_tokens` and `stub`. A draw changes its tokens and logprobs, but not its latency.
+
+A token is four characters, after backslashes, newlines and anything else outside printable ASCII have been escaped. A
+continuation's prompt ids begin with its parent's prompt and reply ids, even if the client reorders keys, respells tool
+arguments, renames tool-call ids or splits text into parts. They do not if it drops the reasoning or edits a turn, as
+with a real template.
+
+Ids have up to eight digits, against six at most for a real vocabulary, so answers are larger than an engine's: about
+600 KB for a 250 KB request.
+
+An `outline`, in a request's `stub` field, stands in for the messages.
+Reading a long prompt is most of the stub's work, so in timed runs 99 agents of 100 send an `outline`. It has 16 hex digits for each part of the conversation: a name and a
+number of tokens. Make them with `rollbook.stub.outline.part(identity, size)`, and `of_reply(message)` for a reply. Prompts still extend their parents, and `generate`
+still computes every token, but the tokens do not spell the text. No list of objects may follow `messages` in such a request, except `tools` directly after it.
