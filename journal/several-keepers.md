@@ -81,3 +81,8 @@ They come over about 6 s, so one core cannot keep up and three can. The rest is 
 | Decoding from a view of the receive buffer | Not built. It is three copies of about fifteen, so about 1% |
 
 More cores would not have been enough. The shard's credit window [held the crowd back as well](flow-control.md#one-window-wide-enough).
+
+## One port for all
+
+A host's keepers share one port. A caller names a shard in the first bytes of its connection, and whichever keeper accepts it passes the socket to the one that has that shard (`adapters/net/keeper_port.py`). So neither
+the other hosts nor the stored files depend on how many keepers there are. A worker gets the control store's news from its host's first keeper, or from the next host's while that one is silent.

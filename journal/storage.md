@@ -62,3 +62,30 @@ most a twelfth of the log, which keeps a ledger with no deletions below that mar
 - The second hour's soak had flat keepers and disks, and failed on its workers, which rose from 90 to 100 MiB over its last three quarters.
   Tracing allocations showed the bookmarks that save hashing. Their cache is bounded, at 16 MiB by its own count, but a worker never hears that a
   rollout has ended, so it fills for over an hour. A bookmark now lasts three minutes.
+
+## The rules as built
+
+The four jobs of `protocol/keepers/janitor.py`, as of release 0.3.0.
+
+**Idle rollouts leave memory.** A rollout that ended or was discarded 2 s ago, or has been idle for 120 s, is written to the log as one record. Each copy's index says where that
+record is, and the next change to the rollout reads it back. A leader keeps a long record decoded while it is in use, and turns that rollout's late calls away by its ending alone.
+Work on all the calls of a long rollout runs in a thread, and counts only if the rollout has not changed meanwhile (`core/shard/state/labour.py`).
+
+**Each segment starts with a snapshot** of what is in memory, so that a restart replays the log only from the last snapshot that is complete and confirmed. A snapshot is
+written in slices of about 400 calls, between which calls go on. If an entry would change a rollout that the snapshot has yet to reach, that rollout is written first.
+
+- A segment normally ends at 16 MiB. If snapshots are large, it grows to 14 times a snapshot's size, so that they stay a small part of what is written.
+- With small rows, a restart's time depends on the number of calls more than on their bytes. So a segment also ends after about 2,000 calls, or after twice as many as
+  are in memory if that is more.
+- Each segment ends up to 30% early, at random, so that the shards do not all write snapshots at once.
+- During a pause a segment may grow to twice its size, because the reopening touches most rollouts and would have to wait for them to be written.
+
+**Deleted rollouts leave a tombstone.** Once neither the present timeline nor a checkpoint has a rollout, its rows are waste. A tombstone, which the source calls a *grave*, keeps its id and
+a few bytes for each reply, so that late calls [still get 410](../docs/reference/retention.md#when-the-disk-comes-back).
+
+**Compaction frees the start of the log.** When enough of it is waste, the leader copies whatever is still needed from the oldest
+segment to the end, and every copy deletes that segment. It rests between steps, for longer when the copies are busy, unless space is short or calls would outrun it.
+
+The control store is kept small too. A checkpoint's metadata goes to the shards if it is over 1 KiB, after the gate has reopened and before the commit is decided, and the
+checkpoint's record keeps only its digest. The shards free it again if the commit fails. Each write of a record also notes the checkpoint's name under one key, so a process reads the whole list
+once and afterwards only what has changed.
