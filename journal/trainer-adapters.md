@@ -64,3 +64,20 @@ calls and two samples or more. In each run every prompt was trained on once, and
 
 Conversion costs about 0.1 microseconds a token, which is the making of Python lists that both trainers ask for. The rest is about 3 ms of CPU a rollout whatever its size: two requests, each on a new connection.
 So a burst is far from the floor that its bytes set. Reading samples 32 rollouts at a time would save up to half. It was not built, since agents end minutes apart, and this work is done as each ends.
+
+## Details of saving, as built
+
+A snapshot has 20 s or `snapshot_limit_s`, in which it gets three tries. Those that are not async run in turn. If those of one pause, or `snapshots_at_once` of them, need over 20 s in all, saves roll for as long as that is so:
+first the async snapshots, 64 or `snapshots_at_once` at a time, and then the others one by one. A lambda counts as async once it has returned an awaitable for that task.
+
+The file is also brought up to date whenever all rollouts have finished. A job that goes back several steps must make those steps' rollouts again. Until the first checkpoint, the file is in a folder `_rollbook-start-*`,
+which a job with another model or other sampling settings does not use. With verl, a step whose `actor` is gone needs no checkpoint of the ledger, and a teacher scores every sample.
+
+A save that fails, or lacks a snapshot, is logged and tried again after 1 s, and then at doubling intervals. A timed save that would lose as many rollouts as it brings
+forward, as when the engines are down, leaves the file as it is.
+
+With TRL, each checkpoint also gets `rollbook-trl.msgpack`, with the place in the dataset and the old logprobs of a batch that spans several steps.
+With verl's `colocate_async` and `keep_rollouts`, each checkpoint takes its snapshots twice.
+
+What a job with `keep_rollouts` has left is only ended. Its rollouts' ids lack the ending `.tmp`. If it resumes one that has it, it lists it in `_rollbook-kept`, in its directory and in the one that it resumed from.
+For other directories it adds empty, cancelled rollouts with `.kept-` in their ids, and an aborted checkpoint that ends in `keep-all`.
