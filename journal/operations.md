@@ -60,3 +60,30 @@ with a load of 70 on 32 cores, so only the ratios are worth much:
 
 We kept the collector's settings. Holding typer back gained nothing that showed above the noise. What is left is the libraries, and
 going below that would take a second HTTP client. A test keeps heavy imports out of the start.
+
+## What the doctor checks
+
+| Check | Fails if | Warns if |
+| --- | --- | --- |
+| `config` | The file or the certificates would stop a node | |
+| `layout` | | It would not survive the loss of a host or of a [rack](../docs/operations/racks.md), or its racks are very unequal |
+| `kernel` | It cannot say how much of a reply a client has acknowledged, as under gVisor or before Linux 5.4. A host refuses to start there | |
+| `open files` | The hard limit is too low for a worker that gets twice its share of `--rollouts`, which is 4,000 by default | |
+| `ports` | One of this host's ports is taken, and its node is not running | The kernel may hand them to outgoing connections |
+| `network` | Another host's name does not resolve or means loopback, or a port is silent | |
+| `dns name` | The `dns_name` does not resolve | It lacks a host's address |
+| `disk` | `dir` cannot be written, is in memory, or is full | It is on a network file system, or nearly full |
+| `fsync` | | Of up to 200 syncs, the median takes over 20 ms or the worst over 250 ms |
+| `etcd` | It is missing, or older than 3.4 | It predates 3.4.42, 3.5.28 or 3.6.9, which fixed stale reads, or is 3.8 or later |
+| `engine` | A model server's answer lacks token ids or logprobs | The next turn's prompt does not start with this turn's tokens |
+| `proxy` | It hides a client that closes or resets, or refuses a request of 4 MiB | It has not passed on a client's disappearance after 8 s |
+
+## The SQLite broker
+
+Only the broker opens `control.db`, and it is in no host's process group, because a host that was frozen inside SQLite would keep the file locked for all the others.
+Any process that finds it missing starts it, and it exits with its last client.
+
+## Details of a node
+
+It waits up to 5 s between restarts of a child that keeps dying. Each open call takes two or three file descriptors, so it raises its limit on those to the hard limit.
+A signal to its whole process group also stops its keepers, which it starts again for the rest of the drain. In a drain, lists and long answers that are being read have the same time as open calls, and a save that has been failing gets one more try.
