@@ -59,3 +59,11 @@ The header that moves clients was measured by itself, with quarantine off and on
 - A slow keeper beside sound workers keeps its leads, unless its disk lags.
 - A steady delay of under 0.1 s is taken for distance. This machine's kernel cannot add delay, so slow links ran only in the simulator.
 - Agents that pick workers at random, with no health check, still wait for a slow one's 503. They made 43 calls a second, against 50.
+
+## The thresholds as built
+
+A worker is slow if for 9 s its answers take over 0.1 s on average, or mostly 15 ms more than its quickest, that is five times the others' delay, and it runs for under 30% of the time.
+A flapping worker also waits 1.5 times as long as it last stayed up, but at most 90 s the first time. An SDK that has only a quarantined worker's URL is told to wait for up to 59 s before each retry.
+
+A slow worker stays if the rest would need over 80% of their cores. Any that answer come back early if the rest need 95%, or become too few. When all are slow alike, or most shards are refusing calls, none is taken out.
+A worker is behind once its requests have waited over 0.25 s to start for 3 s.
