@@ -3,6 +3,8 @@
 **Decision:** have the kernel ask again for a lost acknowledgement early and often, release first the replies for which it would not, and hold no
 reply for a probe that left in the wave. Agents' next requests are not held back.
 
+[A later trace on separate machines](the-wave.md) found that most of the tail was our own packets. A window has replaced the order, and the least timeout is 80 ms.
+
 ## The problem
 
 A commit [waits until every held reply is acknowledged](release-before-the-last-vote.md). At 40,000 rollouts on 16 hosts, about fifteen of 21,600 took over 0.9 s, and the stall was 2 to 3 s.

@@ -38,6 +38,8 @@ We began to count stolen time only after it. But a reopening now causes 67,000 r
 
 ## Left to try
 
+[A later trace](the-wave.md) answers the first three, and reproduces the bold run.
+
 | Idea | Why |
 | --- | --- |
 | Let a client say that it needs no small segments | It is the gain above with no guess. A client that sends receipts needs none |

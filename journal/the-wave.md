@@ -32,6 +32,7 @@ Add 30 ms for the first permissions, 35 for the seal and the decision, and a pre
 ## Options
 
 On those hosts, with the variant changed at each checkpoint, so a cell has one or two. Times are in ms. A window is how many held replies a worker may have unacknowledged.
+[A patch](patches/the-wave-variants.patch) switches among the variants.
 
 | Segments | Window | Least timeout | The commit | p99 of waits in 3 s | Hosts' timeouts |
 | --- | --- | --- | --- | --- | --- |
@@ -50,7 +51,9 @@ On those hosts, with the variant changed at each checkpoint, so a cell has one o
 | **2** | **56** | **80** | **368** | **166** | 9 |
 | 1 | 40 | 80 | 363 | 150 | 0 |
 
-- **Fewer segments alone gain nothing,** not even one. The window removes the losses. With it, one segment is no better than two, so no client needs to declare anything.
+The three bold checkpoints stalled for 562, 402 and 435 ms, which is the roofline.
+
+- **Fewer segments alone gain little,** even one. The window removes the losses. With it, one segment is no better than two, so no client needs to declare anything.
 - The second run was on a busier machine, and its unpaced checkpoints spoiled the others' timeouts. We did not time the least timeout by itself.
 - A worker that waits for the network may as well parse requests. That took the p99 from 340 to 200.
 - The window replaces three ranks of release, which delayed most replies by up to 56 ms.
@@ -81,4 +84,61 @@ Now each address has its share. One run took these in turn:
 
 In each variant's first checkpoint, and the chosen one's second, one machine of agents sent at most 131 MB/s. Its steady load needs 210.
 
-RESULTS
+**The answer: the losses are gone, and these VMs could not show what that gains.** Every run at 40,000 follows, in order. "Before" is the commit before the change.
+"Stolen" is the time that the worst host waited for its cores in the 3 s after a commit, as a share of the time that it ran. After the second run we exchanged the most starved VMs, to little effect.
+
+| | Each checkpoint's prepare + commit, in ms | Hosts' timeouts, at most | Stolen | 503s |
+| --- | --- | --- | --- | --- |
+| One window for all | 5,120 + 3,331, 4,800 + 3,590, 664 + 2,478 | 14,923 | 73 to 176% | 25 |
+| Before | 4,326 + 5,147, 3,147 + 4,670, 1,544 + 4,663 | 73,394 | 135 to 154% | 9,104 |
+| One window for all | 2,182 + 1,628, 245 + 1,504, 262 + 1,535 | 10,170 | 52 to 65% | 13,638 |
+| The three variants above | Prepares of 170 to 472 | 8,643 | 43 to 149% | 9,828 |
+| **As chosen** | 5,284 + 4,219, 3,104 + 5,094, 300 + 3,848 | 6,055 | 72 to 150% | 20,033 |
+| Before | 2,070 + 2,694, 288 + 2,408, 1,036 + 1,719 | 80,647 | 87 to 191% | None |
+| **As chosen, with 64 shards** | 375 + 936, 250 + 797, 1,201 + 1,317 | 305 | 52 to 57% | None |
+| A plain proxy | Stalls of 486, 421 and 463 | 74 | 108 to 229% | None |
+| **As chosen** | 2,944 + 1,216, 444 + 2,506, 376 + 1,118 | 1,135 | 87 to 122% | 71 |
+| Before | 1,142 + 2,364, 333 + 2,735, 463 + 1,681 | 84,377 | 68 to 83% | None |
+
+**With 32 shards the chosen code had the longer stalls:** a median of 4.2 s against 2.9. We put that down to the machines, and have not proved it. The reasons:
+
+- Its worst runs were slow before any reply was held. Prepares took 3 to 5 s, and steady p99 was 8 to 10 s. The code before had such a run too.
+- In its slowest commit, fifteen hosts had voted by 0.9 s, and the most starved one at 4.3 s. In the same run one queued call took 29.5 s, which made a stall of 34.8 s.
+- In the two runs that we looked at, 85% or more of the 503s, `ledger_busy` as the load began, came from the two shards of one host.
+
+The first two runs also reproduce [the stall of 7.6 s](sixteen-hosts.md#every-run-at-40000), with its slow roll calls and seals: one starved host is enough. Its workers stay in the roster, and its keepers go on leading.
+
+So we went back to three hosts, which were starved less, and ran two runs of three checkpoints each, in turn. The last rows are of one run each on the 16. A pair is the median and the worst.
+
+| ms | Before | As chosen | A plain proxy |
+| --- | --- | --- | --- |
+| Three hosts, 6,667 rollouts: the stall | 1,184, 1,871 | **825, 981** | 184, 214 |
+| p99 of waits in 3 s | 1,100, 1,318 | **386, 449** | 463, 1,066 |
+| Hosts' timeouts, a count | 13,700, 17,158 | 25, 151 | 4, 159 |
+| Steady p99, in each run | 237, 346 | 253, 209 | 48 |
+| 16 hosts, 4,000 rollouts: the stall | 419, 447 | 406, 576 | |
+| The commit | 276, 295 | **209, 221** | |
+
+The proxy's stall has no prepare, no permissions and no wait for acknowledgements, and its replies arrive before the uploads that they cause. Its p99 pays for that.
+
+## Four shards a host
+
+One run each, with four against two. Runs with two differed among themselves by more than the first row does.
+
+| | CPU a call, ms | Of that, keepers | The stall, s |
+| --- | --- | --- | --- |
+| 16 hosts, 40,000 rollouts | 9.6 against 8.9 to 10.0 | 3.4 against 2.9 to 3.2 | 1.3, 2.5: lost in the noise |
+| Three hosts, 6,667 | 10.8 against 10.1 and 10.3 | 4.1 against 3.6 | 0.94, 1.00 against 0.83, 0.98 |
+| 16 hosts, 4,000 | 25 against 21 | 12.2 against 9.4 | 0.38, 0.42 against 0.41, 0.58 |
+
+We saw no cost in stall. CPU is about 6% higher at full load, and 19% at 4,000 rollouts, where shards mostly idle. **The default stays at two.** A cluster that will grow can set `shards`.
+
+## What is left
+
+| | |
+| --- | --- |
+| A starved host | It now sets the stall. It should give up its shards' leads and its new calls well before it is slow enough for [quarantine](quarantine.md) |
+| A prepare | Unchanged. It is four or five rounds in a row: 26 to 127 ms on three quiet hosts, and 130 to 430 on these 16, of which the look ahead is nearly half |
+| Permissions and the seal | On the 16, the last permission came after 160 to 360 ms, and the seal took 60 to 270. Both wait for CPU that the wave also wants |
+| A restore's wave | Unchanged, at 8.5 to 17 s. Its 10 GB take 3.3 s at the 500 MB/s that each agents' machine then sent, and each dropped 20,000 to 48,000 packets. We did not trace its tail |
+| Distant clients | A window takes seven round trips for 340 replies. We timed none over 4 ms |
