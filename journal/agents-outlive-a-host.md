@@ -55,3 +55,21 @@ The free nginx has no health checks, and a frozen kernel takes its connections, 
 
 HAProxy can, with `on-marked-down shutdown-sessions`, and then none of either kind hung. But a draining worker's 503 would mark it down too, and end the calls that it was finishing.
 So its check asks for a 404 in that case, which HAProxy takes to mean no new requests.
+
+## The rules as built
+
+A worker that is draining, cut off or not yet joined refuses all new connections for 3 s after each 503 to a call that came by the `dns_name`, so that the SDK's retry takes the next address.
+
+**It finds the other workers.** They are the other addresses of the URL's name, and those that its own worker lists at the first request. It ignores a list that lacks
+its own URL, since behind a proxy those addresses may mean other machines.
+
+**It tries another worker** if a connection fails, or on a 503 that is one worker's own. It keeps trying for 30 s after the first failure, and the SDK's retries come on
+top. A try that lasted longer than that, such as one that a [snapshot drops](../docs/agents.md#snapshots-that-drop-connections), starts the 30 s afresh, up to 20 times.
+`upstream_unavailable`, `disk_full`, `ledger_busy`, `rollout_busy` and `rollout_too_large` are left to the SDK. A stream fails over too, since the SDK sees none of it until all has come.
+
+**It notices a silent worker.** While a call waits, the client probes its worker after each 3 s of silence. It leaves once two probes have had no answer for 2.5 s each, and
+another worker has answered in between. The cluster fences a silent worker sooner than that. A draining worker refuses connections, so after a refusal the client leaves only if
+another worker says that the cluster has dropped this one, or if, on Linux, the call's own keep-alives go unanswered, as behind a firewall. So it stays through any generation, pause or drain,
+and through a snapshot that stops its own process or network. The SDK's timeout still bounds a call that is not streamed, and one of over 30 s ends a stream whose worker has been silent for that long.
+
+A worker keeps each rollout's pieces of requests apart, in memory. They outlast a restore, a rewind and a deletion, until they are pushed out. Behind a proxy that takes workers in turn, the clients go back to whole requests.

@@ -31,3 +31,12 @@ Those figures are from `python -m tests.agent.measure`, with one call at a time 
 a request at each turn. A longer wait would save more of them, but it comes out of the 15 s in which a doubt should be settled.
 
 The simulator's agents send no receipts. They are tested on one shard through restores and archives, and with real SDKs in a pause, a rolling hold and after a restore.
+
+## Why a receipt counts for less than an ack
+
+| A receipt | Because |
+| --- | --- |
+| Counts only in the timeline and life in which the reply was sent | An agent from before a restore or a rewind must not take a reply that the restored one is owed |
+| Is forgotten by a restore, unless the rollout had ended | A disk snapshot may lack what the process had read |
+| Counts only until the rollout ends. So close the client first | The trainer may have read the samples by then |
+| Says nothing of the replies before it | The agent may have dropped one unread |
