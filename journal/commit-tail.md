@@ -139,3 +139,8 @@ The figures above predate both.
 | As it was | 11, 6.9 s | 6, 6.7 s |
 | Now | 0, 3.3 s | 4, 6.5 s |
 | Now, without the options of Linux 6.15 | 4, 5.8 s | 5, 7.0 s |
+
+## What a worker's port does about lost acknowledgements
+
+A commit waits until every held reply is acknowledged, and agents that fill their uplink lose acknowledgements. Workers on Linux 6.15 or later ask again
+after 80 ms, and older ones after 200. For this, a worker's port uses Reno where the host's congestion control is BBR.

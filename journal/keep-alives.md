@@ -53,3 +53,10 @@ Node 20 with OpenAI's and Anthropic's SDKs, retries off, against a one-host clus
 With the trailer moved into the reply's write, a client that reads a byte at a time and leaves at the last event was
 judged cut off in all three dialects. Without counting unacknowledged events, a vanished client was not seen as
 silent. `tests/front/test_keep_alive.py` holds both.
+
+## Who gets which keep-alive
+
+Keep-alive events carry nothing of the reply, and go on through a pause, except while the client's network is frozen. An HTTP/1.0 client gets none.
+The Python SDKs state their read timeout, in `x-stainless-read-timeout`, so their first event waits until 15 s before that ends. So does that of Anthropic's Node SDK, and of OpenAI's if the request has its own `timeout`, up to 285 s.
+Until then they still retry a call that fails or loses its connection.
+A connection that has had `102 Processing` is closed after the reply.
