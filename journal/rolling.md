@@ -76,3 +76,8 @@ fresh seeds passed, the last 1,500 of them with adoption too. They committed 7,5
 ## When a hold lapses
 
 A hold lapses by itself once it has kept a reply for `hold_limit_s` (28 by default, and at most 900 or `limit_s`), however often its client retried meanwhile. If over 300 replies are held on one worker, that is up to 5 ms less for each further one, and half of it at least. If a reply's worker is lost, and no leader is left that knows when its wait began, as when all keepers restart, the hold may lapse as soon as it keeps a reply again. One that keeps no reply lasts for as long as the snapshot takes.
+
+## Versions that the engines name
+
+If the engines name their versions, `open` asks them, and waits up to a second for that. A version that neither they nor the trainer gave by then counts as newer, and has no `since` if an engine that may name versions did not answer.
+The null version that a restore gives newer tokens lasts through later checkpoints and archives. The roll's own samples keep their labels.
