@@ -61,3 +61,13 @@ Honest readers of a live worker, counted as whole replies of 100:
 
 The last row is worse, in one run of each. Those clients get an error and ask again, and their reply is replayed. After a lost send, `prepare`
 waits 4.9 s where it waited 2.8 s. Workers need Linux 5.4, which first reports a client's window.
+
+## The timing as built
+
+- **A lost worker is fenced by time, and so is its kernel.** A worker sends only under a [permission](../docs/protocol.md#a-call) that is less than 2 s old. It gives its
+  kernel only the bytes that can leave at once, and the kernel stops retransmitting them 3.5 s after the permission, or as soon as the worker dies.
+  So when a shard gives up a permission, because its worker was fenced or the run was restored, `prepare` waits until 4.9 s have passed,
+  even if the doubt is settled sooner. That allows one host's clock to run 1.4 times as fast as another's. The wait normally comes before the gate closes. A keeper that restarts
+  cannot tell how old a lost send in its log is, so it counts the time from when it reads that entry.
+- **A reply can still come late** if the network keeps a packet for seconds, or if a worker's whole machine stops along with its clock. On a link that loses half its packets,
+  a frozen worker's kernel was seen to send 7 s after the permission. Fencing that worker and the wait take 7.9 s together. A call that comes late was in doubt meanwhile, and never guessed.
