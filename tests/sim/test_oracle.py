@@ -255,3 +255,32 @@ def test_only_a_stall_hides_that_a_rewind_has_ended_a_life():
     for history in History([told], rewinds=[unanswered]), History([told], stalled=True):
         with pytest.raises(Violation, match="its life had ended"):
             rewinds.check_rewinds(history)
+
+
+async def a_restored_agent_quotes_a_reply_that_it_is_owed(stage):
+    """It had read the first send, whose acknowledgement was lost. A stray try took the replay."""
+    first, closed = stage.send(stage.workers[0]), []
+    first._hear_ack = lambda left: None
+    await stage.until(lambda: first.exchange.settled_at < NEVER)
+    await asyncio.sleep(0.5)
+    stray = stage.send(stage.workers[1], first.exchange.prompt)
+    presence = stray.presence
+    stray.presence = lambda: presence() if closed else Presence.SILENT
+    await stage.until(lambda: stray.exchange.replay)
+    closed.append(prepared := await stage.requests.prepare("c", 0, 28, "refuse"))
+    await asyncio.sleep(0.5)
+    await stage.requests.commit("c", prepared.epoch)
+    await stage.requests.read_checkpoint(base := stage.world.history.pauses[prepared.epoch])
+    assert base.rows[first.exchange.call].held
+    stage.world.history.starts[await stage.requests.restore("c")] = Start(base, stage.world.now)
+    quote = stage.fleet.next_prompt(first.exchange)
+    await stage.fleet.send(quote, 2, stage.workers[0], marked=False, pinned=False).over
+    await asyncio.sleep(0.5)
+    stage.world.history.final = Listing(2, await stage.requests.calls(None))
+    assert [row.fate for row in stage.world.history.final.rows] == ["delivered"] * 2
+
+
+def test_an_owed_reply_is_delivered_once_an_agent_that_had_read_it_quotes_it():
+    play = partial(perform, a_restored_agent_quotes_a_reply_that_it_is_owed, 1)
+    assert play() is None
+    assert play(Plant(Evidence.snapshot_had, "(read and", "(False and")).check == "fate"

@@ -99,7 +99,7 @@ def check_final(evidence: Evidence) -> None:
     for row in listed:
         restored = row.id in inherited and not inherited[row.id].held
         restored |= row.id in evidence.unconfirmed(timeline)
-        restored |= row.id in inherited and evidence.old_agent_may_confirm(timeline, row, NEVER)
+        restored |= row.id in inherited and evidence.snapshot_had(timeline, row, NEVER)
         taken = restored or any(each.taken_at < NEVER for each in evidence.by_call[timeline, row.id])
         if row.fate == "open" or (row.fate == "delivered" and not taken):
             raise Violation("fate", f"{row.id} is {row.fate}, though no client has it or waits for it.")
