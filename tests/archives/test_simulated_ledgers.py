@@ -53,7 +53,8 @@ def load(rollouts, epoch, rng):
     story, sent = Story(), []
     for rollout in rollouts:
         for at in range(0, len(rollout.calls) or 1, 3):
-            piece = structs.replace(rollout, calls=rollout.calls[at : at + 3])
+            chunks = [b"tokens" for each in rollout.tokens for _ in each.chunks]
+            piece = structs.replace(rollout, calls=rollout.calls[at : at + 3], chunks=chunks)
             sent.append(commands.Import(FROZEN, [piece], {call.id: bytes(call.size) for call in piece.calls}))
             story.ask(sent[-1])
             story.ask(rng.choice(sent))
