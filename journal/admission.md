@@ -72,3 +72,15 @@ In one run a worker whose link was full was [quarantined](quarantine.md) as slow
 
 - That the links lost many packets. They were slow, and nearly all the harm was our own timeouts.
 - That a refusal which writes no fact is cheap for a leader. Its two messages cost most of a call.
+
+## The rules in full
+
+**A lasting overload is refused at the door.** That is when new calls have come at twice a queue's pace for 5 s, or less fast for longer, and it holds 12 s of work.
+What it holds is still served, and it is then kept to about a second. Other calls get a 503 at once, before they generate, until new calls have slowed down for 2 s.
+
+- Once calls have waited 12 s, even a burst may not grow past 18 s of work.
+- A shard refuses nothing once its replies have not waited for 2 s.
+- A shard judges first calls apart, so a crowd of new rollouts does not shut out the running ones.
+- `prepare` does not wait for the replies that are in line. `commit` does, and is refused after 30 s.
+- A reply whose shard needs over 2 s for every round gets 503 `ledger_unavailable`. It is stored, and a retry replays it.
+- A leader that has been running late is allowed 2 s of silence, so a failover takes that much longer.

@@ -60,3 +60,12 @@ against 0.82 to 1.11 ms before, in five runs each, which is too noisy to say mor
 ## Wrong guess
 
 That a request of 1 MB would test the second case. The loop read all of it in one turn, and the test passed with the rule undone.
+
+## The rules in full
+
+A call has 29.5 s from reaching the host to being sent to a model server. The clock starts when the kernel got the request's last byte, so a slow upload does not count.
+If the worker was slow to accept or read the connection, it starts when that byte would have come otherwise. Parsing, the ledger, a pause and connecting all come out of that one
+allowance, which leaves room for the longest pause and one dead server.
+
+A pause may take 28 s of those 29.5. So a call that first waited over 1.5 s for a busy worker may not outlast the pause. If the gate is still closed 20 s after such a call
+reached the host, it gets 503 `worker_busy` at once, so that its retry starts sooner.

@@ -78,3 +78,15 @@ Atheris then ran for 60 s on each of nine targets, from 26,000 to 6.6 million in
 archive's index with a right checksum could name a parent that it lacked, which a keeper follows unchecked. That file is
 now refused by name. Two other reports were our own wrong assumption that a fuzzer cannot forge a checksum. It does, a
 SHA-256 too, by watching the comparison.
+
+## At the edges
+
+A marked retry can replace its own open call when its rollout is at a limit, and a replay is still served. The
+worker's own limits apply to them as to any request. Control requests take none of a worker's room, so a full
+worker still takes part in checkpoints.
+
+Connections with no request under way, those that have not finished their headers included, may take a quarter of a worker's file descriptors. Beyond that,
+new ones close those that have been idle longest, and for at least a second. A connection is also closed after a request that offers an `Upgrade`.
+
+- Replies that are already being generated. They are kept even if they overfill the worker's buffer, and new requests are refused instead.
+  One rollout counts for at most half of the buffer against requests of up to 1 MiB.
