@@ -121,6 +121,13 @@ def test_it_fails_over_with_the_same_request_and_stays_with_the_worker_that_answ
     assert len({body["request_id"] for _, body in good.requests}) == 2
 
 
+def test_a_silent_rack_is_left_in_one_step(worker, stack):
+    rack = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(16)]
+    good = worker(STATUS)
+    book = Rollbook([*(f"127.0.0.1:{each.getsockname()[1]}" for each in rack), good.url], TOKEN, timeout_s=20)
+    assert book.status().timeline == STATUS["timeline"]
+
+
 def test_no_reading_of_the_feed_waits_again_for_a_worker_that_was_silent(worker):
     with socket.create_server(("127.0.0.1", 0)) as off:
         book = Rollbook([worker(no_endings(3)).url, f"http://127.0.0.1:{off.getsockname()[1]}"], TOKEN)
