@@ -10,4 +10,8 @@ Compaction moves rows without touching their rollout. So the record named the ol
 **Fix.** A rollout's version includes the place of its oldest row, which every move changes. Counting a move as a touch would have restarted the
 rollout's idle time, so that steady compaction could keep it in memory.
 
-**Test.** `a_long_rollouts_rows_move_while_a_thread_makes_its_record` in `tests/sim/test_storage_scripts.py`.
+**A sibling,** found by reading. To write a shelved rollout's record with its rows' new places, the thread moves them in a copy. That copy shared past lives,
+since the rollout had none when the job was put off. A rewind before the thread's turn gave it one, whose rows then moved in the leader's memory alone. The log never said so, and
+the other copies kept places that were about to be trimmed. Dropping a job's result does not undo its writes, so the copy now shares nothing that it changes.
+
+**Tests.** `a_long_rollouts_rows_move_while_a_thread_makes_its_record` in `tests/sim/test_storage_scripts.py`, and `tests/core/test_labour.py`.

@@ -124,8 +124,11 @@ def _is_plain(rollout: Rollout) -> bool:
 
 
 def _relocated_record(rollout: Rollout, moves: dict[int, int]) -> bytes:
+    """Of a plain rollout. Past lives or a pool that it has got since are the book's, and must not move."""
     branches = {timeline: labour.copy_of(branch) for timeline, branch in rollout.branches.items()}
-    (moved := dataclasses.replace(rollout, branches=branches)).relocate(moves)
+    for branch in branches.values():
+        branch.earlier = []
+    (moved := dataclasses.replace(rollout, branches=branches, pool=[])).relocate(moves)
     return record_in_steps(moved)
 
 
