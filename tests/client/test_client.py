@@ -64,11 +64,13 @@ class Worker:
         self.timeline, self.homes, self.more, self.glances = 3, [], {}, 0
         self._answers = list(answers)
         self._probes_left = probes_first
+        self.health, self.probe_s = 503, 0
 
     async def handle(self, request):
         if request.path == "/healthz":
             self._probes_left -= 1
-            return web.Response(status=503)
+            await asyncio.sleep(self.probe_s)
+            return web.Response(status=self.health)
         assert request.headers["Authorization"] == f"Bearer {TOKEN}"
         if request.path == "/v1/timeline":
             self.glances += 1
@@ -126,6 +128,21 @@ def test_a_silent_rack_is_left_in_one_step(worker, stack):
     good = worker(STATUS)
     book = Rollbook([*(f"127.0.0.1:{each.getsockname()[1]}" for each in rack), good.url], TOKEN, timeout_s=20)
     assert book.status().timeline == STATUS["timeline"]
+
+
+async def test_a_crowd_leaves_a_silent_rack_together(worker, stack):
+    rack = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(16)]
+    good = worker(STATUS)
+    urls = [*(f"127.0.0.1:{each.getsockname()[1]}" for each in rack), good.url]
+    book = AsyncRollbook(urls, TOKEN, timeout_s=20)
+    await asyncio.gather(*(book.status() for _ in range(10 * lanes.AT_ONCE)))
+    assert len(good.requests) == 10 * lanes.AT_ONCE
+
+
+def test_a_near_worker_that_is_cut_off_does_not_hide_a_far_one_behind_a_silent_one(worker, silent):
+    far, cut_off = worker(STATUS), worker(NOT_NOW)
+    far.health, far.probe_s = 200, 0.2
+    assert Rollbook([silent, far.url, cut_off.url], TOKEN, timeout_s=20).status().timeline == 3
 
 
 def test_no_reading_of_the_feed_waits_again_for_a_worker_that_was_silent(worker):

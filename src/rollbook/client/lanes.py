@@ -6,7 +6,7 @@ Thousands at once would use up the process's descriptors, and slow the loop unti
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Hashable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
@@ -29,6 +29,16 @@ class Lane:
         self.users = 0
         self._room = asyncio.Semaphore(at_once)
         self._answered_at = -math.inf
+        self._searching, self._searches, self._found = asyncio.Lock(), 0, 0
+
+    async def search(self, find: Callable[[], Awaitable[int]]) -> int:
+        """For a worker. Those who ask meanwhile share the result, since a search takes many descriptors."""
+        before = self._searches
+        async with self._searching:
+            if self._searches == before:
+                self._found = await find()
+                self._searches += 1
+            return self._found
 
     def note_answer(self) -> None:
         self._answered_at = time.monotonic()
