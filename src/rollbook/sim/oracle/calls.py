@@ -36,7 +36,7 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
     elif link.link == "unresolved":
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
         right |= has_equals and link.reason == "ambiguous"
-        right |= _points_at_an_equal_reply(evidence, prompt)
+        right |= link.reason == "no_match" and _points_at_an_equal_reply(evidence, prompt)
     else:
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
         if right and link.id != prompt.parent:
