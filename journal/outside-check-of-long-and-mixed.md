@@ -37,3 +37,8 @@ Not checked: one model's outage, two trained models, children's settings and tok
 | 4 of 780 clients of a slow ledger got no reply | The probe's. They tried 20 times, a second apart, and a refusal now comes at once. They now obey `Retry-After`, and no refusal may generate or come 20 s after the ledger is mended |
 
 Judging saved tokens by received replies gave no case for a lost server, since snapshots drop most long calls first. So the check looks at the prompt of the next piece.
+
+## A later run
+
+At `28edf7a`, with seed 311, twelve of thirteen parts passed. In one story, an agent from an older snapshot was replayed an earlier call, read it, and ended with `"latest"`.
+The ledger trained on that reply, which was the only one that the agent had. The checker had taken `"latest"` for the newest call, and now takes it for the call of the last request.

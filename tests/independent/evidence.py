@@ -114,6 +114,11 @@ class Evidence:
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
         return maybe | (sure or {None})
 
+    def asked_last(self):
+        """The call of the last request that has one. After a replay, that is not the newest call."""
+        calls = {id(call.asked[-1]): call.id for call in self.calls.values()}
+        return next((calls[id(each)] for each in reversed(self.requests) if id(each) in calls), None)
+
     def asking(self, *marks):
         return next(request for request in reversed(self.requests) if request.marks == marks)
 

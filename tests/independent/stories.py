@@ -269,7 +269,7 @@ class Story:
         word["used"] = [call for call in known if self.random.random() < 0.1]
         if named and not p.asking and self.random.random() < 0.4:
             if "error" not in (told := self.tell(verb, **word | {"last_call": "latest"})):
-                word["last_call"] = [None, *self.evidence.calls][-1]
+                word["last_call"] = self.evidence.asked_last()
             else:
                 told = self.tell(verb, **word)
         else:
