@@ -42,3 +42,6 @@ Judging saved tokens by received replies gave no case for a lost server, since s
 
 At `28edf7a`, with seed 311, twelve of thirteen parts passed. In one story, an agent from an older snapshot was replayed an earlier call, read it, and ended with `"latest"`.
 The ledger trained on that reply, which was the only one that the agent had. The checker had taken `"latest"` for the newest call, and now takes it for the call of the last request.
+
+At `b05d5d1`, the same seed passed eleven parts. `mixed` crashed in its own swap of the archive, which is now atomic. `long` found a false safe point in 1 of 732 holds: an agent had retried with no key after a silent drop,
+and its dead call still counted as open 14 s later. That is open. A hold should probe the client before it answers, as a release does.

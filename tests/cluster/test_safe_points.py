@@ -63,6 +63,16 @@ def test_each_state_of_a_batch(scene):
     assert roll.tokens == tokens and roll.release(calling) == ["cut"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hold does not probe the call's client.")
+def test_a_call_whose_connection_was_dropped_in_silence_is_no_safe_point(scene):
+    [agent] = begun(scene, 1)
+    roll = Roll(scene)
+    agent.generating().vanish()
+    states = roll.hold(agent, when="in_call", wait_s=0.2)
+    roll.abort()
+    assert states == ["working"]
+
+
 def test_a_trainer_that_stops_waiting_leaves_no_hold(scene):
     [agent], roll = begun(scene, 1), Roll(scene)
     body = {"rollouts": [agent.rollout], "when": "in_call", "wait_s": 20}

@@ -1,5 +1,6 @@
 """The lives again, on racks, with a judge, rollouts' own settings, streams, ranks and saves that fail."""
 
+import ctypes
 import re
 import threading
 import time
@@ -38,6 +39,12 @@ RACKS = ["kill rack, empty disk", "kill rack", "freeze rack"]
 
 def is_judged(tag):
     return int(tag[1:]) % 5 == 0
+
+
+def exchange_paths(one, other):
+    """In one step, or a save could make a new archive in between."""
+    here, exchange = -100, 2
+    assert not ctypes.CDLL(None).renameat2(here, bytes(one), here, bytes(other), exchange)
 
 
 class Judged(Mortal):
@@ -159,13 +166,12 @@ class Mixed(Lives):
     def fail_to_save(self, note, body):
         """The archive's mount is gone, and a file is in its place."""
         archive = self.cluster.folder / "archive"
-        away = archive.rename(archive.with_name("away"))
-        archive.touch()
+        (away := archive.with_name("away")).touch()
+        exchange_paths(archive, away)
         try:
             answer = self.cluster.post(f"checkpoints/{note['name']}/commit", timeline=self.timeline, **body)
         finally:
-            archive.unlink()
-            away.rename(archive)
+            exchange_paths(archive, away)
         self.record["failed_saves"].append(
             {"name": note["name"], "status": answer.status, "told": answer.json}
         )
