@@ -63,7 +63,6 @@ def test_each_state_of_a_batch(scene):
     assert roll.tokens == tokens and roll.release(calling) == ["cut"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hold does not probe the call's client.")
 def test_a_call_whose_connection_was_dropped_in_silence_is_no_safe_point(scene):
     [agent] = begun(scene, 1)
     roll = Roll(scene)

@@ -8,6 +8,7 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import rolling
 from rollbook.core.shard.state.roll import Roll
 from rollbook.protocol.keepers.holds import Waiters
+from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
@@ -64,6 +65,38 @@ async def no_call_comes(stage):
     await stage.requests.read_checkpoint(roll.seen)
 
 
+async def in_a_long_call(stage, rollout):
+    connection = stage.send(bystander(stage), stage.fleet.first_prompt(rollout))
+    connection.generate_s = 20
+    await stage.until(lambda: connection.exchange.admitted_at < NEVER)
+    return connection
+
+
+async def a_call_is_dropped_in_silence_and_its_agent_goes_on(stage):
+    roll, rollout, _ = await in_a_tool(stage, wait_s=5)
+    (await in_a_long_call(stage, rollout)).leave("silent")
+    await stage.send(bystander(stage), stage.fleet.first_prompt(rollout)).over
+    if (state := await state_of_hold(roll, rollout)) == "held":
+        await roll.release({rollout: True})
+    await committed(stage, roll, [rollout] if state == "working" else [])
+
+
+async def a_call_is_caught_beside_one_that_was_dropped(stage):
+    roll, rollout, first = await in_a_tool(stage)
+    (await in_a_long_call(stage, rollout)).leave("silent")
+    await caught(stage, roll, first)
+    assert await roll.release({rollout: True}) == [rollout]
+    await committed(stage, roll)
+
+
+async def an_open_call_is_proven_with_no_time_to_wait(stage):
+    roll, rollout, _ = await in_a_tool(stage, wait_s=0)
+    await in_a_long_call(stage, rollout)
+    assert await state_of_hold(roll, rollout) == "held"
+    assert await roll.release({rollout: True}) == [rollout]
+    await committed(stage, roll)
+
+
 async def a_snapshot_of_two_minutes_outlives_a_leader(stage):
     roll, rollout, first = await in_a_tool(stage, hold_limit_s=150)
     connection = await caught(stage, roll, first)
@@ -112,6 +145,9 @@ async def a_client_times_out_in_a_long_hold_again_and_again(stage):
     [
         a_call_ends_the_wait_at_once,
         no_call_comes,
+        a_call_is_dropped_in_silence_and_its_agent_goes_on,
+        a_call_is_caught_beside_one_that_was_dropped,
+        an_open_call_is_proven_with_no_time_to_wait,
         a_snapshot_of_two_minutes_outlives_a_leader,
         a_hold_lapses_at_its_rolls_limit(5),
         a_hold_lapses_at_its_rolls_limit(200),
@@ -125,7 +161,12 @@ def test_the_script(script, seed):
 @pytest.mark.parametrize(
     ("script", "plant", "check"),
     [
-        (no_call_comes, Plant(rolling.waits_for_model, "bool(claimed) and ", ""), "safe_point"),
+        (no_call_comes, Plant(rolling._hold_in_call, "and any(", "and all("), "safe_point"),
+        (
+            a_call_is_dropped_in_silence_and_its_agent_goes_on,
+            Plant(Attempt.heard_since, "now() - self._caller.quiet_s() > moment", "True"),
+            "safe_point",
+        ),
         (no_call_comes, Plant(Roll.apply, '!= "working"', '!= ""'), "exception"),
         (a_call_ends_the_wait_at_once, Plant(Waiters.note, "stirred.fire()", "pass"), "exception"),
         (

@@ -3,9 +3,6 @@
 from rollbook.sim.history import Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
-_SETTLES_S, _SETTLES_DESPITE_FAULTS_S = 0.5, 10.0
-"""How long a shard may take a request to be open after its client has left."""
-
 
 def check_silence(evidence: Evidence, roll: Pause) -> None:
     """From the answer to `hold` until the release or a lapse, no reply reaches the rollout's clients."""
@@ -20,13 +17,14 @@ def check_silence(evidence: Evidence, roll: Pause) -> None:
 
 
 def check_safe_points(evidence: Evidence, roll: Pause) -> None:
-    """A rollout that was cut `in_call` had a request open, and its reply had not begun to leave."""
+    """A rollout that was cut `in_call` had a request whose client was there, and whose reply had not left."""
     if roll.began_at < evidence.history.founded_at:
         return
     for rollout, cut in roll.cuts.items():
-        since = roll.first_holds[rollout] - (_SETTLES_S if evidence.calm else _SETTLES_DESPITE_FAULTS_S)
+        since = roll.first_holds[rollout]
         if cut.in_call and not any(
-            each.arrived_at < cut.held_at < each.written_at and each.served_until > since
+            each.arrived_at < cut.held_at < each.written_at
+            and min(each.served_until, each.hung_up_at) > since
             for each in evidence.by_rollout[cut.timeline, rollout]
         ):
             raise Violation("safe_point", f"{roll.name} held {rollout} while it waited for no reply.")
