@@ -34,6 +34,22 @@ The wait now ends when its connection does, and lets go of its rollouts.
 
 The adapters ask for `in_call` only where a task has a snapshot function. A task that is restored and not yet started makes no call, and each save would have waited two minutes and then lost it.
 
+## An open call was no proof
+
+At first an open request was enough. But a connection may be dropped in silence, and a retry with no key need not end the first call. The agent then ran a tool on the retry's reply, and for about 30 s `hold` answered `held`.
+
+| Design | Verdict |
+| --- | --- |
+| Trust the rollout's newest request | Not built. That one may be the dropped one |
+| Ask whether any probe is unanswered | Not built. None is for the first second, and a retry is quicker |
+| Write an interim response, and wait for its acknowledgement | Not built. It would save the wait, but nginx takes it for the final response |
+| Require a packet from the client's kernel after replies stopped | Chosen. A client that had the connection then can get no retry's reply |
+
+A call that arrives in the wait is its own packet. One that was open already waits for the next keep-alive probe, up to a second. A proxy's kernel answers for its client until the proxy drops it.
+
+The oracle had asked only whether the worker still served a request, with up to 10 s of slack. It now asks whether the client still had the connection when the hold was asked for, with none.
+It catches the old behaviour as a planted bug in `tests/sim/test_safe_points.py`.
+
 ## Holds of minutes
 
 The limit is in the run's record, and the shard tells it to each reply that it withholds. A worker may not have heard of the roll yet.
@@ -63,5 +79,5 @@ which delivers it, since the snapshot may have it too. The oracle allowed that o
 
 ## In the protocol
 
-For a safe point, the shard holds at once and lets the agent run into that hold. When a request is open and none is being sent, it logs a second hold in the
-first one's place. That has a new token, and goes on with the first one's clock.
+For a safe point, the shard holds at once and lets the agent run into that hold. When a request is open and none is being sent, the coordinator asks that request's worker
+whether its client has been heard since. If so, the shard logs a second hold in the first one's place. That has a new token, and goes on with the first one's clock.
