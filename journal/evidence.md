@@ -76,3 +76,14 @@ which makes the stored checkpoints readable.
 - We thought that the window for a doubt was the second before a reopening. It is the second before any send.
 - Naming a rollout in `without` and then ending it in the same epoch counted it in the ledger and not in the archive. The test that runs every
   case through both found that.
+
+## What settles an unconfirmed call
+
+If a client resets or goes silent after sending has begun, nobody can know whether it has the reply. Checkpoints and archives keep such a call apart from their rows, and count it in
+`counts.unconfirmed`, until one of these settles it:
+
+- A request that quotes it, or an `ack`, makes it `delivered`.
+- An `abandon` discards it. After a restore, so does a new call with an equal request and no other key, unless that repeats a request that was open in the checkpoint.
+
+After a restore, an unconfirmed call is in no list of calls and no sample. Read it with `GET /v1/calls/{id}?include=messages`, where its `fate` is `unconfirmed`.
+Once its rollout has ended, it is no longer counted or listed, and an ack gets 404. It is kept until the rollout is deleted.

@@ -154,3 +154,29 @@ A restore resets the counts for these purposes.
 A retry may replace another client's equal request. That client gets a 503, and its SDK tries again. Clients that allow the same number of
 retries all get a reply, since nothing replaces or overtakes the highest count. But each is left with fewer retries for faults of its own. If the retry is taken for that of a client which has left, or has had its reply, its own earlier
 try may become a row through a socket that stayed open.
+
+## Repeated requests and adoption, in detail
+
+| Earlier call | Marked retry | Unmarked repeat |
+| --- | --- | --- |
+| Open, with nothing sent | Replaces it. The earlier connection gets 503 `call_replaced` at once, or 410 if the retry has its key and a higher count | New call |
+
+A request that has a parent is never replayed a call that had another. A call is replayed to another key only after a restore, since a restored agent may have drawn its keys afresh, and never once it is acked.
+
+A try that arrives after its own retry gets 503 `overtaken`, and makes no call. A loop around the SDK counts from 0 again, so it may get that too until its count catches up.
+
+Without a key, nothing says which client a retry is from, and only the retry counts decide. Equal requests with equal counts never disturb each other, but three mix-ups remain:
+
+- **A late try that states no count** is a second sample. If its socket takes the reply, the row is `delivered` and in checkpoints, though it is [not trained on](../docs/reference/samples.md#proofs).
+- **A retry may replace another client's equal request.** That client gets a 503, and uses one of its own retries.
+- **A retry may be replayed another client's reply,** if that has no child, ack or receipt yet. The two then have one sample between them.
+
+A snapshot may drop an agent's connection. So if a call is abandoned in a pause or a hold with nothing sent, its generation goes on.
+The next equal request with the same parent *adopts* it, on any worker, marked as a retry or not.
+
+- Ask within 10 s of the reopening or the release. After that the generation stops, as it does at an `abandon`, an ending or a restore.
+- The adopter is a new call, with a new id, in the epoch in which it is delivered. The old call stays `abandoned`, so the checkpoint has neither.
+- Its tokens, logprobs, weight versions and span fields are those of the generation.
+- If the generation fails, or its worker dies or is silent for 5 s, the new call goes on from its [saved tokens](../docs/reference/saved-tokens.md). With none, it adds one to its `restarts`.
+
+A generation that waits still counts against [its worker's limits](../docs/reference/limits.md). `explain` shows the old call as `orphaned` and the new one as `adopted`.

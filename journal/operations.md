@@ -87,3 +87,56 @@ Any process that finds it missing starts it, and it exits with its last client.
 
 It waits up to 5 s between restarts of a child that keeps dying. Each open call takes two or three file descriptors, so it raises its limit on those to the hard limit.
 A signal to its whole process group also stops its keepers, which it starts again for the rest of the drain. In a drain, lists and long answers that are being read have the same time as open calls, and a save that has been failing gets one more try.
+
+## The control API's finer rules
+
+| Field | Taken by | Promise |
+| --- | --- | --- |
+| `timeline` | Every request that changes anything or is about a rollout, in its body or query | Once a restore has ended that timeline, the request changes nothing and gets 410 `timeline_ended`. A step of an attempt is told how the attempt ended instead. Without it, a request acts on the present timeline |
+| `epoch` | The steps of a checkpoint after the first, and its deletion | Send the value that `prepare` answered. Another attempt under the same name gets 409 |
+| `request_id` | Every request that changes anything | A repeat of a recent id does not act again. Ids count only in their own timeline |
+
+A refused `commit`, `restore`, `resume` or `load` may have *spent* its id, as a successful `load` has. A copy then gets 409 `request_spent`, so **give each new try a new id**. The last 64 of each kind are remembered.
+
+If another program may repeat your request under its own id, send an id of the form `after::UNIQUE`, as the Python client and the commands do.
+
+| Field | Default | Meaning |
+| --- | --- | --- |
+| `generate_ahead` | `false` | Calls that arrive in the pause reach the model at once. Their replies wait for the reopening, and are not in this checkpoint or its counts. `drain_s` does not wait for them, so leave it off if the engines must be idle. |
+| `request_id` | none | A `prepare` with the same id gets the same attempt, even once that has ended, and the last 64 ids are remembered. While the attempt is under way, another id is refused as `busy`, and a `prepare` with none joins it. |
+| `without` | `[]` | Rollouts that have no snapshot. They go on in the live run and are not listed to resume. A restore cancels them, with the metadata `{"rollbook": "without_snapshot"}`. One that had ended before the close keeps its ending. A name that an earlier try of this commit has recorded stays. |
+| `from_timeline` | the present one | The timeline to leave. A repeat, by anyone, gives the same answer and restores nothing more. With `timeline` in its place, only a repeat with the same `request_id` does, and any other gets 410. |
+
+Each field of `stall` is in seconds, and null until its step has succeeded. `prepare_s` and `commit_s` leave out the control store, so a trainer waits a little longer.
+
+| Field | Meaning |
+| --- | --- |
+| `closed_s` | The longest that any worker's gate was closed. It includes the trainer's snapshots |
+| `prepare_s` | From the start of the pause until every worker and shard had reported. It includes any `drain_s` |
+| `commit_s` | From the order to reopen until every shard had sealed. Calls flow meanwhile. It is long under [overload](../docs/reference/limits.md#overload) |
+
+| Request | Answer |
+| --- | --- |
+| `GET /readyz` | For balancers. `{"worker", "pid"}`, with 200 if this worker can serve, even in a pause or with a [full disk](../docs/operations/failures.md#full-disks), which adds `"disk"`. It is 503, with a `problem`, once its host is drained or [cut off](../docs/operations/failures.md#a-host-that-is-partly-cut-off), or has for about 15 s reached no model server that others reach. `?unready=404` makes that a 404, as [HAProxy](../docs/operations/proxies.md#a-host-that-freezes) needs. |
+
+| Field | Meaning |
+| --- | --- |
+| `control` | `ok`, `unavailable` or [`full`](../docs/operations/failures.md#etcds-quota). If it is not `ok`, `control_problem` says why |
+| `etcd_catching_up`, `etcd_left_out` | The running hosts whose etcd member does not vote yet, and those whose member keeps failing reads while the others have a quorum |
+| `pause`, `roll` | The paused or [rolling](../docs/reference/rolling.md) checkpoint that is under way, or null |
+| `archive` | Null, or its `location`, the checkpoints that it is `saving`, those that have `failed` with the reason, and why the cluster is [`unresumed`](../docs/reference/archives.md#a-new-cluster), with any `problem` in reading it |
+| `loads` | Maps each checkpoint whose ended rollouts are [still being loaded](../docs/reference/archives.md#live-rollouts-first) to its `loading` |
+| `workers` | Each one's `state` is `open`, `closed` or `missing` |
+| `in_doubt` | A call `refuses` checkpoints only if its worker was lost |
+| `crowded` | Maps each host that is short of disk space to `low` or `full` |
+| `layout` | What the cluster `survives` now: `rack`, `host` or `nothing`. Also the `weakness` that keeps it from more, and the hosts' [`racks`](../docs/operations/racks.md) |
+| `silent_hosts` | The hosts on which no keeper answers. If only one keeper is silent, its copies are in their shards' `ailing` |
+| `cut_off` | Maps each process that [the other hosts cannot use](../docs/operations/failures.md#a-host-that-is-partly-cut-off), such as `h2/k` or `h2/w0`, to what is wrong |
+| `quarantined` | Maps each worker or host that is [kept out](../docs/operations/quarantine.md) to why |
+| `gate`, `traffic`, `unresolved`, `disks`, `draining`, `recent_rollouts` | What the [status page](../docs/operations/status.md) shows |
+
+| Status | Code | Cause |
+| --- | --- | --- |
+| 409 | `timeline_changed` | Another restore has already left `from_timeline`, or a restore names no timeline and has the `request_id` of the last. |
+| 409 | `without_changed` | A repeated `commit` names a rollout in `without` that the first did not, and comes too late. Repeat the first, or abort. |
+| 409 | `metadata_changed` | It has been committed with the metadata of an earlier `commit` that had no `request_id`. Take another checkpoint. |
