@@ -98,3 +98,50 @@ A kept one that could not be saved, or has gone from the archive other than by a
 
 Checkpoints are ordered by when they were committed, whenever they were saved or repaired. Whatever the hosts' clocks say, each is newer than
 the earlier ones of its cluster and than the one that its run was restored from. Those of releases that noted no such time go by epoch within a cluster, and by first save between clusters.
+
+## The finer rules of saves, loads and prunes
+
+All are safe to repeat on any worker, and need no pause. A repeat of a failed load uses what that had copied.
+A load that meets a rollout which no copy has [gives up all such rollouts](../docs/operations/failures.md#bytes-that-no-copy-has), so first put back any segment that you can.
+
+A resume starts a timeline, ends any pause or roll, and answers `{"source", "timeline", "checkpoint"}`. The first row that applies decides.
+
+| Case | `source` |
+| --- | --- |
+| The archive's newest is later than the cluster's last commit and last restore | `archive`: it is loaded whole, and restored |
+| The cluster has this timeline's latest checkpoint, or else the one that it was restored from | `cluster`: that is restored |
+| Neither has a committed checkpoint of any name | `fresh`: the ledger is empty, and `checkpoint` is null |
+| Otherwise | 409 `no_resume_point` |
+
+It never falls back: a missing directory or bucket gets 424, and a damaged manifest or chosen checkpoint gets 422. `"fresh": true` starts an empty ledger whatever checkpoints there are.
+
+A `commit` with `wait_saved` reopens the gate as usual, and answers with `"saved": true` once the archive has the checkpoint. If the save fails, the answer is 424, with the
+**committed** checkpoint, `"saved": false` and `error`. Keep the snapshots, and repeat it. Without the setting it gets 400, and changes nothing.
+
+`prepare` and `open` refuse a name that the archive has, as `name_taken`. They go ahead if it does not answer within 2 s.
+
+Agents can resume without the ended rollouts. If those have more than about 50,000 calls, `load` answers as soon as the live ones are in, and loads the rest in the background.
+You can restore it, serve calls and take checkpoints meanwhile.
+`"whole": true` (`--whole`) always waits for everything, and `false` (`--live-first`) never does. Until the checkpoint's
+`loading` is null:
+
+- `loading` gives the `parts`, how many are `loaded`, and any damaged file as its `problem`. Repair that, or load from another archive.
+- The feed of endings gives those rollouts as they arrive, so it is not complete even when it has caught up.
+- A request whose answer would be incomplete gets 503 `still_loading`, such as listing or saving this checkpoint or a later one.
+- Do not prune the checkpoint from the archive.
+
+A load takes about five minutes with 10 million small calls on three hosts, so [delete](../docs/reference/retention.md) the rollouts that you have learned from.
+
+A load changes nothing that agents see until the `restore`, which then gives what it would in the first cluster. The timeline jumps to a number of 16 digits, which no
+other cluster has used, so use the one that `restore` answers.
+
+| What differs in a new cluster | What to do |
+| --- | --- |
+| It never saw the calls made after the checkpoint. An agent that goes on from one is served with an `unresolved` link, in place of 410 `discarded_history` | Stop the old agents, or give the new cluster another token |
+| An earlier cursor of the [feed of ended rollouts](../docs/reference/samples.md) gets 400 `invalid_cursor`, even in the first cluster | Once restored, give it to [`repartition`](../docs/ranks.md#restore-with-any-number-of-ranks). Or follow from the start, and skip the rollouts already trained on |
+| The `request_id`s that the first cluster obeyed are forgotten | Do not resend its requests |
+
+- `list` and `verify` exit with 1 if they name a damaged file. To repair it, save the checkpoint again from a cluster that has it. Or `--drop` that checkpoint.
+- With no options, `prune` removes only what unfinished saves left. It works on a full disk, and is safe while a cluster saves.
+- `--keep` removes nothing if a checkpoint that it would keep is damaged.
+- Checkpoints are ordered by when they were committed. Whatever the clocks say, each is newer than the one that its run was restored from.
