@@ -84,3 +84,18 @@ Anthropic's tool runner first asks for a server-side `thread`, gets a 400, and g
 
 Each agent is restored and rewound while it waits in a tool, which imitates a memory image. Claude Code, Codex and OpenCode also
 go back between two prompts, with their directories put back and a new key. Every reply of each client's main line is then trained on.
+
+## Changes to a history that leave a link unresolved
+
+Claude Code tidies white space, commands and default arguments, and Node's `runTools` drops reasoning. The link [stays verified](../docs/reference/lineage.md#what-keeps-a-link-verified), but the [sample](../docs/reference/samples.md) splits there unless
+[token-in mode](../docs/reference/engines.md#token-in-mode) is on.
+
+The changes below alter what the model said or saw, so the next call is [`unresolved`](../docs/reference/lineage.md#unresolved-links) and starts a
+new sample. Later calls link to it as usual.
+
+| Client | Change | `detail` |
+| --- | --- | --- |
+| Claude Code | Turns `"5000"` or `"true"` into the type that the schema wants. | `reply_edited` |
+| Claude Code | Drops a reply with no visible output, and may write "No response requested." in its place. | `reply_edited` |
+| Claude Code | Loads a tool on demand, unless `ENABLE_TOOL_SEARCH=false`. | `tools_changed` |
+| OpenCode | Replaces a call whose arguments are not JSON with a call to `invalid`. | `reply_edited` |
