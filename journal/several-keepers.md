@@ -86,3 +86,9 @@ More cores would not have been enough. The shard's credit window [held the crowd
 
 A host's keepers share one port. A caller names a shard in the first bytes of its connection, and whichever keeper accepts it passes the socket to the one that has that shard (`adapters/net/keeper_port.py`). So neither
 the other hosts nor the stored files depend on how many keepers there are. A worker gets the control store's news from its host's first keeper, or from the next host's while that one is silent.
+
+## The default number
+
+| Key | Default | Meaning | `rollbook up` |
+| --- | --- | --- | --- |
+| `keepers` | 1 for up to 2 workers, 2 for 3, 3 for 4 to 7, and 6 for more. If the host has fewer cores than workers, its cores count instead. A lone host has at most 2 | [Processes](../docs/architecture.md) that divide a host's copies of shards. Their number can change whenever a node restarts, and hosts need not agree | `--keepers` |

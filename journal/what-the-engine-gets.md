@@ -88,3 +88,17 @@ Codex opens with two system messages, and Claude Code sends more after the first
 them, but many templates do not. After a 400, the worker finds out what the template refuses by sending the server a minimal conversation of the same shape, and then adapts the request.
 
 If a template lacks the role `developer`, one such message makes vLLM move every later system message to the front. The worker detects that, and sends `system` instead, so they keep their places.
+
+## The pins in full
+
+Agents name models of their own, and send their own temperature or none. A trainer needs samples from the distribution that it
+assumes, so pin both, in the file or by giving `up` or `init`
+`--model Qwen/Qwen3-8B --sampling temperature=1,top_p=1,max_tokens=8192`. They apply to every
+call, in any dialect, and each [span](../docs/reference/samples.md#spans) shows what the engine got.
+
+| Key in `[engine.sampling]` | Effect |
+| --- | --- |
+| `temperature`, `top_p`, `top_k`, `min_p`, `repetition_penalty`, `presence_penalty`, `frequency_penalty` | Once any is pinned, the agent has no say in any of them, nor in `logit_bias`, `allowed_token_ids`, `bad_words`, logit processors or beam search. The engine uses its default for those that you leave out, and that may come from the model's `generation_config.json` |
+| `max_tokens` | The most that a reply may have. A request's own limit counts if it is lower, since that may be all that is left of the context. With none, and less room than this, the reply may fill the context |
+
+A pinned model drops the agent's `lora_path` too. The agent still chooses its `seed`, stop strings, tools and grammar. A rollout may have [its own settings](../docs/models.md#a-rollouts-own-settings).
