@@ -99,3 +99,13 @@ new sample. Later calls link to it as usual.
 | Claude Code | Drops a reply with no visible output, and may write "No response requested." in its place. | `reply_edited` |
 | Claude Code | Loads a tool on demand, unless `ENABLE_TOOL_SEARCH=false`. | `tools_changed` |
 | OpenCode | Replaces a call whose arguments are not JSON with a call to `invalid`. | `reply_edited` |
+
+## How system messages are adapted
+
+Codex and Claude Code send several system messages, which many templates refuse. The worker then adapts them as below. Links and rows are those of the agent's own request.
+
+| The template refuses | The model gets |
+| --- | --- |
+| Several at the start | One, with a blank line between their texts |
+| One later on | Its text as the user's, in the same place, and joined to any user message beside it |
+| The role `developer` | `system` |
