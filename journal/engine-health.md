@@ -86,3 +86,18 @@ has a fault that it does not show.
 
 Once that has answered, no worker sends a new generation to a server that is not listed. Generations that are under way on a removed server finish there, so
 wait for them before you stop it. Otherwise they go on from their saved tokens on another server, as they also do if the removed one fails two examinations in a row, 15 s apart.
+
+## The states and their timings
+
+| State | The server | New calls | Calls that wait on it |
+| --- | --- | --- | --- |
+| `ok` | Answers, and generates when it has work. It is `unknown` until it has been asked | Go to it | Stay, however long they take |
+| `paused` | Says that it is paused or asleep. Or no server generates, and the trainer has just set a weight version. After `update_patience_s` it counts as hung | Go to it | Stay |
+| `hung` | Has answered nothing for 3 s | Go elsewhere | Move after 10 s |
+| `hung` | Answers, but has not shown within 4 s that it generates | Go elsewhere | Move after 20 to 120 s, by the length of recent generations |
+| `hung` | Is a vLLM with a data parallel rank that has stopped | Go elsewhere | Move after about 1 to 2 minutes, those of its sound ranks too |
+| `unreachable` | Refuses connections, or its name does not resolve | Go elsewhere | Stay, since it may be finishing them before it stops |
+| `failing` | Answers `GET /v1/models` with a 401, or with a 5xx as a proxy with nothing behind it does. Or it [has another model](../docs/reference/engines.md#servers-that-are-refused) | Go elsewhere | Stay |
+
+A call that is moved loses what it has not [saved](../docs/reference/saved-tokens.md), so it moves only to a server that has been well for 10 s, and at most once a minute. A slow call alone never counts against its server.
+A server gets its rollouts back within a few seconds of recovering. If no server is well, each rollout tries its usual one first.

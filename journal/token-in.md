@@ -94,3 +94,30 @@ The text endpoint lacks the chat endpoint's defaults, so the worker asks a serve
 
 A worker loads the tokenizer before it joins the cluster. Across machines, name a folder that every host has, so that a
 restart does not depend on the hub. A worker keeps up to 64 MiB of recent tokens, and reads any others from the ledger.
+
+## How it differs from chat mode, in detail
+
+The tests cover SmolLM2's template, a template with tools, and the `qwen3` and `gpt-oss` families on SmolLM2's vocabulary.
+
+- The model sees its earlier reasoning, even where its template or the agent would have dropped it.
+- Text that spells a special token, such as a file with `<|im_end|>` in it, stays text.
+- Tags such as `<think>` and `<tool_call>` stay text in a tool's result. In other messages they become the model's own tokens.
+- Tool markup reaches the agent as it was written if the request has no tools, or if any call in the reply is malformed or cut off.
+- The renderer reads reasoning and tool calls, so white space around them may differ from chat mode, and the server's own tool grammars do not apply.
+- A change to the start of the prompt begins a new sample, as another `reasoning_effort` does where the template prints it.
+
+The worker follows the server's chat template and sampling defaults, so set all servers up alike, and run `rollbook doctor`.
+With no `max_tokens`, a reply may fill the context, unless vLLM's own default is lower.
+A `reasoning_effort` of `none` turns thinking off, and any other turns it on, unless `chat_template_kwargs` says otherwise.
+
+| A call gets | If |
+| --- | --- |
+| 502 `wrong_tokenizer` | The tokenizer disagrees with the server's |
+| 502 `wrong_template` | The renderer opens a reply otherwise than the server's template does |
+| 502 `no_generation_config` | SGLang needs the model's default sampling, and the tokenizer has no `generation_config.json` |
+
+Some requests are understood only by the chat endpoint. They go there, so they may start a new sample:
+
+- those with images, `functions`, `documents`, a `chat_template`, or an assistant turn to continue;
+- those with tools and a `tool_choice` other than `auto`, or with a grammar: a `strict` tool, a `response_format`, `structured_outputs`, `regex` or `ebnf`;
+- those with `echo`, `truncate_prompt_tokens`, `add_special_tokens` or beam search, or with SGLang's `thinking`, `reasoning`, `task`, `stop_regex` or `separate_reasoning: false`.

@@ -47,3 +47,16 @@ In chat mode we cannot ask the engine to skip, since only its answer shows wheth
 
 Counting the prompt's ids, to compare with `usage`, took 150 of the 215 microseconds spent on a 32,000-token answer.
 Packing the row knows that count already, so the check moved there, and reading fell to 52.
+
+## The version of each kind of call
+
+| A call that | has |
+| --- | --- |
+| waited at the gate in a checkpoint | the version at the reopening |
+| was with the engine when the version changed | **no version** (null), since either weights may have made it. `since` is the version at its sending, which bounds its staleness |
+| was aborted and went on | a version for each piece |
+| was aborted and started again | that of its last start |
+| is replayed | that of its generation |
+
+`weight_version` is that of a reply's first token, and `weight_versions` has each version's range. A checkpoint keeps the version that was set at its commit, or [a roll's opening](../docs/rolling.md#weight-versions), and a
+restore brings it back.
