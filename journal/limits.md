@@ -90,3 +90,14 @@ new ones close those that have been idle longest, and for at least a second. A c
 
 - Replies that are already being generated. They are kept even if they overfill the worker's buffer, and new requests are refused instead.
   One rollout counts for at most half of the buffer against requests of up to 1 MiB.
+
+## Searches in very long rollouts
+
+These searches are bounded, so that a call costs about the same however long its rollout is. No bound can make a link wrong.
+
+| Search | Bound | Past it |
+| --- | --- | --- |
+| The earlier call of a repeat | The latest 1,024 equal requests, and any with its `Idempotency-Key` | An older one is not replayed |
+| The parent among equal replies | 1,024 | The link is `unresolved`, as `ambiguous` |
+| Marks and echoes | A history's last 8 replies, or for token ids the rollout's last 16 | This request does not prove an older one |
+| Where an unmatched history differs | About 20,000 stored turns, or 2,000 calls | The link is `no_match` with no `detail` |

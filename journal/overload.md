@@ -112,3 +112,19 @@ With 180 workers and keepers that store 50 rows a second, a small command should
 simulator dealt it afresh. It had passed by luck: at `0f3e9b8`, three of the first six seeds fail it. The floor of 1 MiB is ten such rows, or 0.6 s of a
 shard's work, on top of the 0.6 s that the dock aims at. After a burst the wait then reaches the 2 s at which a worker sends its command again.
 With a floor of 512 KiB, two of 24 seeds still failed, so it is [now 128 KiB](bugs/a-crowd-of-rows-delays-small-commands.md). We measured this only in the simulator.
+
+## The rules in detail
+
+**A burst is served.** Every rollout's first call, a restore or a reopening may make calls wait, but the queue stops growing once every agent is in it.
+
+**A lasting overload is refused at the door.** That is when new calls have come at twice a queue's pace for 5 s, or less fast for longer, and it holds 12 s of work.
+What it holds is still served. Other calls get a 503 at once, before they generate, until new calls have slowed down for 2 s.
+
+| Short of | What waits | Code of the 503 |
+| --- | --- | --- |
+| A worker's CPU | New requests, for up to 20 s | `worker_busy` |
+| A shard's disk, network or CPU | Replies, for as long as its leader answers | `ledger_busy` |
+
+`Retry-After` says when there will be room, from 1 to 18 s, and the official SDKs wait that long. If refusals last, send fewer calls at once, or add what is short.
+
+A crowd of new rollouts does not shut out the running ones. `prepare` does not wait for the replies that are in line, but `commit` does, and is refused after 30 s.
