@@ -103,3 +103,32 @@ two, is recorded as it came. The model server gets U+FFFD in its place, since to
 
 With the reason `ambiguous`, several calls have this history and reply, and `candidates` lists the last eight. That lasts through a restore that discards all
 but one of them, until that one is replayed.
+
+## What may differ, in full
+
+| May differ | May not differ |
+| --- | --- |
+| The dialect; null, empty or absent fields; key order | Any character of text |
+| A string, or text blocks that join to it | An image or other attachment |
+| Text that is only white space, beside a tool call | White space around other text |
+| `cache_control`, and keys that SDKs add, such as `parsed` | A `refusal` or `audio` |
+| A tool result's `name`, or a message's own `tools` | Any other message's `name` |
+| `developer` for `system` | Any other role |
+| Claude Code's billing line, which the model never sees | The rest of the system prompt |
+| A `command`'s leading `cd DIR && `, and spaces that end lines of a `content` or `new_string`, left out of the last reply, except in Responses | That reply's tool-call ids, in this case |
+| The spelling of JSON tool arguments (`1.0` or `1`, `""` or `{}`) | A tool call's name, or its arguments' values |
+| An argument left out, or given as the `default` in its tool's schema | An argument's type (`"1"` or `1`) |
+| Tool-call ids, if the results follow suit | Which call a result answers |
+| In Responses and Messages, the order of one turn's tool results | Their order in Chat Completions |
+| Reasoning left out, or moved to another field | The last turn's reasoning, if it is there |
+| One reply split into items, or assistant messages in a row | A turn added, removed or moved |
+| The stop string that ended a reply, put back | One that the model did not write |
+| The model's name and sampling settings | The tools, or their order |
+
+The header and a [mark](../docs/reference/dialects.md#marks) choose among equal parents, but never verify a changed history. One that points only at another call with the same reply leaves the link `unresolved`. An unknown id proves nothing. That of a discarded or owed call gets 410.
+
+A prefill is a last assistant message that the model is to go on with: any in Messages, and one with `continue_final_message` in Chat Completions.
+It and its reply count as one turn, and the next call verifies whether it joins them or keeps them apart. No sample trains on the harness's words.
+
+If the prefill is an earlier reply, such as one that was cut by length, that call is the parent. Otherwise the history before it decides. The link is
+unresolved if that history has no reply, or was already answered with no prefill or another one.
