@@ -70,3 +70,22 @@ so the client is still in the timeline of its first URL or key.
 
 Requests that only read checkpoints, and `calls()` and `all_samples()` of the whole run, name no timeline. `follow` keeps to its cursor's unless you name another,
 and with no cursor it reads the present one.
+
+## The client's rules in detail
+
+A client needs no closing. It can be pickled, shared between threads and used after a fork. It moves to the next worker by itself if one fails, and a stopped host costs about 2.5 s.
+Its retries [do not act twice](../docs/reference/api.md#repeating-a-control-request). Of each kind of request, at most 64 are under way on one event loop, and the rest wait.
+
+`base_url` prefers a healthy worker on [the host that leads the rollout's shard](../docs/reference/api.md#choosing-a-worker). It may block for one request, as the first `key` may, even in `AsyncRollbook`, and for up to 3 s at a silent host.
+
+A client works in one timeline, and names it in every request that changes anything or is about a rollout. Once a restore has ended it, those raise `TimelineEnded`, so an old trainer [can do no harm](../docs/trainer.md#trainers-that-outlive-a-restore).
+
+| The client | Its timeline |
+| --- | --- |
+| is first used | becomes the run's present one. Reading checkpoints, or the whole run's calls or samples, does not count |
+| restores | becomes the new one |
+| is told `enter_timeline(timeline)` | becomes that one. Drop all work from the old one first |
+| is given a later `timeline=`, or a cursor from a later timeline | becomes that one |
+| is pickled or forked | goes with the copy, which then moves by itself |
+
+A thread or task that may outlive its own client's restore should note the timeline when it starts, and pass that as `timeline=`.
