@@ -89,3 +89,8 @@ segment to the end, and every copy deletes that segment. It rests between steps,
 The control store is kept small too. A checkpoint's metadata goes to the shards if it is over 1 KiB, after the gate has reopened and before the commit is decided, and the
 checkpoint's record keeps only its digest. The shards free it again if the commit fails. Each write of a record also notes the checkpoint's name under one key, so a process reads the whole list
 once and afterwards only what has changed.
+
+## When waste is freed
+
+A deleted rollout's rows are waste once no checkpoint has it, so when space is short, delete old checkpoints too. A shard [compacts its log](../docs/architecture.md#storage) when a third of it is
+waste, or an eighth if one of its hosts is short of space. Up to one segment of waste may stay, which is usually 16 MiB.
