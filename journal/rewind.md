@@ -48,3 +48,21 @@ Nothing was timed on an idle machine.
 A rewind is one entry in the rollout's shard, and nothing in the control store. The entry ends the rollout's open calls and hold, and puts a copy of what the checkpoint holds
 in its place, dated at one epoch. Earlier checkpoints hold the old life, so nothing in the new one is dated earlier. A leader that knows of a pause refuses a rewind, and
 a prepare asks every leader, so none comes between a prepare's answer and its commit. If a worker or a leader dies midway, a repeat finishes the other rollouts.
+
+## The new life, in detail
+
+| What | Becomes of it |
+| --- | --- |
+| Its calls | They are [as after a restore](../docs/reference/api.md#after-a-restore): later ones are discarded, and held replies are owed |
+| Open calls | 410 `life_ended`. A reply that is being sent settles first, and after 5 s the rewind gets 503 `sending` |
+| Earlier keys, with `"refuse"` | 410 `agent_replaced`, throughout the life. The cluster's token is never refused |
+| Earlier keys, with `"serve"` | They and `one_agent` work [as after a restore](../docs/trainer.md#agents-that-outlive-a-restore) |
+| `ack`, `abandon`, `cancel` and `finish` | They take `life`, **which defaults to 1**. Any but the present one, which `GET /v1/rollouts/{id}/tree` gives, gets 410 `life_ended` |
+| A list of its calls or samples that is under way | It may fail with 503 `life_ended`. Ask again |
+
+- Earlier checkpoints never change. Later ones hold the new life, less its owed calls. A restore of either gives exactly that, from an archive too.
+- Until the rollout's next call, its old snapshot serves for later checkpoints.
+- The checkpoint that it went back to may be deleted after the rewind.
+- In a pause, a rewind changes nothing and gets 503 `checkpoint_open`. So does one that names an open roll.
+  If a pause begins while a rewind is unanswered, name its rollouts in `without`.
+- In a roll, a cut stands. An uncut rollout stays uncut, and its hold lapses.
