@@ -81,3 +81,32 @@ A hold lapses by itself once it has kept a reply for `hold_limit_s` (28 by defau
 
 If the engines name their versions, `open` asks them, and waits up to a second for that. A version that neither they nor the trainer gave by then counts as newer, and has no `since` if an engine that may name versions did not answer.
 The null version that a restore gives newer tokens lasts through later checkpoints and archives. The roll's own samples keep their labels.
+
+## The requests' finer rules
+
+A rollout that was cut has the calls delivered before its hold, and the held replies that its client took at the release. [The guide](../docs/rolling.md#keep-the-trainer-consistent-with-the-cuts) covers the other rollouts.
+A request that arrived during the hold is left out and [proves](../docs/reference/samples.md#proofs) nothing there, because the snapshot may be from before the agent asked.
+
+The checkpoint has three more fields. `counts.abandoned` and `counts.carried` stay 0, and of `stall` only `commit_s` is set.
+
+| Field | Meaning |
+| --- | --- |
+| `rolling` | True for a rolling checkpoint, in archives too. |
+| `progress` | How many rollouts are `uncut`, `held` (which are among the uncut), `cut`, and `ended` before their cuts, and the number of `lapses`. It is null while a shard does not answer. |
+| `newest_weight_version` | The run's version at the commit, while `weight_version` is the one at `open`. [The guide](../docs/rolling.md#weight-versions) says what to do if they differ. |
+
+A worker that is lost while it sends a reply leaves that call in doubt. The agent's retry or next call usually settles it within seconds.
+
+| `on_doubt` | In `hold` | In `commit`, for a reply that was being sent at its release |
+| --- | --- | --- |
+| `"refuse"`, the default | Answers `in_doubt` for that rollout. | Waits 2 s for evidence, and then refuses the checkpoint as `in_doubt`. |
+| `"keep"` | Holds it, and the checkpoint names the call as [unconfirmed](../docs/reference/api.md#unconfirmed-calls). | Goes on, and names the call as unconfirmed. |
+| `"cancel"` | Cancels it, and answers `ended`. | Cancels the rollout, and adds it to `without`. |
+
+The checkpoint names these rollouts in `doubted`. A doubt in a rollout that is in `without` refuses nothing.
+
+| What | What happens |
+| --- | --- |
+| A worker, a keeper or a host | The roll goes on. If a send was under way, `hold` answers up to 4.9 s late on that shard. If a shard gets no new leader, a held reply's client gets a 503 within 30 s. |
+| The control store | `open`, `commit` and `abort` get 503. Holds and releases go on. |
+| The trainer | Its holds lapse, and `limit_s` ends the attempt. Until then other checkpoints are refused as `busy`, so a new trainer aborts it or restores, either of which ends it at once. |
