@@ -105,3 +105,12 @@ Each restore or rewind begins a *life*. Requests are known to be one agent's if 
 After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.
 
 `last_call="latest"` gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it or goes on from its parent. If a judge spoke last, the policy's last reply must have proof.
+
+## The trainer's word, in full
+
+| If | Pass |
+| --- | --- |
+| You know the agent's last reply | Its id as `last_call`. Nothing else proves that one, so without it a rollout of one turn gives no sample |
+| The agent exited by itself, and you have no id | `last_call="latest"`. It gets 409 `latest_unknown` and changes nothing if that could be the wrong reply, as when the last calls overlapped, the last was not delivered, or two agents may have called. Then pass null |
+| The loop edits replies, makes each step one fresh prompt, or uses several draws or a side call | Their ids as `used`. A loop may instead send `Rollbook-Parent: ID` with each request |
+| At each restore or rewind the old agent was gone, and its copy went on from that checkpoint's snapshot | `one_agent=True`. All lives then count as one agent's. It is ignored if a life saw both an old key and a new one |

@@ -74,3 +74,22 @@ excludes 27.0.0, and JSON Lines holds only finite numbers.
 Having every agent compute the stub's tokens would add to the load that is being timed. The agents' requests follow from
 the seed, so the check plays them again afterwards. For the default drill, checking the whole record takes 2 s, with 585
 samples and 5.3 million tokens.
+
+## Finer rules of samples and the feed
+
+| Field | Meaning |
+| --- | --- |
+| `restarts` | How many generations of this reply were [begun and lost](../docs/reference/samples.md#spans). A long one is likelier to be lost, so restarted replies tend to be short. |
+
+A call that 0.2.0 or an earlier release recorded has null for `restarts`, and its `sampling` lacks what token-in mode added.
+
+### Restarts
+
+A generation counts as lost if it failed or [could not go on](../docs/reference/engines.md#after-an-abort), if its call was abandoned and not adopted, or if it was under way at a checkpoint that was then restored.
+The count passes to the retry, or to one equal request. A generation that goes on from its [saved tokens](../docs/reference/saved-tokens.md) is not lost.
+
+A request for samples may have `unproven=train`, which trains on `unproven` replies at your own risk, with `socket` as their proof. It counts only for rollouts that no restore or rewind has touched.
+It never adds a reply that came after the last proven one, in a rollout that was cancelled or had a `last_call`.
+
+While a shard is dead, it logs a warning and gives the other shards' rollouts. With `wait=False` it stops only once every shard
+has been read, and raises `Unavailable` if one stays silent for the client's timeout. So does `endings`.
