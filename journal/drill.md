@@ -285,3 +285,33 @@ An `outline`, in a request's `stub` field, stands in for the messages.
 Reading a long prompt is most of the stub's work, so in timed runs 99 agents of 100 send an `outline`. It has 16 hex digits for each part of the conversation: a name and a
 number of tokens. Make them with `rollbook.stub.outline.part(identity, size)`, and `of_reply(message)` for a reply. Prompts still extend their parents, and `generate`
 still computes every token, but the tokens do not spell the text. No list of objects may follow `messages` in such a request, except `tools` directly after it.
+
+## The scenarios, the matrix and the soak
+
+`rollbook drill list` says what each does. Most run 200 rollouts on 3 hosts of 2 workers. `full-size`, `lineage` and the `peak-`
+ones run 4,000 on 16 hosts of 4, at about 500 calls/s. `sdk` needs the `openai` package, and the proxies' scenarios need their programs.
+`--seed` fixes the conversations and the choice of faults, but not the timing of real processes.
+
+The agents' histories grow over 33 turns, from 50 to 320 KB at full size, and a few rollouts are far busier than the rest. Agents stream, retry and fork.
+They give up on 2% of their requests, and on a fifth of those that are waiting when the gate closes.
+
+A failure names the promise and the violation, such as `phantom` for a row whose reply reached no client. The report also counts the cases that the clients' record cannot decide.
+[The journal](drill.md#the-rules-in-full) lists the traffic, each violation and each such case. `tests/drill/` breaks every promise on purpose, and shows that the drill then fails.
+
+The matrix strikes a small cluster under load with each fault that `rollbook drill list` shows from `kill-worker` on. It does so with each control
+store, and in each phase of a checkpoint and a restore. A case fails if a promise is broken, the cluster does not become whole again, a refusal lacks a name
+or advice, or a call fails on a worker that the fault spared.
+
+Disk faults are imitated inside the keepers, so they do not reach etcd's or SQLite's own files. A frozen host's kernel still acknowledges packets, which a dead machine's does not.
+
+One cluster takes about 150 calls a second, while the trainer deletes rollouts as they end and checkpoints every 40 s. The promises are checked every two minutes.
+`footprint.jsonl` records each process's memory and descriptors, and each host's disk. The soak passes only if no process restarted and none of those keeps growing.
+The workers' caches take about ten minutes to fill, so a short soak may take that for growth.
+
+The first of `--machines` is the trainer's address, and the others play agents. To get the hosts' CPU and memory, run the same command on them too, with a `--me`
+that is not in `--machines`. Give no machine two roles, since it reports on all of its processes together. Each host should
+run `rollbook stub --processes 4` for its own workers.
+
+Each call goes to a random worker, which is the worst case, unless you give `--routing base-url`. Meanwhile `--readers` ranks read and delete the ended rollouts.
+`--rolling SECONDS` makes every checkpoint a roll, with snapshots of 2 s. The trainer leaves the merged record and `result.json` in `--out`.
+[The journal](drill.md#timed-runs-in-full) defines each field of that file.
