@@ -22,3 +22,27 @@ We then stopped rendering and splitting an outlined reply. In a hot loop, making
 
 The [rigs'](../docs/contributing/rigs.md) load shows the floor: 0.85 to 0.88 ms at 217 calls/s, and about 0.45 saturated at 128 KB. It has no HTTP library, has the kernel drop each request unread, and records only times.
 So 1 ms would take a second stub and a second client on bare sockets, with little room for the record that the checks need. We kept one of each, and use the bare load where only times matter.
+
+## The rigs' loads and options
+
+A checkout is a folder with `src/`. It runs in its own `.venv`, or else in the rig's, with the rig's native module.
+
+| Kind of call | |
+| --- | --- |
+| `chat` | A history of 250 KB on average. 30% of replies are streamed. |
+| `tools` | Every reply is a tool call, and the cluster pins the model and the sampling. |
+| `token-in` | The same in token-in mode, with the `qwen3` renderer. |
+
+Agents send whole requests. With `--sending new`, `reopening.py`'s send [only what is new](../docs/failover.md#sending-only-what-is-new). `beside.py --sending whole new` compares the two.
+
+It runs a worker and three keepers in one process on a virtual clock, so a busy machine gives the same counts. It sees no kernel time and no cold caches.
+
+CI fails at 5% over `benchmarks/ruler-budget.json`, or 15% on another build of Python than the one that wrote it. The budget's unit is a fixed piece of Python, which is counted on the same machine.
+After a gain, lower the budget with `--write`. A commit that raises it says why.
+
+It prints the stall and its steps, the waits after a reopening, a restore's wave, and errors by phase. `plain` is a proxy that stores nothing and holds calls through the same pauses.
+The default is three workers with 625 rollouts each, as 40,000 have on 16 hosts, and three rollouts that go 30 times as fast. That needs root and five cores of its own.
+
+Each host is a network namespace, with etcd, TLS and a round trip of 3 ms. The agents share an uplink that a wave fills, so it drops acknowledgements too.
+It lengthens a plain proxy's waits too. To tell the uplink's part from the CPU's, try `--uplink 0`, or `--calm 3`, which keeps the next requests back. `--steps calls` also times permissions and acknowledgements.
+`benchmarks/acknowledgements.py` has the same wave with only the clients' sockets, for quick trials.
