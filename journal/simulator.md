@@ -151,3 +151,31 @@ Three broken [assumptions](../docs/assumptions.md) are detected. A sweep counts 
 | `anothers_retry` | A keyless retry replaces an abandoned try that was open beside its own, and so generates where it could adopt. |
 | `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. |
 | `sent_twice` | A row is `held`, though its agent read it before the close. Neither that send nor its replay at the reopening was acknowledged. |
+
+## The steps of one run
+
+A failure prints its seed, the check that failed and the last steps of its trace. A seed repeats only on the same commit, because any change to the protocol's messages or timing gives it a different run.
+To spread a sweep over machines, give each its own range, and add up what `--json` prints.
+
+The test suite runs 250 seeds for each core, up to 3,000. `python -m tests.sim.going_back FIRST_SEED STORIES JOBS` runs stories that each have a restore and a rewind.
+[Performance](../docs/performance.md) has the latest long sweep.
+
+1. The seed picks the cluster's *shape*: 1 to 5 hosts, 1 to 4 shards, 2 to 7 agents, and a few faults. `sim/shape.py` names every fault and every habit of the clients, with its odds.
+2. Agents, a trainer and an operator work under those faults, usually for 2 to 14 virtual seconds. Half of the faults wait for a step, such as a disk write, and strike just after it.
+3. Everything heals. Within 90 s every shard must have three sound copies, every worker must serve a call, and a checkpoint must commit.
+4. Every checkpoint, row and sample is read back and judged.
+5. Some seeds then delete everything, or load a checkpoint into a second cluster and go through the same steps.
+
+| seeds | faults | what is demanded |
+| --- | --- | --- |
+| calm, 8% | None. Clients still leave, vanish, stop and retry, and the trainer still aborts, cancels and restores. | Every promise, no refusal and no error. |
+| faulty, 86% | Any number at once, except that a second disk goes bad only after the first has been repaired. | Every promise, and progress. |
+| disaster, 6% | Also, two or more disks are emptied or visibly corrupted at once. | Every promise. A shard may stall. |
+
+The oracle (`src/rollbook/sim/oracle`) judges [the promises](../docs/promises.md) by what clients and trainers saw, what disks held, and when the control store's record changed.
+An import rule keeps it from using the core's rules. Each sandbox lists the replies that it acted on, so the oracle can demand that nothing which the rewarded agent lacked is trained on, and that every reply with a proof is.
+
+[The journal](simulator.md#the-rules-in-full) lists the faults, each check by name, and what the oracle excuses. A sweep counts two broken [assumptions](../docs/assumptions.md) as `known_bug.NAME`, and does not fail on them.
+
+The simulator does not run HTTP, the dialects, the real sockets, files or control stores. It cannot freeze a worker
+between its last check of a permission and the write, since both are in one callback.
