@@ -81,3 +81,13 @@ With verl's `colocate_async` and `keep_rollouts`, each checkpoint takes its snap
 
 What a job with `keep_rollouts` has left is only ended. Its rollouts' ids lack the ending `.tmp`. If it resumes one that has it, it lists it in `_rollbook-kept`, in its directory and in the one that it resumed from.
 For other directories it adds empty, cancelled rollouts with `.kept-` in their ids, and an aborted checkpoint that ends in `keep-all`.
+
+## The adapters' finer rules
+
+A rollout is one row of TRL's batch, so it counts once in its group. If it has several samples, the row's completion holds them all, with the later prompts masked, and the
+model scores each in its own context. Your own `reward_funcs` see that joined completion, and get the columns `agent_reward` and `rollout` too.
+
+The second option keeps each prompt's group apart when rollouts have several samples, which slime's own normalisation does not. A dynamic sampling filter gets a list
+of samples for each rollout. The job's reward function gets the sample that has `last_call`, alone or in a list, and all its samples get that reward.
+SGLang reports the weight versions itself. slime tells this function nothing of its checkpoints, so a resumed job starts its
+step's rollouts again. `--partial-rollout`, `--group-rm`, routing replay and a top-p below 1 are refused.
