@@ -80,3 +80,13 @@ At any time, the generations also go on when a retry with no key replaces one or
 
 - It waits at the gate like any call, and then counts as having reached the model, however long the generation still takes.
 - A generation goes to one request only. If that request's connection is dropped in a later checkpoint, the next one adopts from it.
+
+## What a dropped connection costs a client
+
+Some sandbox platforms drop every connection when they take a snapshot. The call is then abandoned, but its generation goes on, and a prompt
+retry [adopts it](../docs/reference/api.md#adoption). After a lost host or a restore, a generation keeps only its [saved tokens](../docs/reference/saved-tokens.md).
+
+Each dropped connection uses one of the client's retries, and the official SDKs have two. If one reply can take longer than two intervals
+between checkpoints, raise `max_retries`, or give a Python SDK [rollbook's HTTP client](../docs/failover.md#the-http-client-for-python), which asks again by itself.
+A loop around the SDK does as well, if it asks within 10 s of the reopening. A stream needs such a loop once it has had
+[its headers](../docs/agents.md#replies-and-streams), because no SDK retries after those.

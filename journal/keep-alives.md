@@ -60,3 +60,9 @@ Keep-alive events carry nothing of the reply, and go on through a pause, except 
 The Python SDKs state their read timeout, in `x-stainless-read-timeout`, so their first event waits until 15 s before that ends. So does that of Anthropic's Node SDK, and of OpenAI's if the request has its own `timeout`, up to 285 s.
 Until then they still retry a call that fails or loses its connection.
 A connection that has had `102 Processing` is closed after the reply.
+
+## When the first event is sent
+
+A stream that has been silent for 30 s gets its headers and a keep-alive event, and another every 30 s. After that, an error comes as an event, on which the official SDKs raise and do not retry.
+So if an SDK states its timeout, as the Python ones do, its first event waits until 15 s before that ends.
+Node's `fetch` gives up after 300 s of silence, so its unstreamed calls get `102 Processing` from 270 s on, which a proxy must pass on.
