@@ -92,3 +92,8 @@ the other hosts nor the stored files depend on how many keepers there are. A wor
 | Key | Default | Meaning | `rollbook up` |
 | --- | --- | --- | --- |
 | `keepers` | 1 for up to 2 workers, 2 for 3, 3 for 4 to 7, and 6 for more. If the host has fewer cores than workers, its cores count instead. A lone host has at most 2 | [Processes](../docs/architecture.md) that divide a host's copies of shards. Their number can change whenever a node restarts, and hosts need not agree | `--keepers` |
+
+## Who watches the control store
+
+The control store, which is etcd or SQLite, holds the members, each shard's leader and progress, and each checkpoint's outcome. Only keepers watch it, so that its load
+does not grow with the number of workers. A host with three or more workers and cores has several keepers, so that storing is not limited to one core. Each fails and restarts alone.

@@ -94,3 +94,15 @@ once and afterwards only what has changed.
 
 A deleted rollout's rows are waste once no checkpoint has it, so when space is short, delete old checkpoints too. A shard [compacts its log](../docs/architecture.md#storage) when a third of it is
 waste, or an eighth if one of its hosts is short of space. Up to one segment of waste may stay, which is usually 16 MiB.
+
+## The background jobs, in short
+
+A shard's log is a series of files, called segments. Its leader does four jobs in the background, so that memory, the time to restart and the disk do not grow with
+the age of the run. Each job works by appending log entries, so the copies stay identical.
+
+- **Idle rollouts leave memory.** Each is written to the log as one record, which an index finds when it is next needed.
+- **Each segment starts with a snapshot** of what is in memory, so that a restart replays only the end of the log.
+- **Deleted rollouts leave a tombstone,** so that late calls [still get 410](../docs/reference/retention.md#when-the-disk-comes-back).
+- **Compaction frees the start of the log.** The leader copies whatever is still needed from the oldest segment to the end, and every copy deletes that segment.
+
+A checkpoint's metadata goes to the shards if it is over 1 KiB, so that the control store stays small. [The journal](storage.md#the-rules-as-built) has the sizes and timings.
