@@ -73,3 +73,10 @@ another worker says that the cluster has dropped this one, or if, on Linux, the 
 and through a snapshot that stops its own process or network. The SDK's timeout still bounds a call that is not streamed, and one of over 30 s ends a stream whose worker has been silent for that long.
 
 A worker keeps each rollout's pieces of requests apart, in memory. They outlast a restore, a rewind and a deletion, until they are pushed out. Behind a proxy that takes workers in turn, the clients go back to whole requests.
+
+## The HTTP client's rules
+
+- **It finds the other workers** from the addresses of the URL's name, and from its own worker's list. Behind a proxy it ignores that list.
+- **It tries another worker** if a connection fails, or on a 503 that is one worker's own. It keeps trying for 30 s, and the SDK's retries come on top. A stream fails over too, since the SDK sees none of it until all has come.
+- **It leaves a silent worker** after about 8 s, but stays through any generation, pause, drain or snapshot. The SDK's timeout still bounds a call that is not streamed.
+- **It keys its retries,** the SDK's own included. So a reply that was sent and lost is [replayed](../docs/reference/api.md#repeated-requests), and not generated again.

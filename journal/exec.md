@@ -49,3 +49,10 @@ becomes the agent, so there is nothing to forward. The relay blocks signals, sin
 | 3.13 | HTTPS | 12.0 ms | 12.8 ms | 1.3 ms | 9.0 MiB | 17.3 MiB |
 
 It has not been run under gVisor, or through a real memory image.
+
+## The relay's finer rules
+
+Signals, input, output and the exit code are the agent's own. If the agent cannot start, the code is 126 or 127, as in a shell, or 2 for a bad variable. It gets 503 `no_worker` if no worker answers for 30 s, and 502 `untrusted_worker` if `ROLLBOOK_CA` does not vouch for one.
+
+The relay keys requests and leaves dead or silent workers as the HTTP client does, but sends no receipts. When the agent closes a connection, that call is abandoned, and the same bytes sent again count as its retry.
+A stream in OpenAI's dialects that has had a keep-alive event cannot move to another worker. It breaks, and the agent's retry moves.
