@@ -73,3 +73,20 @@ The times are from one run of `benchmarks/settings.py`, on a machine with more w
 
 On vLLM 0.36 with two random adapters, a call that was queued in a pause got the adapter that was loaded in it, though the old one had been unloaded.
 In token-in mode, one sample spanned both adapters, and the turn after two other models' turns was rendered afresh. Adapters were not tried on SGLang.
+
+## Finer rules of tables and of a rollout's settings
+
+- An untrained model may be any Chat Completions API, such as a hosted one with its `api_key`. If that gives no token ids, its rows have no tokens, and a lost generation starts again.
+  Its [health](../docs/reference/engines.md#health) is checked like any server's, by `GET /v1/models` and at times a request for one token.
+- A name that picks no table gets 404 `model_not_found`, and makes no call. Without tables, one model, `default`, takes every name.
+- Rows and samples have `served_by`. A history may pass from one model to another, and its sample then splits as `model_changed`.
+- One model's outage fails only its calls. Adding a model takes a restart. Set the weights again if you rename a table or change its `train`.
+- `/v1/weights`, `/v1/engines`, and their Python calls and commands take `model`, a table's name. Left out, it is the only trained model, or else gets 400.
+- A checkpoint has `model_versions`, by name, and a restore brings all back. Its `weight_version` is the only trained model's, or null.
+
+- The rollout is live from then on, so checkpoints list it. One that starts in a pause or a roll belongs to the next checkpoint.
+- A repeat is harmless. Other settings, or a rollout that has called, get 409 `already_started`.
+- The settings last through checkpoints, rewinds and archives. If you restore a checkpoint that does not list the rollout, start it again.
+- Past the budget, a new call gets 400 `budget_spent` and makes no row. A judge, a replay and the retry of an admitted call are still served.
+  The refused request proves the replies that it sends back. End the rollout as usual.
+- A restore or a rewind gives back what the discarded replies had spent.
