@@ -140,3 +140,14 @@ Each field of `stall` is in seconds, and null until its step has succeeded. `pre
 | 409 | `timeline_changed` | Another restore has already left `from_timeline`, or a restore names no timeline and has the `request_id` of the last. |
 | 409 | `without_changed` | A repeated `commit` names a rollout in `without` that the first did not, and comes too late. Repeat the first, or abort. |
 | 409 | `metadata_changed` | It has been committed with the metadata of an earlier `commit` that had no `request_id`. Take another checkpoint. |
+
+## A drain, step by step
+
+SIGTERM or SIGINT drains a worker, whether it is sent to the worker, its node or `rollbook up`. A drain refuses no checkpoint.
+
+1. `/readyz` and `/healthz` answer 503, and new calls get 503 `worker_stopping`. Control requests are still served.
+2. Open calls go on for up to `drain_s`, and up to 30 s more if a pause is under way. Those that are still open then get 503 and are abandoned.
+   A save to the cluster's `archive` also has `drain_s` and 30 s. A second signal skips this step.
+3. The worker leaves the roster, once any pause has ended. The node then stops its keepers.
+
+Give a service manager `drain_s` + 40 s before it kills the node. A node restarts a worker that was signalled alone.
