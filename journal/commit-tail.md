@@ -144,3 +144,7 @@ The figures above predate both.
 
 A commit waits until every held reply is acknowledged, and agents that fill their uplink lose acknowledgements. Workers on Linux 6.15 or later ask again
 after 80 ms, and older ones after 200. For this, a worker's port uses Reno where the host's congestion control is BBR.
+
+## The bound on the last held reply
+
+1. Each worker reopens. Its held replies get permissions stamped E and are sent, while all other calls now belong to E + 1. They leave as their acknowledgements return, so the last can wait about 12 round trips, counted at 0.15 s at most.

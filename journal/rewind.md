@@ -66,3 +66,8 @@ a prepare asks every leader, so none comes between a prepare's answer and its co
 - In a pause, a rewind changes nothing and gets 503 `checkpoint_open`. So does one that names an open roll.
   If a pause begins while a rewind is unanswered, name its rollouts in `without`.
 - In a roll, a cut stands. An uncut rollout stays uncut, and its hold lapses.
+
+## Why none comes inside a pause
+
+A [rewind](../docs/reference/rewind.md) does the same for one rollout, with one entry in its shard and nothing in the control store. A leader that knows of a pause refuses it, and
+a prepare asks every leader, so none comes between a prepare's answer and its commit.

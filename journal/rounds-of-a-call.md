@@ -38,3 +38,9 @@ The first saves 0.5 to 1.9 ms here and no CPU, and on a network it saves a round
 | Give held replies their permission during the hold | A retry or a cancel in the pause could then not win at once, and a lost worker would leave all its held calls in doubt |
 | Send a queued request to its engine during the hold, all but the last byte | The engine would see requests while admission is closed |
 | Keep an outcome in two memories only | The worker forgets it once it is answered. If both copies then lost it, the send would block every seal for as long as that worker lived |
+
+## The syncs of an ordinary call
+
+An ordinary call makes three entries, but waits for only one sync, that of its row. Its arrival need only be in two voters' memory, since if that is lost the row is
+refused and nothing is sent. Its outcome goes to disk with the shard's next sync, since no client waits for it.
+Calls share syncs and log entries, and large rows [wait in their workers](../docs/reference/limits.md#overload) so that they do not crowd out replication.
