@@ -110,3 +110,12 @@ If the roll is aborted or runs out of time, `each` waits for the snapshots that 
 
 A cancelled or interrupted `each`, as by a deadline, also waits for those threads, and takes up to 10 s more to end its holds. Every rollout is then cut with its id, or uncut. Call `each` again,
 or add `roll.uncut()` to `roll.without`. A rollout whose release never had an answer goes in `without`, and the next `each` takes it out if it was cut after all.
+
+## Why the trainer is saved between the opening and the first hold
+
+**Save the trainer after the roll has opened, and before the first hold.** Save the weights, the cursor and `running` as they are at one moment.
+
+- Saved before the opening, it would not know a rollout that started in between, which the checkpoint then lists.
+- Saved after a cut, it may have trained on a rollout that ended after its cut. A restore brings that rollout back, and it would be trained on twice.
+
+Training and starting rollouts can go on from that moment, and so can deleting, since the checkpoint keeps whatever is deleted after the opening. A group needs no common instant, because each member is in one of these states:

@@ -60,3 +60,11 @@ Packing the row knows that count already, so the check moved there, and reading 
 
 `weight_version` is that of a reply's first token, and `weight_versions` has each version's range. A checkpoint keeps the version that was set at its commit, or [a roll's opening](../docs/rolling.md#weight-versions), and a
 restore brings it back.
+
+## Weights that are published during a roll
+
+If the trainer publishes new weights during a roll, rollouts that are cut later have calls from weights that are newer than the saved ones. A restored trainer makes other weights under the same step number.
+So from that restore on, those tokens have a null version, and their `since` is the version at the opening. Their logprobs stay true, and a run that never restores the roll keeps its labels.
+
+The checkpoint's `weight_version` is the run's at the opening, and `newest_weight_version` is the run's at the commit.
+A restore brings back the [version](../docs/reference/engines.md#weight-versions) of the opening. Load the saved weights into the engines before any agent resumes.
