@@ -57,3 +57,10 @@ If a list is damaged, the next save reuses no file that is there, so it needs ro
 
 A save reads every file that it reuses, and writes a damaged or unreadable one again. So to repair one that `verify` names, save the affected checkpoints again
 from a cluster that has them.
+
+## Deleting rollouts that no copy has
+
+A deletion or a load gives up a record only once every host has answered that it lacks it. So first start any that is down, on an empty disk if its own is lost.
+
+Lost rollouts that an earlier release stored must be deleted in one request for each shard, and the refusal names them. Repeat it while it gets 503 `recounting`.
+A request takes 1,000, and the Python client sends 500 at a time. A load gets past any number.

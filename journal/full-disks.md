@@ -92,3 +92,12 @@ Work that rollbook begins leaves the room that deleting needs. If it has to wait
 | Compaction of a segment | The rollouts that it must copy fit in three quarters of each copy's free space. Where room is short, shards take turns |
 
 The reserve is 32 MiB, or 2.5% of a smaller disk. rollbook stores about 1 KB in etcd for each checkpoint, so a full etcd usually means history that nothing compacts, or another program's keys.
+
+## Levels, and the reserve
+
+That frees the rollouts which the trainer had deleted by then. For more, have the trainer [delete those that it has learned from](../docs/trainer.md#give-the-disk-back)
+and take a checkpoint, and then run it again. Do neither for it: it would wait for ever for an ending that you deleted unread, and it cannot resume from a
+checkpoint that lacks its metadata.
+
+The level cannot change while the control store is down. So each host holds back up to 32 MiB in the file `reserve`, and gives that up to record deletions.
+If another program takes that room too, the keepers stop until there is more.

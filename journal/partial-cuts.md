@@ -76,3 +76,18 @@ machine or a change of leader does not cause it.
 | A worker | It answers new calls, and those that wait at its gate or for the ledger, at once with 503 `ledger_unavailable`, and its `/healthz` is 503 with the reason. It leaves the roster, which refuses a pause under way, and it does not join again. |
 | A keeper | Other hosts take over the shards that it leads, and it takes none back. Its copies go on following if they can. |
 | An etcd member that rollbook runs | If large packets are dropped, its node freezes it, because it could otherwise go on leading and commit nothing. |
+
+## What the status says of a partial cut
+
+A bad firewall rule or MTU can leave a host's heartbeats flowing while nobody can use it. A worker that is cut off then leaves the roster, fails `/healthz` and answers 503 `ledger_unavailable`. Other hosts take over the shards of a keeper that is cut off.
+`rollbook status` names the host and a reason, or lists it as silent if it can neither dial nor be dialled.
+
+| The status says | Look for |
+| --- | --- |
+| `the other hosts cannot connect to its peer port`, or such connections `are refused` | A rule that stops connections to that host's [peer ports](../docs/reference/configuration.md#ports), even if only new ones. |
+| `it cannot connect to the other hosts` | A rule that stops its outgoing connections, or a failure of its DNS. Every other host may also be down. |
+| `the other hosts' keepers refuse its connections` | A rule that rejects them. Every other keeper may also be stopped. |
+| `large packets` to it or from it `are dropped` | An MTU that is larger than the path allows. |
+
+If every host has the same trouble, none stands aside, and calls go on as far as the old connections allow. If only the link
+between two hosts is cut, their requests go through a third.
