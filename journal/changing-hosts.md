@@ -67,3 +67,7 @@ last and a dead one first: four voters with one dead would stop if the newcomer 
 
 `add-host` failed three calls with `worker_stopping`. The drill sent the drained node SIGTERM, and `rollbook host remove
 --dir` made `up` send another, which means "stop at once". `up` now sends SIGUSR1, and SIGTERM only once the workers have gone.
+
+## The releases of etcd that were tried
+
+etcd 3.4.16 and 3.4.23 are tested with TLS, and 3.5.30 only without it. Versions 3.6 and 3.7 were checked against their source, and not run.
