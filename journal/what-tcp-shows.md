@@ -138,3 +138,15 @@ without help from the client.
 ## Behind a proxy
 
 Each of these facts then describes the proxy. [docs/operations/proxies.md](../docs/operations/proxies.md) has the outcomes.
+
+## Behind a proxy, case by case
+
+| A held call's client | Direct | With an example configuration | With a proxy that hides disconnects |
+| --- | --- | --- | --- |
+| retries, or is cancelled or abandoned by the trainer | Left out | Left out | Left out |
+| closes or resets before the reopening | Left out | Left out | **In the checkpoint** |
+| closes while the reply is on its way | Left out, unless its kernel took it all | **In the checkpoint** | **In the checkpoint** |
+| vanished over 3 s before the reopening | Left out | Left out | **In the checkpoint** |
+| vanished more recently | Left out | **In the checkpoint** | **In the checkpoint** |
+| never reads a large reply | Left out | **In the checkpoint**, if the proxy's buffers hold the reply | The same |
+| is frozen for over 3 s, and back by the reopening | Gets its reply | Left out, and must retry | **In the checkpoint**, and must retry to get its reply |
