@@ -80,3 +80,36 @@ The drill's stubs now share that memory in a file, and the scenario has passed s
 
 A long generation also sends its shard its tokens so far, in chunks that are dated by epoch. They have one writer at a time. The shard gives them to an
 equal request in the entry that logs its arrival, and spends them in the entry that stores a reply (`core/shard/saving.py`).
+
+## The rules in detail
+
+### Who goes on from them
+
+| After | The tokens go to |
+| --- | --- |
+| The model server is lost | The same call, on any server |
+| The call is abandoned or replaced, as after a timeout or a worker's death | One equal request of that rollout, with the same parent |
+| A restore or a rewind, from an [archive](../docs/reference/archives.md) too | One such request. It gets those that were saved by the checkpoint's close or cut, unless their reply is owed or unconfirmed there |
+| A reply is stored, the trainer sends `abandon`, or the rollout ends | Nobody. So two replies of one life never share them |
+
+- Each range of tokens keeps its [weight version](../docs/reference/engines.md#weight-versions) and its logprobs. Going on adds nothing to [`restarts`](../docs/reference/samples.md#spans), but if the sampling settings have changed, the reply starts again.
+- A rollout's unfinished replies may save 16 MiB in all, and then go on unsaved. A reply saves up to 4 MiB of routed experts, and a server works out the rest again.
+
+No server shows the tokens of a request that is under way. So the worker has it abort that one request, saves what comes back, and [asks for the rest](../docs/reference/engines.md#after-an-abort).
+
+- Keep the server's prefix cache on, since the rest is a new request.
+- Before each save, the worker asks for one token, with `"user": "rollbook-saving"`. **If that takes over 2 s, the server has a queue, and the save is put off** until the request has lasted ten times as long.
+- A greedy or seeded reply comes out the same, as far as the server's arithmetic does. In vLLM's `logprobs` list, a character that is split by a save has no `token` text or `bytes`.
+
+A reply is interrupted only if it can go on from any token. The others run undisturbed, and start again if they are lost.
+`rollbook_token_saves_total` counts them by the reason, and a worker logs that.
+
+| `outcome` | The reply has |
+| --- | --- |
+| `grammar` | A grammar: a `response_format`, a `strict` or forced tool, or [one that the server makes of its tools](../docs/reference/engines.md#after-an-abort) |
+| `sampling` | A presence or frequency penalty, a `seed` on vLLM's older model runner, or another setting that depends on where the prompt ends |
+| `media` | Images in its prompt |
+| `no_parser`, `unsupported` | A server that cannot parse or take back its tokens. [Token-in mode](../docs/reference/engines.md#token-in-mode) needs no parser |
+| `no_abort` | A server that will not abort one request, for want of the options above |
+
+If an interrupted reply has to start again even so, that worker interrupts none of that model's for ten minutes.
