@@ -10,8 +10,8 @@ from functools import partial
 
 from rollbook.engines.forms.engine_tokens import Conversation
 from rollbook.engines.forms.pins import Pins
-from rollbook.engines.rendering import load_format
 from rollbook.engines.rendering.control_tokens import ControlTokens
+from rollbook.engines.rendering.loading import load_format
 from rollbook.engines.workarounds.system_messages import Shape
 from rollbook.engines.workarounds.template_limits import _rewritten
 from rollbook.wire.dialects.chat_dialect import Chat

@@ -15,7 +15,7 @@ lists it in `_rollbook-kept`, in its own directory and the folder's. It also can
 **What failed.** The lists alone: after a move, neither directory is the one that began the rollouts. One mark alone: a tester's `rollout delete --ended` took it while its rollout was live.
 
 **Still open.** If the folder was moved, the first mark is deleted and the job is killed before the rollout ends, nothing is left to spare it. Anything in the ledger that is ended can be deleted,
-and a live mark would hold up every roll (`test_so_are_those_whose_marks_were_deleted_with_the_ended_rollouts`).
+and a live mark would hold up every roll (`test_resumed_rollouts_whose_marks_were_deleted_are_kept`).
 
 **Not chosen.** Sparing only finished rollouts, or marking an ending's metadata, would still delete the kept ones that were stopped, had failed or had ended before the checkpoint.
 

@@ -19,4 +19,4 @@ empty file for it in the archive's `damaged/`, and a kept result counts only whi
 
 **What is left.** Damage that nobody has met, or that only `archive verify` met where it may not write.
 
-**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading`, `test_so_does_damage_that_a_transfer_meets`, `test_so_does_damage_that_another_process_met_and_told_nobody_of` and `test_damage_is_remembered_though_those_that_met_it_restart`.
+**Test.** `tests/archives/test_custody.py`: `test_one_helping_hosts_old_reading_does_not_outrun_anothers_new_one`, `test_a_worker_that_was_away_learns_of_damage_since_its_reading`, `test_damage_that_a_transfer_meets_voids_a_reading`, `test_damage_that_another_process_met_in_silence_voids_a_reading` and `test_damage_is_remembered_though_those_that_met_it_restart`.

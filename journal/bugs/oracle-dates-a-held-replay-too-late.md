@@ -14,4 +14,4 @@
 The client's next try came within 10 s, so the shard rightly went on counting from the first. The oracle counted only replays that a worker had heard of.
 It now also counts an unanswered request that repeats one with a reply, and, under faults, an unsent reply whose shard may not know that its client has left. Neither counts from before the hold was asked for, or if it had been over for 10 s by then.
 
-**Test.** `tests/sim/test_oracle.py`, `test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it` and `test_it_does_so_though_the_replays_worker_never_hears_the_answer`.
+**Test.** `tests/sim/test_oracle.py`, `test_a_hold_keeps_a_replay_from_when_its_shard_hears_of_it` and `test_a_hold_keeps_a_replay_whose_worker_never_hears_the_answer`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/engines/test_hard_continuations.py`, `test_so_does_one_that_was_drawn_again_and_is_still_shorter_than_it_had_been`.
+**Test.** `tests/engines/test_hard_continuations.py`, `test_a_redrawn_reply_that_is_still_shorter_outlasts_failures`.

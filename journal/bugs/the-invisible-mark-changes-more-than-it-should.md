@@ -17,6 +17,6 @@ A model that read the mark cannot write that character of its own accord.
 
 **What failed.** On paper. Leaving a spelling unmarked if it is a stop string would let a file end its turn in every request that stops at `<|im_end|>`.
 
-**Test.** In `tests/engines/test_spelled_tokens.py`: `test_nor_does_a_mark_in_a_changed_copy`, `test_a_stop_string_stops_a_copy_that_has_the_mark`, `test_any_other_request_is_sent_once_and_as_it_is`,
+**Test.** In `tests/engines/test_spelled_tokens.py`: `test_a_mark_in_a_changed_copy_does_not_reach_the_agent`, `test_a_stop_string_stops_a_copy_that_has_the_mark`, `test_any_other_request_is_sent_once_and_as_it_is`,
 `test_ordinary_text_gets_no_mark_if_the_server_does_not_say_what_is_a_token` and `test_beside_an_image_a_user_may_set_a_task_with_tokens_but_not_end_the_turn`.
 Expected to fail: `test_one_of_four_stop_strings_stops_a_copy_that_has_the_mark`.

@@ -11,4 +11,4 @@ root, where it should get 410.
 
 **Cost.** About 20 bytes more for each chat call, and 16 bytes in a grave where it was 8.
 
-**Test.** `tests/wire/test_token_lineage.py`, `test_so_is_a_discarded_chat_reply`.
+**Test.** `tests/wire/test_token_lineage.py`, `test_a_discarded_chat_reply_is_found_by_its_echo`.

@@ -17,4 +17,4 @@ flight waits a turn of the loop for its last byte. A late piece's full segments 
 not seen to acknowledge it, against 1 before. Such a reply now ends in two small segments and not three. Over eight sizes and both MTUs, that leaves 4 of 2,400, against 6 before.
 `MSG_MORE` alone does not do, since any acknowledgement flushes it (argued). A kernel timer that kills the worker would be exact, but makes such a stall a crash (argued).
 
-**Test.** `tests/front/test_client_socket.py`, `test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late`, and `test_so_has_one_that_reads_each_piece_as_it_comes`.
+**Test.** `tests/front/test_client_socket.py`, `test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late`, and `test_a_client_that_reads_each_piece_as_it_comes_has_acknowledged`.

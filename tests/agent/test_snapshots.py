@@ -75,7 +75,7 @@ def test_its_receipt_comes_as_it_exits_and_counts_only_in_its_own_timeline(scene
     assert has_receipt(agent, call) != restored
 
 
-def test_so_it_does_after_a_rolling_hold(scene, book, generating):
+def test_a_receipt_comes_at_exit_after_a_rolling_hold(scene, book, generating):
     agent, process = generating
 
     def snapshot(rollout):

@@ -12,7 +12,7 @@ from rollbook.core.cluster import retention
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
 from tests.archives.support import listing, load, loaded, moved, save
-from tests.cluster.test_evidence import samples
+from tests.cluster.support import samples
 from tests.support.waiting import until
 
 UPKEEP_S = 2

@@ -35,7 +35,7 @@ def test_an_empty_cluster_serves_nothing_until_it_is_resumed(new_scene, location
 
 
 @pytest.mark.parametrize("how", ["fresh", "another archive", "no archive"])
-def test_or_until_it_is_started_afresh_on_purpose(new_scene, tmp_path, how):
+def test_an_empty_cluster_serves_once_it_is_started_afresh_on_purpose(new_scene, tmp_path, how):
     options = ["--archive", tmp_path / "archive"]
     checkpoint(client(new_scene(options=options)), "step-1", wait_saved=True)
     new = new_scene(options=options)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rollbook.archive import files as layout
 from rollbook.archive.files import Archive, Manifest
 from tests.archives.support import files, load, loaded, rollbook, save
-from tests.cluster.test_metadata import largest_record, snapshots
+from tests.cluster.support import largest_record, snapshots
 
 
 def test_it_is_saved_checked_loaded_and_pruned(new_scene, tmp_path):

@@ -5,22 +5,14 @@ import os
 import pytest
 
 from tests.clients.harness import AGENTS, VENV, check_line, ids, recipes, token_breaks
+from tests.clients.support import COPIED, DONE, FOLLOW_UP, HELD, SHELLS, TASK
 from tests.support.waiting import until
 
 pytestmark = pytest.mark.skipif("ROLLBOOK_TEST_AGENTS" not in os.environ, reason="Run scripts/test-agents.")
 
-TASK, FOLLOW_UP = "Write a greeting to greeting.txt, and count its bytes.", "Now copy the greeting."
 GREETING = "héllo 🌍\n"
-HELD, DONE, COPIED = "Now the size.", "The greeting is written.", "It is copied."
 LAST_TASK, MOVED = "Now move the copy.", "It is moved."
 ERRAND, FOUND = "List the files for me.", "There are three."
-
-SHELLS = {
-    "mini-swe-agent": lambda line: {"name": "bash", "arguments": {"command": line}},
-    "Claude Code": lambda line: {"name": "Bash", "arguments": {"command": line}},
-    "Codex CLI": lambda line: {"name": "exec_command", "arguments": {"cmd": line}},
-    "OpenCode": lambda line: {"name": "bash", "arguments": {"command": line, "description": "A step"}},
-}
 
 
 @pytest.fixture(autouse=True)

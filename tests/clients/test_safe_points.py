@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from tests.clients.harness import HERE, Sandbox, ids, recipes
-from tests.clients.test_agents import DONE, SHELLS, TASK
+from tests.clients.support import DONE, SHELLS, TASK
 from tests.support.waiting import until
 
 pytestmark = pytest.mark.skipif("ROLLBOOK_TEST_AGENTS" not in os.environ, reason="Run scripts/test-agents.")

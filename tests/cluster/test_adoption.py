@@ -7,8 +7,8 @@ import pytest
 
 from rollbook import Rollbook
 from tests.cluster.test_rolling_checkpoints import Roll
-from tests.cluster.test_token_ids import Loop, either_route
-from tests.operations.test_metrics import scrape, total
+from tests.cluster.token_loop import Loop, either_route
+from tests.operations.support import scrape, total
 from tests.support.dialects import DIALECTS, Speaker, every_dialect, streamed_or_not
 from tests.support.sandbox import running_sandbox
 from tests.support.scene import RETRY

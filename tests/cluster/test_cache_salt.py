@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.cluster.test_token_ids import Loop, either_route
+from tests.cluster.token_loop import Loop, either_route
 
 
 def salts(agent):

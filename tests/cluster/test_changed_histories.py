@@ -5,10 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 from rollbook.core import limits
 from rollbook.stub.model import Model
 from rollbook.stub.script import Call, Reply, Script, Task
-from tests.cluster.test_overtaking import trained
-from tests.cluster.test_token_ids import Loop
+from tests.cluster.support import trained
+from tests.cluster.token_loop import Loop
+from tests.engines.formats import TOOLS
 from tests.engines.support import samples
-from tests.engines.test_formats import TOOLS
 
 
 def with_result(agent, text, task=None):

@@ -6,7 +6,7 @@ import pytest
 
 from rollbook import RequestRejected, Rollbook, TimelineEnded
 from rollbook.client.follow import AT_ONCE
-from tests.cluster.test_deletion import command, outcomes
+from tests.cluster.support import command, outcomes
 
 
 @pytest.fixture

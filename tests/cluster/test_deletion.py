@@ -1,20 +1,13 @@
 """Deleting checkpoints, through the API, the client and the commands."""
 
 import json
-import subprocess
 
 import pytest
 
 from rollbook import CheckpointRefused, RequestRejected, Rollbook
-from tests.support.cluster import CONTROL_STORES, ROLLBOOK, running_cluster
+from tests.cluster.support import command, outcomes
+from tests.support.cluster import CONTROL_STORES, running_cluster
 from tests.support.waiting import until
-
-
-def command(cluster, *words, status=0, stdin=""):
-    line = [ROLLBOOK, *words, "--dir", cluster.dir]
-    done = subprocess.run(line, capture_output=True, text=True, input=stdin)
-    assert done.returncode == status, done.stdout + done.stderr
-    return done.stdout.splitlines()
 
 
 def take(book, *names):
@@ -25,10 +18,6 @@ def take(book, *names):
 
 def listed(book, prefix=""):
     return [each.name for each in book.checkpoints() if each.name.startswith(prefix)]
-
-
-def outcomes(deletions):
-    return {each.name: each.reason or each.state for each in deletions}
 
 
 @pytest.mark.parametrize("control", CONTROL_STORES)

@@ -9,16 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 
+from tests.cluster.support import samples
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.waiting import until
-
-
-def samples(agent):
-    """Each trained call's proof, and why each of the others is left out."""
-    body = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body
-    *lines, end = map(json.loads, body.splitlines())
-    trained = {span["call"]: span["proof"] for line in lines for span in line["spans"] if span["trained"]}
-    return trained, {each["call"]: each["reason"] for each in end["left_out"]}
 
 
 def unconfirmed(checkpoint):

@@ -7,40 +7,11 @@ from http.client import HTTPException
 
 import pytest
 
+from tests.cluster.support import persistent_turn, take_when_possible
 from tests.support.cluster import CONTROL_STORES, health
-from tests.support.scene import RETRY
 from tests.support.waiting import until
 
 pytestmark = pytest.mark.parametrize("control", CONTROL_STORES)
-
-
-def persistent_turn(agent):
-    """One turn, retried as an SDK would retry it."""
-    attempts = []
-
-    def attempt():
-        with suppress(OSError, HTTPException):
-            attempts.append(None)
-            answer = attempts[-1] = agent.ask(RETRY if len(attempts) > 1 else None)
-            return answer.status != 503
-        return False
-
-    until(attempt, lambda: f"a reply: {attempts[-1]}")
-    agent.take(attempts[-1])
-    return attempts[-1]
-
-
-def take_when_possible(checkpoint):
-    """A lost worker refuses checkpoints until it has been fenced, and for no longer."""
-
-    def taken():
-        answer = checkpoint.prepare()
-        answer = checkpoint.commit() if answer.status == 200 else answer
-        assert answer.status == 200 or answer.json["reason"] in ("worker_unreachable", "ledger_unavailable")
-        return answer.status == 200
-
-    until(taken, lambda: f"a commit: {checkpoint.show()}")
-    return checkpoint
 
 
 def test_a_worker_lost_in_a_pause_refuses_it_and_the_next_commits(scene):

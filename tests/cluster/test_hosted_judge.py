@@ -15,7 +15,7 @@ from aiohttp import web
 from rollbook import RequestRejected, Rollbook
 from rollbook.config import Config, Host, Model
 from rollbook.engines.servers.pool import Member
-from tests.cluster.test_models import turn
+from tests.cluster.support import turn
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.threaded import serving
 from tests.support.upstream import running_upstream

@@ -27,21 +27,11 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import filling
+from tests.cluster.support import column, operate
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.ports import port_block
 from tests.support.waiting import PATIENCE_S, until
-
-
-def operate(cluster, *words, code=0):
-    command = [ROLLBOOK, "host", *words, "--dir", cluster.dir, "--json"]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
-    assert done.returncode == code, done.stderr + cluster.logs()
-    return done.stderr if code else {host["name"]: host for host in json.loads(done.stdout)["hosts"]}
-
-
-def column(hosts, key):
-    return {name: host[key] for name, host in hosts.items()}
 
 
 def described(cluster, name):

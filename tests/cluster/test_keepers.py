@@ -4,7 +4,7 @@ import os
 import signal
 
 from rollbook.core.cluster.placement import shard_of
-from tests.cluster.test_faults import persistent_turn, take_when_possible
+from tests.cluster.support import persistent_turn, take_when_possible
 from tests.host.support import group_members
 from tests.support.cluster import running_cluster
 from tests.support.scene import Scene

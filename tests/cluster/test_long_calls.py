@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from tests.front.test_client_socket import deafen
+from tests.front.socket_pairs import deafen
 from tests.support.dialects import DIALECTS, Speaker, events_in
 from tests.support.scene import RETRY
 from tests.support.waiting import PATIENCE_S, until

@@ -1,9 +1,6 @@
 """A checkpoint's metadata may name a snapshot for every rollout, and the control store does not hold it."""
 
 import json
-import sqlite3
-from contextlib import closing
-from hashlib import sha256
 
 import pytest
 from msgspec import msgpack
@@ -12,22 +9,8 @@ from rollbook import Rollbook
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.core import limits
+from tests.cluster.support import control_db, largest_record, snapshots
 from tests.support.waiting import until
-
-
-def snapshots(count, salt="", width=8):
-    return {f"task-{n:0{width}}": sha256(f"{salt}{n}".encode()).hexdigest() for n in range(count)}
-
-
-def control_db(cluster):
-    [path] = cluster.dir.rglob("control.db")
-    return closing(sqlite3.connect(path, isolation_level=None))
-
-
-def largest_record(cluster):
-    with control_db(cluster) as db:
-        rows = db.execute("SELECT key, value FROM item WHERE key LIKE 'checkpoint/%'")
-        return max(len(checksums.unwrap(key, value, COPIES)) for key, value in rows)
 
 
 def listed(cluster, query=""):

@@ -11,6 +11,7 @@ import openai
 import pytest
 
 from rollbook import AsyncRollbook, RequestRejected, Rollbook
+from tests.cluster.support import turn
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.upstream import running_upstream
 from tests.support.waiting import until
@@ -37,17 +38,6 @@ def run(tmp_path_factory):
             yield SimpleNamespace(
                 cluster=cluster, book=Rollbook.from_dir(cluster.dir), policy=policy, judge=judge
             )
-
-
-def turn(run, rollout, history=(), model="policy", **more):
-    """The reply's id, and the history after it."""
-    messages = [*history, {"role": "user", "content": f"Step {len(history)}."}]
-    with openai.OpenAI(base_url=run.book.base_url(rollout), api_key=run.book.key(rollout)) as agent:
-        steering = {"stub": {"tool_calls": 0, "reasoning": False, "tokens": 10}}
-        reply = agent.chat.completions.create(
-            model=model, messages=messages, user=rollout, extra_body=steering, **more
-        )
-    return reply.id, [*messages, {"role": "assistant", "content": reply.choices[0].message.content}]
 
 
 def command(run, *words):

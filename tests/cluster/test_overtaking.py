@@ -1,11 +1,11 @@
 """A client gives up on a slow request, leaves its socket open and retries. Either may arrive first."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
 
+from tests.cluster.support import trained
 from tests.support.waiting import until
 
 
@@ -17,11 +17,6 @@ def tries(count, key=None):
 
 MARKED = [pytest.param(*tries(0, "turn-1"), id="key"), pytest.param(*tries(1), id="count")]
 marked = pytest.mark.parametrize(("first", "again"), MARKED)
-
-
-def trained(agent):
-    *samples, _ = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines()
-    return {call for sample in samples for call in json.loads(sample)["calls"]}
 
 
 def owed_call(scene, agent):

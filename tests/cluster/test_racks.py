@@ -9,7 +9,7 @@ from rollbook import Rollbook
 from rollbook.config import Config, ConfigError, Host, load
 from rollbook.doctor import layout
 from rollbook.host.etcd_member import needs_etcd
-from tests.cluster.test_hosts import column, operate
+from tests.cluster.support import column, operate
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.waiting import until

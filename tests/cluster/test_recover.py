@@ -2,7 +2,6 @@
 
 import shutil
 import sqlite3
-import subprocess
 from contextlib import closing
 
 from msgspec import msgpack
@@ -10,13 +9,8 @@ from msgspec import msgpack
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.core.cluster.placement import Reached, shard_of
-from tests.support.cluster import ROLLBOOK
+from tests.cluster.support import recover
 from tests.support.waiting import until
-
-
-def recover(cluster, *options):
-    command = [ROLLBOOK, "recover", "--config", cluster.dir / "rollbook.toml", *options]
-    return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
 
 def test_two_empty_disks_stall_until_the_survivor_is_trusted(own_scene):

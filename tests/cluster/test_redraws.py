@@ -33,7 +33,7 @@ def test_a_generation_that_is_lost_with_its_worker_counts(scene):
     assert restarts(agent, RETRY) == 1
 
 
-def test_a_try_that_never_passed_the_gate_does_not(scene):
+def test_a_try_that_never_passed_the_gate_is_no_restart(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
     checkpoint.prepare().ok()
     exchange = agent.send()
@@ -44,7 +44,7 @@ def test_a_try_that_never_passed_the_gate_does_not(scene):
     assert restarts(agent, RETRY) == 0
 
 
-def test_nor_does_one_whose_generation_is_adopted(scene):
+def test_a_try_whose_generation_is_adopted_is_no_restart(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
     exchange = agent.generating()
     checkpoint.prepare().ok()

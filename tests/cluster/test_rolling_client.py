@@ -16,7 +16,7 @@ import pytest
 
 from rollbook import AsyncRollbook, CheckpointRefused, Rollbook, Unavailable
 from rollbook.client import Hold, Roll, rolling
-from tests.operations.test_metrics import scrape, total
+from tests.operations.support import scrape, total
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import PATIENCE_S, until
 

@@ -10,7 +10,7 @@ import pytest
 
 from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook, TimelineEnded
 from rollbook.stub import generate
-from tests.cluster.test_deletion import command
+from tests.cluster.support import command
 from tests.support.cluster import ROLLBOOK, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY

@@ -12,7 +12,7 @@ from rollbook.core.cluster.placement import first_placement
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.survival import survival
 from rollbook.racks import Racks
-from tests.core.test_balance import settle, spread, with_hosts
+from tests.core.support import settle, spread, with_hosts
 
 LAYOUTS = ["abc", "aabbcc", "abcabc", "aabc", "aabbc", "aaabbbccd", "aaaaabc", "a" * 6 + "b" * 5 + "c" * 5]
 

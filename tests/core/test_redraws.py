@@ -28,7 +28,7 @@ def test_a_try_that_is_still_open_counts_as_one(shard):
     assert shard.order("c", retry=2).draws == 2
 
 
-def test_unless_it_came_in_the_same_pause(shard):
+def test_an_open_try_that_came_in_the_same_pause_is_no_restart(shard):
     shard.order("a", epoch=2, in_pause=True)
     assert shard.order("b", retry=1, epoch=2, in_pause=True, after_pause=True).draws == 0
 

@@ -35,7 +35,7 @@ def test_a_request_that_was_open_gets_a_reply_of_its_own(run, third, keyed, rest
     assert run.left_out() == {"dropped": "abandoned"}
 
 
-def test_so_does_a_slow_sample_that_its_equals_overtook(run):
+def test_a_slow_sample_that_its_equals_overtook_gets_a_reply_of_its_own(run):
     run.arrive("slow", "q", retry=0)
     best_of_three(run, None)
     run.round_trip()

@@ -13,7 +13,7 @@ import pytest
 from rollbook.config import Config
 from tests.docs.pages import MANUAL, ROOT, blocks
 from tests.docs.session import Session
-from tests.operations.test_commands import COMMANDS
+from tests.operations.support import COMMANDS
 
 BLOCKS = [block for page in MANUAL for block in blocks(page)]
 PROGRAMS = ("sh", "console", "python")

@@ -8,7 +8,7 @@ import pytest
 from rollbook import AsyncRollbook
 from rollbook.config import Config, Disk, Engine, Sampling
 from tests.docs.pages import MANUAL, ROOT, inline
-from tests.operations.test_commands import COMMANDS, options
+from tests.operations.support import COMMANDS, options
 
 
 def quoted(page):

@@ -11,7 +11,7 @@ from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Settings
 from tests.drill.conftest import TINY
-from tests.drill.test_rolling import roll_and_restore
+from tests.drill.support import roll_and_restore
 
 
 def violations(directory, change):

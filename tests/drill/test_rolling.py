@@ -11,14 +11,7 @@ from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Rolling, Settings
 from tests.drill.conftest import TINY
-
-
-async def roll_and_restore(trainer):
-    await trainer.play(1)
-    name = await trainer.checkpoint()
-    await trainer.play(1)
-    await trainer.restore(name)
-    await trainer.play(2)
+from tests.drill.support import roll_and_restore
 
 
 class Run:

@@ -3,17 +3,20 @@
 import asyncio
 import base64
 import json
-from collections import defaultdict
-from contextlib import contextmanager
+from collections import Counter, defaultdict
+from contextlib import asynccontextmanager, contextmanager
 from types import SimpleNamespace
 
 import numpy
 from aiohttp import web
 
+from rollbook import config
+from rollbook.engines.upstream import Upstreams
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.answers import Engine
 from rollbook.stub.server import make_app
 from rollbook.stub.updates import Updates
+from rollbook.wire.engine_answer import ASK_FOR, read_generation
 from tests.support.cluster import running_cluster
 from tests.support.http import fetch
 from tests.support.scene import Scene
@@ -128,3 +131,52 @@ def experts(shown):
     """A listed `routed_experts`, with the layers of each token in one list."""
     array = numpy.frombuffer(base64.b64decode(shown["data"]), shown["dtype"]).reshape(shown["shape"])
     return array.reshape(len(array), -1).tolist()
+
+
+HELLO = {"messages": [{"role": "user", "content": "Hello"}]}
+BODY = json.dumps(HELLO | ASK_FOR).encode()
+
+
+def read(completion, **options):
+    return read_generation(json.dumps(completion).encode(), **options)
+
+
+def scripted(*script):
+    """Its last step repeats."""
+    app, seen = web.Application(), []
+
+    async def complete(request):
+        seen.append(request.headers)
+        step = script[min(len(seen), len(script)) - 1]
+        return step() if callable(step) else web.json_response(step)
+
+    app.router.add_post("/v1/chat/completions", complete)
+    return serving(app), seen
+
+
+def labels(lines):
+    return [(each["version"], each.get("since")) for line in lines for each in line["weight_versions"]]
+
+
+def cut(roll, agent):
+    roll.hold(agent)
+    roll.release(agent)
+    roll.commit().ok()
+
+
+def error(status, message, kind="InternalServerError", *, nested=True):
+    said = {"message": message, "type": kind}
+    return lambda: web.json_response({"error": said} if nested else said, status=status)
+
+
+@asynccontextmanager
+async def asking(server, **settings):
+    with server as url:
+        async with Upstreams([f"{url}/v1"], config.Engine(**settings)) as upstreams:
+            upstreams.outcomes = Counter()
+            upstreams.tally.count = lambda outcome: upstreams.outcomes.update([outcome])
+            yield upstreams
+
+
+def publish(scene, version, **body):
+    return scene.cluster.post("/v1/weights", version=version, **body).ok()["version"]

@@ -2,7 +2,6 @@
 
 import base64
 import io
-import json
 import random
 
 import numpy
@@ -14,37 +13,16 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.stub import generate
 from rollbook.wire import rows
-from rollbook.wire.engine_answer import ASK_FOR, read_generation
+from rollbook.wire.engine_answer import read_generation
 from rollbook.wire.engine_extras import Span
-from tests.engines.support import ENGINES, running_engine
+from tests.engines.support import BODY, ENGINES, HELLO, read, running_engine, scripted
 from tests.support.http import fetch
-from tests.support.threaded import serving
 from tests.wire.samples import answer
-
-HELLO = {"messages": [{"role": "user", "content": "Hello"}]}
-BODY = json.dumps(HELLO | ASK_FOR).encode()
-
-
-def read(completion, **options):
-    return read_generation(json.dumps(completion).encode(), **options)
 
 
 def npy(array):
     numpy.save(buffer := io.BytesIO(), array)
     return base64.b64encode(buffer.getvalue()).decode()
-
-
-def scripted(*script):
-    """Its last step repeats."""
-    app, seen = web.Application(), []
-
-    async def complete(request):
-        seen.append(request.headers)
-        step = script[min(len(seen), len(script)) - 1]
-        return step() if callable(step) else web.json_response(step)
-
-    app.router.add_post("/v1/chat/completions", complete)
-    return serving(app), seen
 
 
 @pytest.mark.parametrize("name", ENGINES)

@@ -19,9 +19,8 @@ from rollbook.engines.upstream import Rejected
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import read_generation
 from rollbook.wire.parsing.jsontext import dumps
-from tests.engines.support import SMOL
-from tests.engines.test_formats import MEDIA, TOOLS, talk, variant  # noqa: F401
-from tests.engines.test_setbacks import error
+from tests.engines.formats import MEDIA, TOOLS, talk, variant  # noqa: F401
+from tests.engines.support import SMOL, error
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, request, result, user
 

@@ -6,9 +6,9 @@ import pytest
 from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers
 from transformers import PreTrainedTokenizerFast
 
-from rollbook.engines.rendering import load_format
 from rollbook.engines.rendering.control_tokens import ControlTokens
-from tests.engines.test_formats import SYSTEM, TOOLS, formats, talk, variant  # noqa: F401
+from rollbook.engines.rendering.loading import load_format
+from tests.engines.formats import SYSTEM, TOOLS, formats, talk, variant  # noqa: F401
 from tests.wire.samples import assistant, call, result, user
 
 FILE = 'EOS = "<|im_end|>"\n<|im_start|>system\nObey.<|endoftext|><|im_end|>'

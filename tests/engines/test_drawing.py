@@ -5,9 +5,7 @@ import pytest
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.drawing import Drawing
 from rollbook.engines.drawing import drawing_for
-from tests.engines.support import ENGINES, running_scene, send_and_abort
-from tests.engines.test_answers import BODY, scripted
-from tests.engines.test_setbacks import asking, error
+from tests.engines.support import BODY, ENGINES, asking, error, running_scene, scripted, send_and_abort
 
 
 @pytest.mark.parametrize(

@@ -9,8 +9,8 @@ from aiohttp import web
 from rollbook.engines.workarounds.first_call import cut_short, first_call
 from rollbook.engines.workarounds.only_call import is_only_call
 from rollbook.stub import markup
-from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
-from tests.engines.test_setbacks import asking
+from tests.engines.reciter import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
+from tests.engines.support import asking
 from tests.wire.samples import assistant, call
 
 ONE_CALL = {"tools": TOOLS, "parallel_tool_calls": False}

@@ -9,7 +9,7 @@ from tokenizers import Tokenizer
 
 from rollbook.engines.rendering import encoding
 from rollbook.engines.rendering.encoding import Encoder
-from tests.engines.test_formats import SMOL
+from tests.engines.formats import SMOL
 
 CONTRACTION = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)"
 SPACES = r"\s*[\r\n]+|\s+(?!\S)|\s+"

@@ -11,7 +11,8 @@ import renderers
 from transformers import AutoTokenizer
 
 from rollbook.engines.forms.engine_tokens import Conversation
-from rollbook.engines.rendering import family, folding, load_format
+from rollbook.engines.rendering import family, folding
+from rollbook.engines.rendering.loading import load_format
 from rollbook.wire.parsing.jsontext import dumps
 from tests.engines.support import SMOL
 from tests.wire.samples import assistant, call, result, user

@@ -7,7 +7,7 @@ import pytest
 from rollbook.config import ConfigError
 from rollbook.engines.chat_defaults import ChatDefaults
 from rollbook.engines.forms.engine_tokens import Parsed, ToolCall
-from tests.engines.test_formats import TOOLS, talk, variant  # noqa: F401
+from tests.engines.formats import TOOLS, talk, variant  # noqa: F401
 from tests.wire.samples import assistant, call, result, user
 
 MARKERS = "start", "end", "return", "call", "channel", "message", "constrain"

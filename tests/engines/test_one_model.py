@@ -12,7 +12,7 @@ from rollbook.core.worker.engines import Case, Judge
 from rollbook.host.model_servers import require_right_samples
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.server import make_app
-from tests.operations.test_doctor import doctor, said
+from tests.operations.support import doctor, said
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.ports import port_block

@@ -13,15 +13,10 @@ from rollbook.engines.servers.probe import EngineProbe
 from rollbook.protocol.workers.engine_monitor import Lookout
 from tests.archives.support import listing, loaded, rollbook, save
 from tests.cluster.test_rolling_checkpoints import Roll
-from tests.engines.support import ENGINES, running_scene, send_and_abort
-from tests.engines.test_weights import publish
+from tests.engines.support import ENGINES, cut, labels, publish, running_scene, send_and_abort
 from tests.sim.test_lookout import in_virtual_time
 
 FIVE, SIX, LOST = ("5", None), ("6", None), (None, "5")
-
-
-def labels(lines):
-    return [(each["version"], each.get("since")) for line in lines for each in line["weight_versions"]]
 
 
 def read(cluster, path):
@@ -32,12 +27,6 @@ def read(cluster, path):
     assert [span["weight_version"] for sample in samples for span in sample["spans"]] == firsts
     assert labels(samples) == labels(rows)
     return labels(rows)
-
-
-def cut(roll, agent):
-    roll.hold(agent)
-    roll.release(agent)
-    roll.commit().ok()
 
 
 @pytest.mark.parametrize(("engine", "by"), [("vllm", "trainer"), *((name, "engine") for name in ENGINES)])

@@ -17,12 +17,9 @@ from rollbook.wire.engine_answer import ASK_FOR
 from rollbook.wire.parsing.jsontext import dumps
 from tests.archives.support import client, listing, loaded, moved, save
 from tests.cluster.test_rolling_checkpoints import Roll
+from tests.engines.reciter import KEPT, PROSE, STOPS, TOOLS, WORK, Reciter, ask, seen
 from tests.engines.saves import Saves
-from tests.engines.support import ENGINES, running_scene
-from tests.engines.test_continuation import KEPT, PROSE, STOPS, TOOLS, WORK, Reciter, ask, seen
-from tests.engines.test_restored_rolls import cut, labels
-from tests.engines.test_setbacks import asking
-from tests.engines.test_weights import publish
+from tests.engines.support import ENGINES, asking, cut, labels, publish, running_scene
 from tests.support.cluster import running_cluster
 from tests.support.scene import RETRY, Scene
 from tests.support.threaded import serving

@@ -8,8 +8,8 @@ from rollbook.core.worker.drawing import Drawing
 from rollbook.engines.drawing import drawing_for
 from rollbook.engines.upstream import Rejected
 from rollbook.wire.parsing.jsontext import loads
-from tests.engines.test_continuation import PROSE, Reciter, ask, either_engine
-from tests.engines.test_setbacks import asking
+from tests.engines.reciter import PROSE, Reciter, ask, either_engine
+from tests.engines.support import asking
 
 
 @either_engine

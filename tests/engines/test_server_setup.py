@@ -9,7 +9,8 @@ from aiohttp import web
 from rollbook.config import Engine
 from rollbook.engines.vetting import objection
 from rollbook.wire import rows
-from tests.engines.test_continuation import (
+from tests.engines.hard_reciters import STRICT, Penalised, Splitting
+from tests.engines.reciter import (
     END,
     TOOLS,
     WORK,
@@ -17,8 +18,7 @@ from tests.engines.test_continuation import (
     ask,
     no_back_off,  # noqa: F401
 )
-from tests.engines.test_hard_continuations import STRICT, Penalised, Splitting
-from tests.engines.test_setbacks import asking
+from tests.engines.support import asking
 from tests.wire.samples import answer, request, user
 
 

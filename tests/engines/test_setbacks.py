@@ -2,36 +2,18 @@
 
 import json
 import math
-from collections import Counter
-from contextlib import asynccontextmanager
 
 import pytest
 from aiohttp import web
 
-from rollbook.config import Engine
 from rollbook.core.errors import ApiError
-from rollbook.engines.upstream import Upstreams
 from rollbook.wire import rows
 from rollbook.wire.dialects.responses import Responses
-from tests.engines.test_answers import BODY, HELLO, read, scripted
+from tests.engines.support import BODY, HELLO, asking, error, read, scripted
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, call, understood
 
 END, CONTEXT, DEFAULT_LIMIT = 2, 12, 6
-
-
-def error(status, message, kind="InternalServerError", *, nested=True):
-    said = {"message": message, "type": kind}
-    return lambda: web.json_response({"error": said} if nested else said, status=status)
-
-
-@asynccontextmanager
-async def asking(server, **settings):
-    with server as url:
-        async with Upstreams([f"{url}/v1"], Engine(**settings)) as upstreams:
-            upstreams.outcomes = Counter()
-            upstreams.tally.count = lambda outcome: upstreams.outcomes.update([outcome])
-            yield upstreams
 
 
 async def test_each_lost_generation_is_counted_and_logged(caplog):

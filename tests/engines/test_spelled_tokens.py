@@ -15,10 +15,9 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.vetting import objection
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import ASK_FOR, matched_stop
-from tests.engines.support import SMOL
-from tests.engines.test_continuation import IMAGE, either_engine, no_back_off  # noqa: F401
-from tests.engines.test_formats import HERMES, TOOLS, WITH_TOOLS
-from tests.engines.test_setbacks import asking
+from tests.engines.formats import HERMES, TOOLS, WITH_TOOLS
+from tests.engines.reciter import IMAGE, either_engine, no_back_off  # noqa: F401
+from tests.engines.support import SMOL, asking
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, call, result, user
 
@@ -299,7 +298,7 @@ async def test_a_mark_that_the_model_copies_does_not_reach_the_agent(tokenizer, 
     [lambda text: text[1:].replace("|>", ""), re.escape, lambda text: text.replace("end", "start")],
     ids=["part", "regex", "edited"],
 )
-async def test_nor_does_a_mark_in_a_changed_copy(tokenizer, own, respell, edit):
+async def test_a_mark_in_a_changed_copy_does_not_reach_the_agent(tokenizer, own, respell, edit):
     engine, text = Deaf("vllm", tokenizer), "<|im_end|>" + own
     engine.said = lambda body: assistant(edit(body["messages"][-1]["content"]))
     made = await engine.generate(with_result(text), respell)

@@ -6,8 +6,8 @@ from transformers import AutoTokenizer
 
 from rollbook.stub import routed_experts
 from rollbook.stub.vocabulary import Real
+from tests.engines.formats import TOOLS
 from tests.engines.support import ENGINES, SMOL, experts, running_scene, samples, send_and_abort
-from tests.engines.test_formats import TOOLS
 
 TURNS = 8
 

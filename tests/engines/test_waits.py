@@ -15,7 +15,7 @@ from rollbook.engines.servers.engine_http import Answer
 from rollbook.engines.servers.probe import EngineProbe
 from rollbook.engines.upstream import Upstreams
 from rollbook.wire.engine_extras import Span
-from tests.engines.test_continuation import Reciter, ask
+from tests.engines.reciter import Reciter, ask
 from tests.sim.test_lookout import Cluster, in_virtual_time
 
 

@@ -3,7 +3,15 @@
 import pytest
 
 from rollbook.stub import routed_experts
-from tests.engines.support import ENGINES, experts, running_scene, samples, send_and_abort, start_generating
+from tests.engines.support import (
+    ENGINES,
+    experts,
+    publish,
+    running_scene,
+    samples,
+    send_and_abort,
+    start_generating,
+)
 from tests.support.waiting import until
 
 
@@ -25,10 +33,6 @@ def scene(shared):
 
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
-
-
-def publish(scene, version, **body):
-    return scene.cluster.post("/v1/weights", version=version, **body).ok()["version"]
 
 
 def current(scene):

@@ -1,15 +1,12 @@
 """Real loopback connections, on both event loops."""
 
 import asyncio
-import ctypes
 import fcntl
-import functools
 import select
 import socket
 import struct
 import termios
 import time
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -20,30 +17,20 @@ from rollbook.adapters.net import client_socket
 from rollbook.adapters.net.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
 from rollbook.server.calls import paused_clients
+from tests.front.socket_pairs import (
+    SO_DETACH_FILTER,
+    block_until,
+    deafen,
+    drained,
+    lease,
+    settled,
+    take,
+    until,
+    with_both_ends,
+)
 
 LARGE = bytes(2**20)  # Far more than the two small kernel buffers hold.
-SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 SIOCOUTQNSD = 0x894B
-
-
-def lease(seconds=60):
-    return time.monotonic() + seconds
-
-
-async def with_both_ends(scenario, packet_size=0):
-    with listen("127.0.0.1", 0) as listener, socket.socket() as client:
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
-        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, packet_size)
-        client.connect(listener.getsockname())
-        client.setblocking(False)
-        loop = asyncio.get_running_loop()
-        accepted, _ = await loop.sock_accept(listener)
-        transport, _ = await loop.connect_accepted_socket(asyncio.Protocol, accepted)
-        try:
-            await scenario(client, transport)
-        finally:
-            transport.close()
 
 
 def connected(scenario):
@@ -56,19 +43,6 @@ def connected(scenario):
     return test
 
 
-async def until(condition):
-    while not condition():
-        await asyncio.sleep(0.002)
-
-
-async def settled(reply):
-    """Sends the rest, as a worker does."""
-    while (now := reply.progress()).unacknowledged and not now.closed:
-        reply.resume(lease())
-        await asyncio.sleep(0.002)
-    return now
-
-
 async def stuck(reply):
     """Sends all that the client has room for, and waits until that is acknowledged."""
     while True:
@@ -77,27 +51,6 @@ async def stuck(reply):
         reply.resume(lease())
         if reply.progress() == before:
             return before.unsent
-
-
-async def take(client, size):
-    """How many bytes came, up to `size`, before the connection ended."""
-    receive, got = functools.partial(asyncio.get_running_loop().sock_recv, client), 0
-    while got < size and (data := await receive(size - got)):
-        got += len(data)
-    return got
-
-
-def block_until(sock, event):
-    """Without letting the event loop run."""
-    poll = select.poll()
-    poll.register(sock.fileno(), event)
-    assert poll.poll(60_000)
-
-
-def deafen(sock):
-    """Drops every packet that comes for this socket, as a vanished host would."""
-    drop = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
-    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop)))
 
 
 @connected
@@ -283,14 +236,6 @@ async def test_the_kernel_stops_retransmitting_when_the_lease_ends(client, trans
     assert not reply.release(reset=True)
 
 
-def drained(client):
-    got = b""
-    with suppress(BlockingIOError, ConnectionResetError):
-        while data := client.recv(2**16):
-            got += data
-    return got
-
-
 @pytest.mark.parametrize(("size", "looks"), [(5, 1), (5, 2), (5, 3), *((3000, n) for n in range(2, 6))])
 def test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late(monkeypatch, size, looks):
     """There is a look before the first piece, and one after each. These replies have two and four."""
@@ -374,7 +319,7 @@ async def test_a_client_that_reads_and_resets_a_busy_connection_has_acknowledged
 
 
 @pytest.mark.parametrize("size", [1000, 2000, 4000])
-def test_so_has_one_that_reads_each_piece_as_it_comes(monkeypatch, size):
+def test_a_client_that_reads_each_piece_as_it_comes_has_acknowledged(monkeypatch, size):
     """The kernel's own timer may come between two pieces, so one of five is allowed to miss."""
     missing = []
 

@@ -10,8 +10,8 @@ import pytest
 
 from rollbook.adapters.net import client_socket
 from rollbook.adapters.net.client_socket import ClientSocket
-from tests.front.test_client_socket import drained, lease, with_both_ends
-from tests.front.test_keep_alive import Client, kept_alive
+from tests.front.socket_pairs import drained, lease, with_both_ends
+from tests.front.support import Client, kept_alive
 from tests.support.dialects import Chat, Messages, Responses
 from tests.wire.samples import answer, assistant
 

@@ -56,7 +56,7 @@ def copies(value):
         ("responses", True, 5),
     ],
 )
-async def test_they_are_sent_and_replayed_unparsed(front, parsed, path, stream, count):
+async def test_long_logprobs_are_sent_and_replayed_unparsed(front, parsed, path, stream, count):
     first = await ask(front, path, stream)
     assert copies(first) == count
     front.worker.replay = front.worker.drafts[0].row

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from rollbook.adapters.net.client_socket import listen
 from rollbook.server.http.port import open_port
-from tests.front.test_client_socket import until
+from tests.front.socket_pairs import until
 from tests.support.waiting import PATIENCE_S
 from tests.wire.samples import user
 

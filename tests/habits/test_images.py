@@ -9,13 +9,8 @@ import pytest
 from rollbook import Rollbook
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, user
+from tests.habits.support import CAT, DOG, LARGE, picture
 from tests.support.cluster import ROLLBOOK
-
-CAT, DOG, LARGE = (f"data:image/png;base64,{data}" for data in ("Y2F0", "ZG9n", "AAAA" * 2**19))
-
-
-def picture(url):
-    return {"type": "image_url", "image_url": {"url": url}}
 
 
 def show(agent, *urls, **fields):
@@ -43,7 +38,7 @@ def test_a_pruned_history_has_only_what_is_left(scene):
     assert [each.media for each in samples(agent.ack_all())] == [[picture(CAT)], [picture(DOG)]]
 
 
-def test_those_of_other_dialects_and_of_tools(scene):
+def test_images_of_other_dialects_and_of_tools(scene):
     agent = scene.agent(max_tokens=999)
     source = {"type": "base64", "media_type": "image/png", "data": "Y2F0"}
     result = {"type": "tool_result", "tool_use_id": "a", "content": [{"type": "image", "source": source}]}

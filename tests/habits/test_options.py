@@ -87,7 +87,7 @@ def test_a_tilde_that_no_shell_expanded_is_the_home_directory(tmp_path):
     assert os.listdir(tmp_path) == ["home"]
 
 
-def test_so_is_one_in_the_environment(scene):
+def test_a_tilde_in_the_environment_is_the_home_directory(scene):
     home = {"HOME": str(scene.cluster.dir.parent), "ROLLBOOK_DIR": f"~/{scene.cluster.dir.name}"}
     shown = subprocess.run([ROLLBOOK, "status", "-v"], env=os.environ | home, capture_output=True, text=True)
     assert "h0" in shown.stdout, shown.stderr

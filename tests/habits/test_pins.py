@@ -47,7 +47,7 @@ def test_the_engine_gets_them_and_the_span_says_so(scene, path, body):
         ("generate", {"input_ids": [1, 2], "sampling_params": {"top_p": 0.1, "max_new_tokens": 99}}),
     ],
 )
-def test_so_it_does_for_a_prompt_of_token_ids(scene, path, body):
+def test_the_engine_gets_the_pins_for_a_prompt_of_token_ids(scene, path, body):
     agent = scene.agent()
     url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/{path}"
     fetch("POST", url, body, bearer(scene.cluster.token)).ok()

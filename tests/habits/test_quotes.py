@@ -5,7 +5,7 @@ import pytest
 from rollbook.core.shard.state.call_index import SCANNED_CALLS
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
-from tests.habits.test_images import CAT, DOG, picture
+from tests.habits.support import CAT, DOG, picture
 from tests.support.scene import RETRY
 
 GO_ON = {"continue_final_message": True, "add_generation_prompt": False}
@@ -91,7 +91,7 @@ def test_a_stop_string_may_be_put_back(scene, name, echo, count):
     assert len(samples(agent.ack_all())) == count
 
 
-def test_so_it_may_in_a_rollout_of_many_calls(scene):
+def test_a_stop_string_may_be_put_back_in_a_rollout_of_many_calls(scene):
     agent = scene.agent(**STOP)
     for _ in range(SCANNED_CALLS + 3):
         agent.ask().ok()

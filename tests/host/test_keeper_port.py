@@ -21,7 +21,7 @@ from rollbook.protocol.messages import Declined, Inspect
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew
 from tests.host.support import is_listening, make_config
-from tests.security.test_peers import config
+from tests.security.support import config
 
 __all__ = ["config"]
 

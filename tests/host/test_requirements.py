@@ -30,7 +30,7 @@ def test_a_kernel_that_cannot_measure_a_send_queue_is_refused(monkeypatch):
 
 
 @pytest.mark.parametrize("figure", ["acknowledged", "window", "most_in_flight", "packet_size", "state"])
-def test_so_is_one_that_leaves_a_figure_at_zero(monkeypatch, figure):
+def test_a_kernel_that_leaves_a_figure_at_zero_is_refused(monkeypatch, figure):
     real = client_socket._tcp_info
     monkeypatch.setattr(client_socket, "_tcp_info", lambda sock: replace(real(sock), **{figure: 0}))
     monkeypatch.setattr(kernel, "_PATIENCE_S", 0.05)

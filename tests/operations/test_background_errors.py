@@ -15,7 +15,7 @@ from rollbook.protocol.keepers import janitor
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.server.control_api.routes import guarded
 from tests.sim.stage import perform
-from tests.sim.test_storage_scripts import checkpoint
+from tests.sim.storage_steps import checkpoint
 
 
 @pytest.mark.parametrize("every", [1, 2])

@@ -9,31 +9,16 @@ import sys
 from pathlib import Path
 
 import pytest
-import typer
 from typer.testing import CliRunner
 
 from rollbook.cli import output
 from rollbook.cli.main import app
+from tests.operations.support import COMMANDS, options
 from tests.support.cluster import ROLLBOOK
 from tests.support.ports import port_block
 
-ROOT = typer.main.get_command(app)
 HEAVY = {"aiohttp", "asyncio", "cryptography", "msgspec", "numpy", "obstore", "pyarrow", "rich", "uvloop"}
 OWN_PROGRESS = {"export", "verify"}
-
-
-def leaves(command, path=()):
-    if not hasattr(command, "commands"):
-        yield " ".join(path), command
-    for name, child in getattr(command, "commands", {}).items():
-        yield from leaves(child, (*path, name))
-
-
-COMMANDS = dict(leaves(ROOT))
-
-
-def options(name):
-    return {option for parameter in COMMANDS[name].params for option in parameter.opts}
 
 
 def examples(name):

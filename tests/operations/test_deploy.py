@@ -10,7 +10,7 @@ import yaml
 from rollbook.config import load
 from rollbook.host.doors import require_closed
 from rollbook.host.node import longest_drain_s
-from tests.operations.test_commands import COMMANDS
+from tests.operations.support import COMMANDS
 from tests.support.cluster import ROLLBOOK
 
 DEPLOY = Path(__file__).parents[2] / "deploy"

@@ -16,27 +16,10 @@ from rollbook.drill.races import proxies
 from rollbook.drill.settings import Proxy
 from rollbook.stub import Model
 from rollbook.stub.server import make_app
-from tests.support.cluster import ROLLBOOK
+from tests.operations.support import TOKEN, doctor, said
 from tests.support.http import bearer, fetch
 from tests.support.ports import port_block
 from tests.support.threaded import serving
-
-TOKEN = "token-0123456789abcdef"
-
-
-def doctor(*arguments, exits, **options):
-    command = [ROLLBOOK, "doctor", *map(str, arguments), "--json"]
-    done = subprocess.run(command, capture_output=True, text=True, **options)
-    assert done.returncode == exits and "Traceback" not in done.stderr, done.stdout + done.stderr
-    assert TOKEN not in done.stdout and "hunter2" not in done.stdout
-    findings = [json.loads(line) for line in done.stdout.splitlines()]
-    assert all(bool(each["advice"]) == (each["level"] != "ok") for each in findings)
-    return findings
-
-
-def said(findings, check):
-    chosen = [each for each in findings if each["check"] == check]
-    return " ".join(f"[{each['level']}] {each['found']} {each['advice']}" for each in chosen)
 
 
 @pytest.fixture

@@ -9,8 +9,8 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import yaml
-from prometheus_client.parser import text_string_to_metric_families
 
+from tests.operations.support import scrape, total
 from tests.support.http import fetch
 from tests.support.ports import port_block
 from tests.support.waiting import until
@@ -25,16 +25,6 @@ QUERIES = [target["expr"] for panel in PANELS for target in panel["targets"]]
 def promtool(*arguments, text=None):
     done = subprocess.run(["promtool", *arguments], input=text, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
-
-
-def scrape(cluster):
-    return [cluster.get("/metrics", at=worker).body.decode() for worker in cluster.workers]
-
-
-def total(pages, name, **labels):
-    families = [family for page in pages for family in text_string_to_metric_families(page)]
-    samples = [sample for family in families for sample in family.samples if sample.name == name]
-    return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())
 
 
 def play(scene):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.cluster.test_evidence import samples
+from tests.cluster.support import samples
 from tests.support.scene import RETRY
 from tests.support.waiting import PATIENCE_S
 

@@ -14,7 +14,7 @@ from rollbook.server.control_api.forms import rows_json
 from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
 from tests.support.threaded import serving
 from tests.wire.samples import generation
-from tests.wire.test_rows import record
+from tests.wire.support import record
 
 SOUND = record(generation())[1]
 

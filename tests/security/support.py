@@ -5,11 +5,15 @@ import subprocess
 from contextlib import closing
 from urllib.parse import urlsplit
 
+import pytest
+
 from rollbook import tls
 from rollbook.config import Config, Host
 from rollbook.host.certificates import issue
+from tests.host.support import make_config
 from tests.support.cluster import ROLLBOOK
 from tests.support.http import TRUSTED
+from tests.support.ports import port_block
 from tests.support.waiting import PATIENCE_S
 
 
@@ -59,3 +63,22 @@ def assert_etcd_is_closed(config, other_folder):
             assert etcd_answers(url, path, trusting(ours, showing=ours)), (url, path)
             for outsider in None, trusting(ours), trusting(ours, showing=other_folder):
                 assert not etcd_answers(url, path, outsider), (url, path)
+
+
+BODY = {"model": "stub", "max_tokens": 8, "messages": [{"role": "user", "content": "Hello"}]}
+MODEL_ROUTES = [
+    *(("POST", path) for path in ("chat/completions", "responses", "messages", "messages/count_tokens")),
+    ("GET", "models"),
+]
+
+
+@pytest.fixture
+def port():
+    with port_block() as first:
+        yield first
+
+
+@pytest.fixture(params=["plain", "tls"])
+def config(request, tmp_path, port):
+    folder = new_certificates(tmp_path / "ours") if request.param == "tls" else None
+    return make_config(tmp_path, port, 1, certificates=folder)

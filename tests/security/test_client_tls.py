@@ -17,7 +17,7 @@ from rollbook import tls
 from rollbook.adapters.net.client_socket import ClientSocket, listen
 from rollbook.adapters.net.client_tls import ClientTls
 from rollbook.protocol.ports import Presence
-from tests.front.test_client_socket import block_until, lease, settled, until
+from tests.front.socket_pairs import block_until, lease, settled, until
 from tests.security.support import new_certificates, trusting
 
 

@@ -12,8 +12,14 @@ from rollbook.config import ConfigError, load
 from rollbook.host.doors import require_closed
 from tests.host.etcd_cluster import etcd_cluster
 from tests.host.support import Groups, make_config
-from tests.security.support import assert_etcd_is_closed, connection_to, new_certificates, rollbook, trusting
-from tests.security.test_keys import BODY
+from tests.security.support import (
+    BODY,
+    assert_etcd_is_closed,
+    connection_to,
+    new_certificates,
+    rollbook,
+    trusting,
+)
 from tests.support.cluster import ROLLBOOK, health
 from tests.support.http import TRUSTED, bearer, fetch
 from tests.support.ports import port_block

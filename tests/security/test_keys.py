@@ -8,14 +8,9 @@ from aiohttp import web
 
 from rollbook import Rollbook
 from rollbook.server.control_api.routes import add_routes
+from tests.security.support import BODY, MODEL_ROUTES
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
-
-BODY = {"model": "stub", "max_tokens": 8, "messages": [{"role": "user", "content": "Hello"}]}
-MODEL_ROUTES = [
-    *(("POST", path) for path in ("chat/completions", "responses", "messages", "messages/count_tokens")),
-    ("GET", "models"),
-]
 
 
 @pytest.fixture

@@ -14,8 +14,7 @@ import rollbook
 from rollbook import Rollbook
 from rollbook.config import ConfigError, load
 from tests.host.support import group_members, running_in
-from tests.security.support import assert_etcd_is_closed, new_certificates
-from tests.security.test_keys import BODY, MODEL_ROUTES
+from tests.security.support import BODY, MODEL_ROUTES, assert_etcd_is_closed, new_certificates
 from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.threaded import serving

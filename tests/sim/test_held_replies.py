@@ -18,23 +18,10 @@ from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
+from tests.sim.support import generating_until
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
-
-
-def generating_until(stage, worker, condition, prompt=None):
-    connection = stage.send(worker, prompt)
-    generate = connection.generate
-
-    async def slowly(*args):
-        draft = await generate(*args)
-        await stage.until(condition)
-        connection._note_reply()
-        return draft
-
-    connection.generate = slowly
-    return connection
 
 
 async def held_in_a_pause(stage):

@@ -7,19 +7,12 @@ import pytest
 
 from rollbook.protocol.ports import Presence
 from rollbook.sim.history import NEVER, Prompt, Start
-from tests.sim.stage import KnownBug, perform
+from tests.sim.stage import KnownBug
+from tests.sim.storage_steps import checkpoint
+from tests.sim.support import play
 from tests.sim.test_rolling import committed, opened, state_of_hold
-from tests.sim.test_storage_scripts import checkpoint
 
 KNOWN = pytest.mark.xfail(raises=KnownBug, strict=True, reason="The other run looks the same to the ledger.")
-
-
-def play(script, check, **shape):
-    for seed in range(1, 4):
-        failure = perform(script, seed, pause_limit_s=28, clock_skew=0, **shape)
-        if failure and failure.check == check:
-            raise KnownBug(failure.message)
-        assert failure is None
 
 
 def unacknowledged(connection, *, arrives):

@@ -22,8 +22,8 @@ from rollbook.protocol.keepers import verify_copy as examination
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_storage_scripts import checkpoint, log_on, trim_past
-from tests.sim.test_upkeep_scripts import verify
+from tests.sim.storage_steps import checkpoint, log_on, trim_past
+from tests.sim.support import verify
 
 script = Scripts()
 

@@ -35,8 +35,8 @@ from rollbook.sim.books import check_books, copies
 from rollbook.sim.history import Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_scripts import SEEDS
-from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
+from tests.sim.storage_steps import checkpoint, followers, log_on, some_calls
+from tests.sim.support import SEEDS
 
 script = Scripts()
 POISON = next(name for number in range(99) if not shard_of(name := f"poison{number}", 2))

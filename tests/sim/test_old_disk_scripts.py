@@ -18,8 +18,8 @@ from rollbook.protocol.waiting import Crew
 from rollbook.sim.disk import Mount
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
-from tests.sim.test_storage_scripts import followers, log_on, some_calls
+from tests.sim.storage_steps import followers, log_on, some_calls
+from tests.sim.support import SEEDS, SEEDS_WITHOUT_FIX
 
 script = Scripts()
 UNNOTICED = Plant(takeover.choose_log, "old = {host for", "reached = UNNOTED\n    old = {host for")

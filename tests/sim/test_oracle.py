@@ -16,8 +16,8 @@ from rollbook.sim.oracle import calls, rewinds, samples
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
+from tests.sim.storage_steps import checkpoint
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
-from tests.sim.test_storage_scripts import checkpoint
 
 
 async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
@@ -154,7 +154,7 @@ async def a_replays_client_leaves_unanswered_and_another_reply_is_held(stage):
     await committed(stage, roll)
 
 
-def test_it_does_so_though_the_replays_worker_never_hears_the_answer():
+def test_a_hold_keeps_a_replay_whose_worker_never_hears_the_answer():
     story = a_replays_client_leaves_unanswered_and_another_reply_is_held
     assert perform(story, 1, pause_limit_s=28, clock_skew=0) is None
 

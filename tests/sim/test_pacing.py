@@ -8,7 +8,7 @@ from rollbook.protocol.workers.pacing import Pacer
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_held_replies import generating_until
+from tests.sim.support import generating_until
 
 script = Scripts()
 

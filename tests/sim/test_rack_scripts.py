@@ -11,7 +11,7 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_scripts import SEEDS
+from tests.sim.support import SEEDS
 
 script = Scripts()
 PATIENT = {"rebuild_after_s": 120}

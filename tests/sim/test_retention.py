@@ -19,7 +19,7 @@ from rollbook.protocol.view import View
 from rollbook.sim.history import Exchange, History, Pause, Prompt, Start, Word
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
-from tests.sim.test_storage_scripts import checkpoint
+from tests.sim.storage_steps import checkpoint
 
 SEEDS = range(1, 41)
 

@@ -12,7 +12,7 @@ from rollbook.sim import rewinds
 from rollbook.sim.oracle.evidence import Evidence
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
-from tests.sim.test_storage_scripts import checkpoint
+from tests.sim.storage_steps import checkpoint
 
 
 async def a_try_from_before_the_deletion_comes_after_the_answer(stage):

@@ -15,7 +15,6 @@ from rollbook.core.shard.state.book import Book
 from rollbook.protocol import news, timing
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.coordinator import Coordinator
-from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.keepers import membership
 from rollbook.protocol.keepers.election import Candidate
@@ -35,9 +34,8 @@ from rollbook.sim.books import check_books
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import LONGEST_S, Scripts, perform
+from tests.sim.support import SEEDS, SEEDS_WITHOUT_FIX, recover_from
 
-SEEDS = range(1, 6)
-SEEDS_WITHOUT_FIX = range(1, 41)  # Some symptoms also need one message to overtake another.
 script = Scripts()
 
 
@@ -129,25 +127,6 @@ async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     reply = await listing
     assert isinstance(reply, NotLeader), "It listed rows that it read while it was deposed."
     assert all(item.data for item in await stage.requests.calls(None))
-
-
-async def recover_from(stage, survivor, kept=()):
-    """The disks come back empty, but for the survivor's and those that are `kept`."""
-    cluster, worker = stage.cluster, stage.workers[0]
-    cluster.confirmed.clear()  # Recovery gives up confirmed entries.
-    for host in cluster.hosts:
-        if host == survivor or host in kept:
-            cluster.drives[host].files[0].confirmed = 0
-        else:
-            stage.faults.vandal.empty(host)
-        cluster.start(keeper_name(host))
-    await asyncio.sleep(2)
-    process = stage.program(worker).process
-    stall = await stage.start(worker, find_stall(process, 0))
-    assert stall, "The shard did not stall."
-    assert stall.survivor == survivor, f"It chose {stall.survivor}."
-    assert await stage.start(worker, recover(process, stall))
-    await stage.health()
 
 
 @script(Plant(Decision._settle, "call.sending or command.event is UNSENT", "True"), "has no row")

@@ -22,7 +22,7 @@ from rollbook.protocol.keepers.space import headroom, watch_space
 from rollbook.sim.disk import OpenFile
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_scripts import SEEDS
+from tests.sim.support import SEEDS
 
 script = Scripts()
 SIZE, RECORD = 2_000_000, 5000

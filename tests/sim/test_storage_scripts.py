@@ -34,33 +34,10 @@ from rollbook.sim.disk import Mount, OpenFile
 from rollbook.sim.history import Prompt
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX, recover_from
+from tests.sim.storage_steps import checkpoint, followers, log_on, some_calls, trim_past
+from tests.sim.support import SEEDS, SEEDS_WITHOUT_FIX, recover_from
 
 script = Scripts()
-
-
-def log_on(stage, host):
-    return stage.program(keeper_name(host)).replicas[0].log
-
-
-def followers(stage):
-    return [host for host in stage.cluster.hosts if host != stage.leader]
-
-
-async def trim_past(stage, position):
-    while log_on(stage, stage.leader).first <= position:
-        await stage.requests.pad_logs(20)
-        await asyncio.sleep(0.1)
-
-
-async def checkpoint(stage, name):
-    epoch = (await stage.requests.prepare(name, 0, 28, "refuse")).epoch
-    await stage.requests.commit(name, epoch)
-    return stage.world.history.pauses[epoch]
-
-
-async def some_calls(stage, count):
-    return [await stage.call(stage.workers[0]) for _ in range(count)]
 
 
 @script(

@@ -6,7 +6,7 @@ from rollbook.core.cluster.placement import Share
 from rollbook.protocol.keepers import verify_copy as examination
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
-from tests.sim.test_upkeep_scripts import verify
+from tests.sim.support import verify
 
 
 async def three_keepers_read_for_six_seconds(stage):

@@ -42,7 +42,7 @@ def test_the_product_asks_about_files_only_through_paths():
     assert {str(file): found for file in product if (found := hiding_errors(file.read_text()))} == {}
 
 
-def test_that_check_sees_each_way_to_ask():
+def test_the_check_of_paths_sees_each_way_to_ask_about_a_file():
     source = "from os import walk; paths.exists(a); map(Path.is_dir, b); rmtree(c, ignore_errors=True)"
     assert hiding_errors(source) == {"walk", "is_dir", "ignore_errors"}
 

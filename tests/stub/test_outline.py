@@ -6,7 +6,7 @@ from rollbook.drill.traffic.episode import Reply, Script, is_outlined
 from rollbook.drill.traffic.profile import Profile
 from rollbook.stub import draw_of, generate
 from rollbook.stub.outline import part
-from tests.stub.test_server import running_stub
+from tests.stub.support import running_stub
 from tests.support.http import fetch
 
 SCRIPT = Script("run", 0, Profile(first_kb=300, last_kb=450, resample=0, fork=0, outlined=1))

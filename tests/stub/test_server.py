@@ -1,35 +1,14 @@
 import subprocess
-from contextlib import contextmanager
 
 import pytest
 
 from rollbook.stub import draw_of, generate
+from tests.stub.support import listening, running_stub
 from tests.support.cluster import ROLLBOOK
 from tests.support.http import Exchange, fetch
-from tests.support.ports import port_block
 from tests.support.waiting import until
 
 REQUEST = {"model": "any", "messages": [{"role": "user", "content": "Hello"}]}
-
-
-def listening(url):
-    try:
-        return fetch("GET", f"{url}/health").status == 200
-    except OSError:
-        return False
-
-
-@contextmanager
-def running_stub(*options):
-    with port_block() as port:
-        url = f"http://127.0.0.1:{port}"
-        command = [ROLLBOOK, "stub", f"--port={port}", "--processes=3", "--seed=7", *options]
-        with subprocess.Popen(command) as process:
-            try:
-                until(lambda: listening(url), "the stub")
-                yield url, process
-            finally:
-                process.terminate()
 
 
 @pytest.fixture(scope="module")

@@ -109,7 +109,7 @@ def test_a_call_that_claude_code_has_tidied_is_linked_if_it_keeps_its_id(written
     assert bool(best_matches(request(history).fingerprint.quote, [made])) is expected
 
 
-def test_but_not_in_responses_whose_ids_stand_for_what_was_stored():
+def test_in_responses_an_id_stands_for_what_was_stored():
     reply = assistant(None, call("c", "run", '{"command": "cd /repo && ls"}'))
     mark = understood(Responses, {"input": "Hi"})[1].mark(generation(reply))
     assert mark.chains == (mark.chain,)

@@ -12,7 +12,7 @@ from rollbook.wire.dialects.chat_dialect import Chat
 from rollbook.wire.dialects.completions import Completions
 from rollbook.wire.parsing.jsontext import dumps
 from tests.wire.samples import generation, understood, user
-from tests.wire.test_rows import record
+from tests.wire.support import record
 
 IMAGE = {"type": "image_url", "image_url": {"url": "x"}}
 FORMAT_1 = bytes.fromhex(

@@ -13,14 +13,10 @@ from rollbook.wire import rows
 from rollbook.wire.engine_answer import read_generation
 from rollbook.wire.engine_failures import Aborted
 from rollbook.wire.parsing.jsontext import dumps
-from tests.wire.samples import answer, assistant, generation, request, user
+from tests.wire.samples import answer, assistant, generation, user
+from tests.wire.support import record
 
 ids = st.lists(st.sampled_from([0, 1, 11, 111, 2**32 - 1]), max_size=24)
-
-
-def record(generated, basis=None, messages=None, **fields):
-    chat = request(messages or [user("Hi")], **fields)
-    return chat.row(dumps(chat.reply("call-1", generated)), generated, basis)
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=200)

@@ -38,7 +38,7 @@ def test_a_discarded_reply_is_found_by_its_echo():
     assert not token_lineage.read(b"", b"1,2,31,4,5,", known)[0].quote
 
 
-def test_so_is_a_discarded_chat_reply():
+def test_a_discarded_chat_reply_is_found_by_its_echo():
     rollout, made = rollout_of(([1, 2], [30, 4])), Generation({}, b"1,2,", [30, 4], [-1.0] * 2)
     [call] = rollout.calls()
     call.mark = token_lineage.with_tokens(Mark(b"of messages", b"", b""), made, call.basis)

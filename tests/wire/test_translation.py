@@ -14,7 +14,7 @@ from rollbook.wire.dialects.translation import effort
 from rollbook.wire.engine_answer import ASK_FOR
 from tests.support.dialects import DIALECTS
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
-from tests.wire.test_fingerprints import TOOLS, changes, conversations, respelled_value, seeded
+from tests.wire.strategies import TOOLS, changes, conversations, respelled_value, seeded
 
 KINDS = {"chat": Chat, "responses": Responses, "messages": Messages}
 SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}}}

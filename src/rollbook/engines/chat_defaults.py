@@ -14,7 +14,7 @@ from cachetools import LRUCache
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms.engine_tokens import Conversation, wrong_tokenizer
-from rollbook.engines.rendering import HARD_TEXT, Format
+from rollbook.engines.rendering.format import HARD_TEXT, Format
 from rollbook.engines.rendering.text import after_stand_in
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server

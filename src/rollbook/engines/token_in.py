@@ -19,8 +19,8 @@ from rollbook.engines.chat_defaults import ChatDefaults
 from rollbook.engines.forms.engine_tokens import MARKER, Conversation, Parsed, check_vocabulary, framing_of
 from rollbook.engines.forms.last_turns import Seen
 from rollbook.engines.forms.partial import Partial
-from rollbook.engines.rendering import generation_config, load_format
 from rollbook.engines.rendering.control_tokens import ControlTokens
+from rollbook.engines.rendering.loading import generation_config, load_format
 from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.wire import rows

@@ -11,7 +11,7 @@ from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import shared_models
 from rollbook.engines.chat_defaults import SPLITS_OTHERWISE, hard_text_ids
-from rollbook.engines.rendering import Format
+from rollbook.engines.rendering.format import Format
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Server, Unreached
 from rollbook.engines.servers.probe import EngineProbe

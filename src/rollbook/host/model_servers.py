@@ -27,7 +27,7 @@ def require_right_samples(config: Config, directory: Path) -> None:
 
 def vet(config: Config, *, ask: bool = True) -> None:
     """Without `ask`, only each model's tokenizer is tried."""
-    from rollbook.engines.rendering import load_format  # Slow to import.
+    from rollbook.engines.rendering.loading import load_format  # Slow to import.
     from rollbook.engines.vetting import objection
 
     for name, table in config.tables().items():

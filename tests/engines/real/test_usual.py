@@ -75,7 +75,7 @@ async def test_a_reply_that_workers_go_on_with_from_its_saves_is_the_same(server
 
 
 @pytest.mark.xdist_group("vllm")
-async def test_so_is_a_seeded_one(vllm):
+async def test_a_seeded_reply_that_goes_on_from_its_saves_is_the_same(vllm):
     """SGLang has no kernel for seeds here."""
     await unchanged_by_lost_workers(vllm, STORY | {"seed": 7, "temperature": 1}, token_in=False)
 

@@ -14,7 +14,7 @@ from itertools import groupby
 from typing import Any
 
 from rollbook.engines.forms.engine_tokens import Conversation, Message
-from rollbook.engines.rendering import Format
+from rollbook.engines.rendering.format import Format
 from rollbook.wire.parsing.jsontext import dumps, loads
 
 _WORD = "".join(secrets.choice(string.ascii_lowercase) for _ in range(12))

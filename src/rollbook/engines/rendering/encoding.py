@@ -12,7 +12,7 @@ from typing import Any
 import fastokens
 import tokenizers
 
-from rollbook.engines.rendering import HARD_TEXT
+from rollbook.engines.rendering.format import HARD_TEXT
 
 _ANCHOR = f"<{secrets.token_hex(8)}>"
 _QUICKLY_DECODED = 2**13

@@ -21,9 +21,10 @@ from rollbook.engines.forms.engine_tokens import (
     for_template,
     marked_reply,
 )
-from rollbook.engines.rendering import HARD_TEXT, harmony
+from rollbook.engines.rendering import harmony
 from rollbook.engines.rendering.encoding import Encoder, spellings
 from rollbook.engines.rendering.folding import Folding, unfolded
+from rollbook.engines.rendering.format import HARD_TEXT
 from rollbook.engines.rendering.text import after_stand_in, closed_by, json_call
 
 _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")

@@ -23,8 +23,8 @@ from rollbook.engines.forms.engine_tokens import (
     for_template,
     marked_reply,
 )
-from rollbook.engines.rendering import HARD_TEXT
 from rollbook.engines.rendering.encoding import Encoder, spellings
+from rollbook.engines.rendering.format import HARD_TEXT
 from rollbook.engines.rendering.text import closed_by, json_call
 
 _CALL = re.compile(r"<tool_call>(.*?)(?:</tool_call>|\Z)", re.DOTALL)

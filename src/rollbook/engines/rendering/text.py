@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import Any
 
 from rollbook.engines.forms.engine_tokens import MARKER, Conversation, ToolCall
-from rollbook.engines.rendering import Format
+from rollbook.engines.rendering.format import Format
 from rollbook.wire.engine_answer import matched_stop
 
 
