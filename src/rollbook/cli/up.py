@@ -68,10 +68,13 @@ def up(
         float | None,
         typer.Option(min=0.001, metavar="RATE", help="How fast each new copy is filled.", show_default="64"),
     ] = None,
+    # It hides keys and replies from whoever can read packets. It is off since these stay on loopback, and it
+    # costs about a tenth of a call's CPU. Turn it on to rehearse a real cluster: journal/security.md.
     tls: Annotated[
         bool | None,
         typer.Option(help="Serve HTTPS, and encrypt between workers and keepers.", show_default="no"),
     ] = None,
+    # config.py says what this and the other switches gain, and why they are off.
     archive: Annotated[
         str | None,
         typer.Option(

@@ -32,8 +32,11 @@ class Snapshots:
     """The job's options."""
 
     at_once: int | None = None
-    """Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it."""
+    """Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
+    Set it if they cannot all be taken in one pause. See journal/rolling-client.md."""
     when: When = "now"
+    """With "in_call", no snapshot catches a tool half done. It is off since each must then wait for its
+    agent's next call. Turn it on for snapshots of a disk alone. See journal/safe-points.md."""
     wait_s: float | None = None
     chosen_limit_s: float | None = None
 

@@ -45,6 +45,8 @@ class SamplesQuery(Query):
     brief: Annotated[
         bool, Meta(description="Only a rollout's first sample need have its `metadata` and `left_out`.")
     ] = False
+    # "train" gains the replies that nobody named. It is off since the agent may never have read them. Turn it
+    # on only for an agent that uses every reply and cannot say so: journal/proofs.md.
     unproven: Annotated[
         Literal["mask", "train"],
         Meta(description="With `train`, replies that lack proof are trained on too."),
