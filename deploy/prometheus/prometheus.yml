@@ -1,7 +1,7 @@
 # Scrapes the default `rollbook up`. For another cluster, list every worker, and give each cluster its own job.
 # With `https` on, add `scheme: https` and `tls_config: {ca_file: ca.pem}` to the job.
 #
-#     (umask 077; jq -r .token run1/cluster.json > deploy/prometheus/token)
+#     (umask 077; rollbook read-token --dir run1 > deploy/prometheus/token)
 #     prometheus --config.file deploy/prometheus/prometheus.yml
 
 global:

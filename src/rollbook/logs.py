@@ -17,6 +17,7 @@ from urllib.parse import unquote, urlsplit
 
 from rollbook.config import Config
 from rollbook.text import plain
+from rollbook.tokens import read_token
 
 FORMAT_VARIABLE = "ROLLBOOK_LOG"
 """`json` or `text`. A node's children inherit it."""
@@ -99,7 +100,7 @@ def secrets_of(config: Config) -> list[str]:
     urls = [*(url for table in tables for url in table.upstreams), *config.etcd]
     passwords = [urlsplit(url).password or "" for url in urls]
     keys = [key or "" for table in tables for key in (table.api_key, table.admin_api_key)]
-    found = [config.token, *keys, *passwords, *map(unquote, passwords)]
+    found = [config.token, read_token(config.token), *keys, *passwords, *map(unquote, passwords)]
     return [secret for secret in found if len(secret) >= _SHORTEST_SECRET]
 
 

@@ -18,7 +18,7 @@ def quoted(page):
 @pytest.mark.parametrize("page", MANUAL)
 def test_the_commands_and_options_in_its_text_exist(page):
     for text in quoted(page):
-        if found := re.match(r"rollbook ([a-z]+)( [a-z]+)?", text):
+        if found := re.match(r"rollbook ([a-z][a-z-]*)( [a-z]+)?", text):
             names = [name for name in COMMANDS if name in (found[1], found[0].removeprefix("rollbook "))]
             names = names or [name for name in COMMANDS if f"rollbook {name}".startswith(f"{text} ")]
             assert names, text

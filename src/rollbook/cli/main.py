@@ -23,6 +23,7 @@ from rollbook.cli import (
     launch,
     matrix,
     node,
+    read_token,
     recover,
     rewind,
     rolling,
@@ -87,6 +88,7 @@ app.command()(node.node)
 app.command()(doctor.doctor)
 app.command("exec", context_settings={"allow_interspersed_args": False})(launch.launch)
 app.command()(status.status)
+app.command()(read_token.read_token)
 app.command()(explain.explain)
 app.command()(export.export)
 app.command()(verify.verify)

@@ -229,6 +229,8 @@ class _Cluster:
             f"Ready in {took_s:.1f} s: {len(config.hosts)} x {config.workers} workers, "
             f"control store {config.control}, model {model}.\n"
             f"Agents' base URL: {config.worker_urls(config.hosts[0].name)[0]}/r/ROLLOUT/v1\n"
+            f"Status page: {config.worker_urls(config.hosts[0].name)[0]}/ "
+            "takes the token that `rollbook read-token` prints.\n"
             f"The token and the other workers are in {path}. Ctrl-C stops the cluster.",
             ready=str(path),
         )

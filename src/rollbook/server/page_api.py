@@ -42,8 +42,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
             path = "/" if file.name == "index.html" else f"/page/{file.name}"
             app.router.add_get(path, partial(_file, file.read_bytes(), kind))
     feed = _Feed(worker, config.workers)
-    app.router.add_get("/page/status.json", guarded(feed.status, config))
-    app.router.add_get("/page/checkpoints.json", guarded(feed.checkpoints, config))
+    app.router.add_get("/page/status.json", guarded(feed.status, config, only_reads=True))
+    app.router.add_get("/page/checkpoints.json", guarded(feed.checkpoints, config, only_reads=True))
 
 
 async def _file(body: bytes, kind: str, _: web.Request) -> web.Response:
