@@ -5,6 +5,7 @@ Thousands at once would use up the process's descriptors, and slow the loop unti
 
 import asyncio
 import math
+import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -77,10 +78,10 @@ _lanes: dict[Hashable, Lane] = {}
 
 
 @contextmanager
-def lane_of(kind: Hashable) -> Iterator[Lane]:
+def lane_of(kind: Hashable, *, limited: bool) -> Iterator[Lane]:
     """It lasts while it is in use, so a client still holds nothing between requests."""
     key = asyncio.get_running_loop(), kind
-    lane = _lanes.get(key) or _lanes.setdefault(key, Lane(AT_ONCE))
+    lane = _lanes.get(key) or _lanes.setdefault(key, Lane(AT_ONCE if limited else sys.maxsize))
     lane.users += 1
     try:
         yield lane
