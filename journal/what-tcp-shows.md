@@ -150,3 +150,15 @@ Each of these facts then describes the proxy. [docs/operations/proxies.md](../do
 | vanished more recently | Left out | **In the checkpoint** | **In the checkpoint** |
 | never reads a large reply | Left out | **In the checkpoint**, if the proxy's buffers hold the reply | The same |
 | is frozen for over 3 s, and back by the reopening | Gets its reply | Left out, and must retry | **In the checkpoint**, and must retry to get its reply |
+
+## What each of a proxy's settings prevents
+
+| Purpose | nginx | HAProxy | Otherwise |
+| --- | --- | --- | --- |
+| Pass on disconnects | `proxy_ignore_client_abort off` (the default) | `option abortonclose` | Calls of clients that left run to the end, and are `delivered`. |
+| Acknowledge before closing | Nothing | `option http-server-close` | Some replies that clients took are `abandoned`, until quoted or acked. |
+| Notice vanished clients | `so_keepalive=1:1:2` | `option clitcpka` and its three values | The same as hiding disconnects, for those clients. |
+| Wait long enough | `proxy_read_timeout 1h` | `timeout server 1h`, `timeout client 1h` | nginx gives up after 60 s, and the generation is lost. |
+| Never repeat a request | No `non_idempotent` | `retry-on conn-failure` | The repeat is unmarked, so it can be a second call beside the first. |
+| Leave a frozen host | `auth_request` to `/readyz` | `option httpchk`, `on-marked-down shutdown-sessions` | Calls wait there for up to an hour. |
+| Take long histories | `client_max_body_size 64m` | Nothing | nginx answers 413 above 1 MB. |

@@ -10,7 +10,7 @@ Behind a gateway without `/tokenize`, ordinary text such as `<|a->1|>` was marke
 **Fix.** The mark is the first of twelve invisible characters that the request lacks. Each one in the reply is taken out, unless the server took the ids, so that the model read none.
 Stop strings are sent in both forms. Without `/tokenize` nothing is marked. If that route fails on the question of which spellings are tokens, or in a user's message in a request with media, just the template's tags are marked.
 
-Still open: vLLM takes four stop strings, so a marked form that would be the fifth is not sent.
+vLLM takes four stop strings, so at first a marked form that would be the fifth was not sent. Such a request now gets a 400.
 
 **Cost.** Behind such a gateway, and for a token that a user quotes beside an image, the older bug is back. A rollout whose history has a mark starts a new sample when it first gets that character from elsewhere.
 A model that read the mark cannot write that character of its own accord.
@@ -19,4 +19,3 @@ A model that read the mark cannot write that character of its own accord.
 
 **Test.** In `tests/engines/test_spelled_tokens.py`: `test_a_mark_in_a_changed_copy_does_not_reach_the_agent`, `test_a_stop_string_stops_a_copy_that_has_the_mark`, `test_any_other_request_is_sent_once_and_as_it_is`,
 `test_ordinary_text_gets_no_mark_if_the_server_does_not_say_what_is_a_token` and `test_beside_an_image_a_user_may_set_a_task_with_tokens_but_not_end_the_turn`.
-Expected to fail: `test_one_of_four_stop_strings_stops_a_copy_that_has_the_mark`.
