@@ -151,3 +151,11 @@ SIGTERM or SIGINT drains a worker, whether it is sent to the worker, its node or
 3. The worker leaves the roster, once any pause has ended. The node then stops its keepers.
 
 Give a service manager `drain_s` + 40 s before it kills the node. A node restarts a worker that was signalled alone.
+
+## What the logs do with failures and secrets
+
+Background work that fails is tried again, and says so: `Freeing deleted checkpoints in shard 3 failed 12 times in a row: ...`. The first failure
+is logged at once, and later ones at intervals that double from 5 s to 10 minutes. A last line says when the job works again.
+
+Line breaks and control characters in users' text are escaped in both formats. The token, the model servers' key and passwords in
+URLs are replaced by `[secret]`, if they have 8 characters or more. A failure to start, and a crash of the interpreter, are plain text.
