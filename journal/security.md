@@ -74,3 +74,16 @@ restores (151 of them) were also run once with TLS everywhere, and passed.
 
 Reading found three more: `up` printed upstream URLs with their passwords, so did a configuration error, and a model
 server's 401 could quote our API key to an agent.
+
+## What keeps secrets and rollouts apart
+
+- A rollout's key gets 401 from every other rollout and every control request, `/metrics` included. Only `/readyz`, `/healthz` and the
+  [status page's files](../docs/operations/status.md#the-token) are open.
+- Parents, retries and replays are looked up inside one rollout, so an agent learns nothing of another's replies.
+- None of a client's headers, and nothing of its URL, goes to a model server.
+- Secrets come from the TOML file or [the environment](../docs/reference/configuration.md#environment), and never from an option. So put an upstream URL that has a password in the file.
+- Logs and errors hold no secret, but a model server's key of under 8 characters is not [masked](../docs/operations/monitoring.md#logs).
+- Data, logs and what `init` writes are readable only by their owner. A host refuses to start if every user can read its
+  TOML file or key. A file from `rollbook export` follows your umask.
+- A worker reaches its own host's keepers through a Unix socket, without TLS. Both ends must run as the same user and know the token.
+- Nothing from a socket or a disk is unpickled.
