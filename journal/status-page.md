@@ -62,3 +62,28 @@ the workers do not report on it again. The protocol has no wall clock, so a chec
 - An unresolved call was first hung from its last intact call. A harness that prunes old turns then gets a dashed line
   hundreds of rows long for each pruning, and one of those took the main lane. Now it starts a branch with a short stub.
 - The open calls' four phases were on one line, which wrapped in a pause and moved the whole page.
+
+## The reasons that `explain` gives
+
+Without `--checkpoint`, it explains the call against the present timeline's latest checkpoint. With it, the exit code is 3 if that checkpoint lacks
+the call.
+
+| `checkpoint.reason` | In it | The call |
+| --- | --- | --- |
+| `delivered` | yes | Was delivered before the gate closed |
+| `held` | yes | Was held in that pause, and its client took it at the reopening |
+| `after_close` | no | Arrived after the gate had closed |
+| `carried` | no | Was still generating at the reopening, whatever became of it later |
+| `abandoned` | no | Was abandoned by then. A later replay, quote or ack counts only in later checkpoints |
+| `owed` | no | Was held in the restored checkpoint, and not yet replayed |
+| `discarded` | no | Had been left out by a restore |
+| `deleted` | no | Belongs to a rollout that had been deleted |
+| `other_cluster` | no | Is not in that checkpoint, which was loaded from an archive |
+| `not_committed` | no | Was asked about with an attempt that is under way, refused or aborted |
+
+- In a [rolling checkpoint](../docs/rolling.md), read the rollout's hold for the close and its release for the reopening. A call that arrived during the hold is `carried`, and
+  every call of a rollout that began after the opening is `after_close`.
+- For a call that release 0.1.0 made, add `--rollout ID`.
+- A call that the present timeline lacks has the fate `discarded`, `deleted` or `archived`, and no messages. Once
+  [retention](../docs/reference/retention.md) has freed it, it is unknown.
+- The ledger keeps only the first four and the last four lines of what the workers saw. An archive keeps none of them.
