@@ -1,7 +1,7 @@
 """Writing samples or calls to a file, a few at a time, and reading them back.
 
 Both formats have the same columns, and each column has one type. Readers of JSON Lines guess the types from
-the first lines, so a missing text is "" and a missing count is -1 rather than null, and free-form values are
+the first lines, so a missing text is "" and a missing number is -1 rather than null, and free-form values are
 JSON texts.
 """
 
@@ -30,6 +30,7 @@ GROUP_ROWS = 4096
 _TOKEN_BYTES = 16
 """About what a token takes in memory, with its mask and logprob."""
 _JSON_TEXTS = "metadata", "weight_versions", "split", "left_out", "media"
+_TIMES, _COUNTS = ("arrived_at", "started_at", "generated_s"), ("prompt_tokens", "completion_tokens")
 _TEXT, _INT, _IDS, _LOGPROBS = pa.string(), pa.int64(), pa.list_(pa.int64()), pa.list_(pa.float64())
 
 
@@ -51,6 +52,7 @@ CALLS = pa.schema(
     + _fields(parent_link=_TEXT, parent_id=_TEXT, parent_reason=_TEXT, reply=_TEXT)
     + _fields(prompt_token_ids=_IDS, token_ids=_IDS, logprobs=_LOGPROBS)
     + _fields(served_by=_TEXT, train=pa.bool_())
+    + _fields(**dict.fromkeys(_TIMES, pa.float64()), engine=_TEXT, **dict.fromkeys(_COUNTS, _INT))
 )
 
 
@@ -79,6 +81,8 @@ def call_row(call: Call) -> Row:
         f"parent_{key}": value for key, value in msgspec.structs.asdict(call.parent).items()
     }
     row = {name: "" if row.get(name) is None else row[name] for name in CALLS.names}
+    row |= {name: -1.0 for name in _TIMES if getattr(call, name) is None}
+    row |= {name: getattr(call.usage, name, -1) for name in _COUNTS}
     return row | {
         "reply": json.dumps(call.reply),
         "prompt_token_ids": np.array(call.prompt_token_ids, np.int64),

@@ -4,10 +4,10 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from rollbook.client.records import Parent, Record, RolloutState
+from rollbook.client.records import Parent, Particulars, Record, RolloutState
 
 
-class TreeCall(Record):
+class TreeCall(Particulars):
     id: str
     parent: Parent
     worker: str

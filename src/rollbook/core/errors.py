@@ -5,6 +5,8 @@ class ApiError(Exception):
     """An answer other than success, for an agent or a trainer. A 503 is worth retrying."""
 
     retry_after_s = 1
+    reason = ""
+    """A model server's own words, if the message lacks them."""
 
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(message)

@@ -54,6 +54,12 @@ SAVED_TOKEN_BYTES = 16 * MIB
 """Of its unfinished generations. Past that they go on, and save no more."""
 SAVED_EXPERT_BYTES = 4 * MIB
 """Of the routed experts that one reply saves."""
+ERROR_BYTES = 500
+"""Of the message that a failed call keeps."""
+EXCERPT_BYTES = 8192
+"""Of the request that it keeps, before compression."""
+EXCERPTS = 3
+"""Only so many of the latest failed calls keep their requests."""
 ANCESTRY_BYTES = 2 * BODY_BYTES
 """Of the stored rows that a `previous_response_id` stands for."""
 

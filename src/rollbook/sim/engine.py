@@ -6,6 +6,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollbook.core.basis import Basis, Prefix, decode_basis
+from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Mark
 from rollbook.core.worker.samples import TOKEN_BYTES, Delta
 from rollbook.sim.history import Exchange, Generated, Prompt
@@ -34,6 +35,19 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     padding = world.random.randbytes(world.random.randrange(32))
     row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
     return Generated(exchange, mark, row, asked, reply, "tools" in world.habits and bool(chain[4] % 4))
+
+
+def server_of(call: str) -> str:
+    return f"engine{digest(call.encode())[0]}"
+
+
+def usage_of(made: Generated) -> tuple[int, int]:
+    return len(made.prompt) // TOKEN_BYTES, len(made.reply) // TOKEN_BYTES
+
+
+def failure_of(call: str) -> ApiError:
+    """Half are of the kind that keeps its request."""
+    return ApiError(502 + digest(call.encode())[1] % 2, "model_failed", f"The engine failed {call}.")
 
 
 def rename(source: Generated, exchange: Exchange, call: str) -> Generated:

@@ -124,6 +124,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             asked=asked,
             came_back=expected and not replaces,
             source=request.source,
+            arrived_ms=command.arrived_ms,
             unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
         )
     )

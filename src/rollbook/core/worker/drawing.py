@@ -41,6 +41,9 @@ class Drawing:
     saved: list[bytes] | None = None
     """Those, once they have been asked for."""
     saved_draws: int = 0
+    engine: str = ""
+    usage: tuple[int, int] | None = None
+    """These two are as in `Effort`."""
 
 
 @lru_cache(1)

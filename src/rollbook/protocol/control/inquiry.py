@@ -11,6 +11,7 @@ from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.commands import Seen
 from rollbook.core.errors import ApiError
 from rollbook.core.worker import explanation
+from rollbook.core.worker.particulars import particulars
 from rollbook.protocol.control.shards import Shards
 
 _ID_WITH_DIGEST = re.compile(r".+-[0-9a-f]+-[0-9a-f]+-([0-9a-f]{16})")
@@ -58,6 +59,7 @@ class Inquiry:
             "held_by": self._roll if call.withheld else None,
             "first_checkpoint": first and first.name,
             "kind": first and ("held" if held else "delivered"),
+            **particulars(call),
         }
 
     def _cuts(self, calls: list[Seen]) -> list[dict[str, Any]]:
@@ -92,6 +94,12 @@ class Inquiry:
             "sightings": explanation.sightings(call),
             "checkpoint": checkpoint and explanation.verdict(call, trace.scoped, checkpoint),
         }
+
+    async def excerpt(self, rollout: str, call: str) -> bytes:
+        """What a failed call has kept of its request, in whichever timeline."""
+        trace = await self._shards.ask_about(rollout, commands.TraceCall(None, call, rollout, b""))
+        assert isinstance(trace, commands.CallTrace)
+        return trace.call.failure.request if trace.call.failure else b""
 
     async def row(self, rollout: str, call: str) -> bytes | None:
         query = commands.ReadCalls(None, [(rollout, call)])

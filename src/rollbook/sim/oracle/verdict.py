@@ -7,6 +7,7 @@ from rollbook.sim.oracle import (
     calls,
     checkpoints,
     deletions,
+    efforts,
     lives,
     rewinds,
     rolls,
@@ -64,3 +65,4 @@ def _check(evidence: Evidence, counts: Counter[str]) -> None:
     rewinds.check_endings(evidence)
     settings.check_settings(evidence, counts)
     samples.check_samples(evidence, counts)
+    efforts.check_efforts(evidence, counts)

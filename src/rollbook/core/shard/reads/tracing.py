@@ -71,4 +71,7 @@ def _seen(call: Call, rollout_is_held: bool) -> Seen:
         unconfirmed=call.unconfirmed,
         adoption=call.adoption,
         withheld=rollout_is_held and bool(call.claim and call.stored and not call.sending),
+        arrived_ms=call.arrived_ms,
+        effort=call.effort,
+        failure=call.failure,
     )

@@ -377,7 +377,7 @@ class Book(Lookup):
             call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
         elif type(fact) is facts.Recorded:
             call = branch.calls[fact.call]
-            call.mark, call.basis = fact.mark, fact.basis
+            call.mark, call.basis, call.effort = fact.mark, fact.basis, fact.effort
             call.stored = Stored(position + fact.offset, fact.size, fact.crc)
             call.weight_version = interned(fact.weight_version)
             self._add_row(rollout, call.stored)
@@ -435,6 +435,8 @@ class Book(Lookup):
                         replace(asked[at], epoch=fact.epoch),
                         *asked[at + 1 :],
                     )
+            case facts.Failed():
+                branch.note_failure(fact)
             case facts.Drawn():
                 branch.note_draws(fact)
             case facts.TokensSaved() | facts.TokensTaken() | facts.TokensSpent():
@@ -544,6 +546,7 @@ class Book(Lookup):
             quote=fact.quote,
             unseen_tries=fact.unseen_tries,
             source=fact.source,
+            arrived_ms=fact.arrived_ms,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])

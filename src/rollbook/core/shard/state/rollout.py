@@ -211,6 +211,15 @@ class Branch:
             else:
                 self.calls[id].redrawn_in = call.arrived_in
 
+    def note_failure(self, fact: facts.Failed) -> None:
+        self.calls[fact.call].failure, self.calls[fact.call].effort = fact.failure, fact.effort
+        if fact.failure.request:
+            keeping = (
+                (c, c.failure) for c in reversed(self.calls.values()) if c.failure and c.failure.request
+            )
+            for call, failure in islice(keeping, limits.EXCERPTS, limits.EXCERPTS + 1):
+                call.failure = failure.brief
+
     def claimed_by(self, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""
         call = self.calls.get(self.other_attempts.get(attempt) or attempt)
