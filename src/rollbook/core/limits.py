@@ -25,6 +25,10 @@ DELETIONS = 1000
 """Of the rollouts or checkpoints that one request names."""
 HOLDS = 1000
 """Of the rollouts that one hold, release or rewind names."""
+LISTED_ROLLOUTS = 1000
+"""On one page of a search."""
+LISTED_METADATA_BYTES = 4096
+"""A search gives larger metadata as null."""
 COMMAS = 2_000_000
 BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""

@@ -1,0 +1,94 @@
+"""Searching a shard's rollouts, newest first."""
+
+from bisect import bisect_left
+from heapq import nlargest
+
+from rollbook.core import commands, limits
+from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN
+from rollbook.core.effort import unpack_effort
+from rollbook.core.overview import Overview, Search
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
+from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.shard.state.shelf import Shelf
+
+_STRIDE, _STRIDES = 128, 16
+"""The shelf is read only upwards, so a page steps down it by so many numbers, at most so many times."""
+
+
+def listed(book: Book, query: commands.ListOverviews, calls: int) -> commands.OverviewPage:
+    """It may have more than `most` items, if only their records tell which match."""
+    search = query.search
+    most = min(query.most, PAGE_ROLLOUTS) if search == Search(search.prefix) else PAGE_ROLLOUTS
+    candidates, floor = _candidates(book, search, min(query.before, book.summary.numbered), most)
+    page = book.page(((-number, id) for number, id in candidates[:most]), calls).rollouts
+    found = (_overview(-place, id, book.branch(id), search) for place, id in page)
+    rest = candidates[len(page) :]
+    return commands.OverviewPage([each for each in found if each], rest[0][0] + 1 if rest else floor)
+
+
+def _candidates(book: Book, search: Search, before: int, most: int) -> tuple[list[tuple[int, str]], int]:
+    """The next that may match, as far as is known without a record, and the lowest number looked at."""
+    prefix, live = search.prefix, book.present.unended if search.state == "live" else None
+
+    def chosen(pairs: list[tuple[int, str]]) -> list[tuple[int, str]]:
+        return [(n, id) for n, id in pairs if id.startswith(prefix) and (live is None or n in live)]
+
+    found, floor = list[tuple[int, str]](), before
+    for _ in range(_STRIDES):
+        if floor and len(found) < most:
+            stride, floor = _stride(book.shelf, floor)
+            found += chosen(stride)
+    found += chosen(
+        [(each.number, id) for id, each in book.rollouts.items() if floor <= each.number < before]
+    )
+    return nlargest(most + 1, reversed(found)), floor
+
+
+def _stride(shelf: Shelf, before: int) -> tuple[list[tuple[int, str]], int]:
+    """An empty one reaches down to the next rollout, however many have been deleted in between."""
+
+    def is_empty_from(first: int) -> bool:
+        return all(number >= before for number, _ in shelf.by_number(first, 1))
+
+    first = max(0, before - _STRIDE)
+    found = [each for each in shelf.by_number(first, _STRIDE) if each[0] < before]
+    return found, first if found else bisect_left(range(first), True, key=is_empty_from)
+
+
+def _overview(number: int, id: str, branch: Branch, search: Search) -> Overview | None:
+    ended = branch.ended
+    metadata = ended.metadata if ended and len(ended.metadata) <= limits.LISTED_METADATA_BYTES else b""
+    line = Overview(number, id, ended.ending if ended else "live", branch.life, metadata)
+    if branch.deleted_in or not (ended or branch.live) or search.state not in (None, line.state):
+        return None
+    engines = _add_calls(line, branch)
+    if search.engine and not any(search.engine in each for each in engines):
+        return None
+    if search.idle_since_ms is not None and (line.active_ms is None or line.active_ms > search.idle_since_ms):
+        return None
+    return None if search.failed and not line.failed else line
+
+
+def _add_calls(line: Overview, branch: Branch) -> set[str]:
+    """Returns their servers."""
+    engines, dates = set(), []
+    for call in branch.calls_in(None):
+        line.calls += 1
+        line.delivered += call.state is DELIVERED
+        line.open += call.state is OPEN
+        line.failed += call.state in (DROPPED, CUT_OFF, IN_DOUBT)
+        if call.failure:
+            line.failure = call.failure.brief
+        if call.arrived_ms is not None:
+            dates.append(call.arrived_ms)
+        if effort := unpack_effort(call.effort):
+            dates.append(effort.started_ms + effort.generated_ms)
+            line.engine = effort.engine or line.engine
+            engines.add(effort.engine)
+            if effort.usage:
+                line.prompt_tokens += effort.usage[0]
+                line.completion_tokens += effort.usage[1]
+    if dates:
+        line.began_ms, line.active_ms = dates[0], max(dates)
+    return engines
