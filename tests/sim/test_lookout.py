@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollbook.core.worker.engines import Sighting
+from rollbook.core.worker.loads import Loads
 from rollbook.protocol.waiting import Crew, now
 from rollbook.protocol.workers.engine_monitor import Lookout, Sign
 from rollbook.sim.loop import Loop, Scheduler
@@ -58,6 +59,9 @@ class Server:
     async def paused(self):
         return self.state == "paused" if await self._unless("frozen", for_s=2) else None
 
+    async def count_ranks(self):
+        return 0
+
     async def has_hung_rank(self):
         return self.state == "lame"
 
@@ -81,6 +85,8 @@ class Server:
 class Cluster:
     def __init__(self, workers=3, servers=2):
         self.servers = [Server(f"s{number}") for number in range(servers)]
+        self.loads = Loads(Random(0))
+        self.report_loads = self.loads.report
         names = [f"w{number}" for number in range(workers)]
         self.run = SimpleNamespace(
             first_worker="w0", roster=names, weight_version=None, served_as=None, pause=None

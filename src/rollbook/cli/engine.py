@@ -26,7 +26,7 @@ Upstreams = Annotated[list[str], Argument(metavar="URL...", help="Each server's 
 @app.command("list")
 @with_target()
 def list_engines(target: Target, model: Model = None, as_json: Json = False) -> None:
-    """List the model servers, with the health of each.
+    """List the model servers, with the health and the load of each.
 
     \b
     Example:
@@ -88,4 +88,8 @@ def _show(found: "Engines", as_json: bool) -> None:
     if as_json:
         print_json(found.as_json())
     else:
-        print_table(["ENGINE", "STATE", "DETAIL"], ([one.url, one.state, one.detail] for one in found.health))
+        rows = (
+            [one.url, one.state, one.calls, ",".join(map(str, one.ranks)) or None, one.detail]
+            for one in found.health
+        )
+        print_table(["ENGINE", "STATE", "CALLS", "BY RANK", "DETAIL"], rows)

@@ -127,7 +127,10 @@ def _print_members(found: "Status") -> None:
         ([one.shard, one.term, one.leader, ",".join(one.copies), one.calls] for one in found.shards),
     )
     print()
-    print_table(["ENGINE", "STATE", "MODEL"], ([one.url, one.state, one.model] for one in found.engines))
+    print_table(
+        ["ENGINE", "STATE", "MODEL", "CALLS"],
+        ([one.url, one.state, one.model, one.calls] for one in found.engines),
+    )
 
 
 def _print_troubles(title: str, problems: list[str]) -> None:

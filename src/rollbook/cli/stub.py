@@ -42,6 +42,12 @@ def stub(
         Path | None,
         Option(metavar="FILE", help="Keep aborted replies there, so that another stub can finish them."),
     ] = None,
+    ranks: Annotated[int, Option(min=1, max=1024, help="Data parallel ranks.")] = 1,
+    slots: Annotated[int, Option(min=0, help="Replies that a rank generates at once. 0 is no limit.")] = 0,
+    cache_tokens: Annotated[int, Option(min=0, help="Size of a rank's prefix cache.")] = 0,
+    prefill_rate: Annotated[
+        float, Option(min=0, help="Uncached prompt tokens read a second. 0 takes no time.")
+    ] = 0.0,
     as_json: Json = False,
 ) -> None:
     """Serve a stand-in model like vLLM or SGLang, with deterministic tokens and tunable latency.
@@ -57,6 +63,7 @@ def stub(
     from rollbook.stub import LogNormal, Model
     from rollbook.stub.answers import Engine
     from rollbook.stub.partial import Rests
+    from rollbook.stub.ranks import Capacity, Ranks
     from rollbook.stub.script import read_script
     from rollbook.stub.server import serve
     from rollbook.stub.vocabulary import Real, Toy
@@ -89,6 +96,11 @@ def stub(
     except OSError as error:
         raise typer.BadParameter(str(error), param_hint="--memory") from error
 
+    capacity = Capacity(ranks, slots, cache_tokens, prefill_rate)
+    limited = Ranks(capacity) if capacity != Capacity() else None
+    if limited and processes > 1:
+        raise typer.BadParameter("Ranks, slots and a prefix cache need it to be 1.", param_hint="--processes")
+
     # Every generation under way holds a socket, and the usual soft limit is 1,024.
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (10_240 if hard == resource.RLIM_INFINITY else hard, hard))
@@ -99,6 +111,6 @@ def stub(
     else:
         typer.echo(f"Stub model at {url}", err=True)
     try:
-        serve(model, imitated, listen, port, processes, rests)
+        serve(model, imitated, listen, port, processes, rests, limited)
     except OSError as error:
         fail(f"Cannot serve on {listen} port {port}: {error.strerror}", Exit.FAILED)

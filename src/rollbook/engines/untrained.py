@@ -47,9 +47,11 @@ class Untrained(Upstreams):
             self._strict_until = now() + KNOWN_S
         return made
 
-    def _send(self, url: str, path: bytes, body: bytes, more: bytes, name: bytes) -> Awaitable[Answer]:
+    def _send(
+        self, url: str, path: bytes, body: bytes, more: bytes, name: bytes, rollout: str, rank: int | None
+    ) -> Awaitable[Answer]:
         if path != CHAT or b'"return_token_ids":' in settings_of(body):
-            return super()._send(url, path, body, more, name)
+            return super()._send(url, path, body, more, name, rollout, rank)
         return self.pool.generate(url, path, body, bare=True)
 
     def _read(self, answer: bytes, *, chat: bool, experts_from: int | None) -> Generation:

@@ -43,7 +43,7 @@ def _split_calls(text: str) -> tuple[str, list[tuple[str, str]]]:
     return text[: found[0].start()] if found else text, calls
 
 
-def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) -> None:
+def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ranks: int = 1) -> None:
     def detokenize(body: Json) -> Json:
         return {"text" if sglang else "prompt": vocabulary.decode(body["tokens"])}
 
@@ -64,7 +64,8 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) ->
         return {"normal_text": text, "calls": [{"name": name, "parameters": given} for name, given in calls]}
 
     async def server_info(_: web.Request) -> web.Response:
-        return web.json_response({"reasoning_parser": "stub", "tool_call_parser": "stub"})
+        parsers = {"reasoning_parser": "stub", "tool_call_parser": "stub"}
+        return web.json_response({**parsers, "internal_states": [{}] * ranks})
 
     app.router.add_post("/detokenize", _handler(detokenize))
     if sglang:

@@ -65,6 +65,7 @@ class Request(Struct, dict=True):
     rid: str | None = None
     """SGLang's word for that."""
     user: Any = None
+    cache_salt: str | None = None
     stub: Steering | None = None
 
     def __post_init__(self) -> None:

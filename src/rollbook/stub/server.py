@@ -21,6 +21,7 @@ from rollbook.stub.answers import Engine
 from rollbook.stub.model import CONTEXT_TOKENS, Model, Request
 from rollbook.stub.outline import Outline
 from rollbook.stub.partial import Rest, Rests
+from rollbook.stub.ranks import Rank, Ranks
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
@@ -53,17 +54,28 @@ def make_app(
     engine: Engine | None = None,
     updates: Updates | None = None,
     rests: Rests | None = None,
+    ranks: Ranks | None = None,
 ) -> web.Application:
     """Run it with `handler_cancellation=True`, or it will not notice a client leaving."""
     counts, engine, updates = counters or Counters(), engine or Engine(), updates or Updates()
     turn, rests = asyncio.Lock(), rests or Rests(engine.vocabulary)
+
+    async def answer(http: web.Request) -> web.StreamResponse:
+        if not ranks:
+            return await _answer(model, engine, updates, rests, http, turn, counts, None)
+        if not (rank := ranks.pick(http)):
+            return _json(
+                engine.error(400, f"data_parallel_rank is out of range [0, {len(ranks.each)})."), 400
+            )
+        async with rank.slot():
+            return await _answer(model, engine, updates, rests, http, turn, counts, rank)
 
     async def complete(http: web.Request) -> web.StreamResponse:
         counts.add("requests")
         counts.add("in_flight")
         outcome = "failed"
         try:
-            response = await _answer(model, engine, updates, rests, http, turn, counts)
+            response = await answer(http)
             if response.status == 200:
                 outcome = "completed"
             return response
@@ -79,7 +91,8 @@ def make_app(
         return _json({"object": "list", "data": [card | {"max_model_len": CONTEXT_TOKENS}]})
 
     async def stats(_: web.Request) -> web.Response:
-        return _json(counts.totals())
+        by_rank = {"ranks": [rank.counts for rank in ranks.each.values()]} if ranks else {}
+        return _json(counts.totals() | by_rank)
 
     async def health(_: web.Request) -> web.Response:
         return web.Response()
@@ -92,7 +105,9 @@ def make_app(
     app.router.add_get("/health", health)
     app.router.add_get("/health_generate", health)
     updates.add_routes(app, sglang=engine.sglang)
-    markup.add_routes(app, engine.vocabulary, sglang=engine.sglang)
+    markup.add_routes(app, engine.vocabulary, sglang=engine.sglang, ranks=len(ranks.each) if ranks else 1)
+    if ranks and not engine.sglang:
+        app.router.add_get("/metrics", ranks.metrics)
     return app
 
 
@@ -104,6 +119,7 @@ async def _answer(
     http: web.Request,
     turn: asyncio.Lock,
     counts: Counters,
+    rank: Rank | None,
 ) -> web.StreamResponse:
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
@@ -134,6 +150,8 @@ async def _answer(
     version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
     if request.user == "rollbook-saving":  # A worker's look at the queue, which takes an engine one step.
         latency_s = 0
+    if rank:
+        latency_s += rank.prefill(request.cache_salt, sampled.prompt_ids(), sampled.token_ids)
     began = time.monotonic()
     counts.add("generating")
     try:
@@ -204,7 +222,9 @@ def _json(body: Any, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-def serve(model: Model, engine: Engine, listen: str, port: int, processes: int, rests: Rests) -> None:
+def serve(
+    model: Model, engine: Engine, listen: str, port: int, processes: int, rests: Rests, ranks: Ranks | None
+) -> None:
     """Serve until SIGINT or SIGTERM. Raises `OSError` if the port is taken."""
     family = socket.AF_INET6 if ":" in listen else socket.AF_INET
     # Our processes share the port. Without this check, they would share it with another stub too.
@@ -216,7 +236,7 @@ def serve(model: Model, engine: Engine, listen: str, port: int, processes: int, 
             os.setsid()  # Linux shares a busy machine between sessions, so one would starve them all.
         counters.row = row
         listener = socket.create_server((listen, port), family=family, reuse_port=processes > 1)
-        uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates, rests), listener))
+        uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates, rests, ranks), listener))
 
     tune_memory()
     fork = multiprocessing.get_context("fork")

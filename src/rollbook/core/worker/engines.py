@@ -48,6 +48,8 @@ class Health(Struct, frozen=True, array_like=True, gc=False):
     """The calls that wait on it should start again elsewhere."""
     barred: bool = False
     """It may serve another model than the policy, so it gets no call even if no other server is well."""
+    ranks: int = 0
+    """How many data parallel ranks it has. It is 0 until it has shown that."""
 
 
 @dataclass(slots=True)
@@ -74,6 +76,7 @@ class Case:
     models: tuple[str, ...] = ()
     """What it has listed, if anything."""
     barred: bool = False
+    ranks: int = 0
     state: State = "unknown"
     state_since: float = -math.inf
 
@@ -138,7 +141,7 @@ class Judge:
                 first = case.state == "unknown" and state == "ok"
                 case.state, case.state_since = state, -math.inf if first else now
             for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
-            found.append(Health(case.url, state, detail, for_s, move and refuge, case.barred))
+            found.append(Health(case.url, state, detail, for_s, move and refuge, case.barred, case.ranks))
         return found
 
     def _bar_other_models(self, cases: Collection[Case]) -> None:

@@ -96,10 +96,10 @@ class Saver:
 
     # Breaks
 
-    def sending(self, server: Informant, path: bytes, name: bytes) -> None:
+    def sending(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
         self._broke, self._sent_at = False, now()
         if self._savers.every_s and self._drawing.saves:
-            self._request = server, path, name
+            self._request = server, rank, path, name
             self._savers.long.set(self, self._sent_at + (self._savers.every_s - self._unsaved_s) / 2)
 
     def answered(self) -> None:
@@ -113,13 +113,13 @@ class Saver:
         if self._wanted and self._known_safe is not False and now() >= self._savers.no_breaks_until:
             self._breaking = asyncio.create_task(self._break(*self._request), context=Context())
 
-    async def _break(self, server: Informant, path: bytes, name: bytes) -> None:
+    async def _break(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
         """A token is asked for first. A full server gives that only once this request has left its queue."""
         request: Json = loads(self._body)
         while self._known_safe is not False:
             with suppress(Setback, Unreached):
                 asked_at = now()
-                if token := await self._one_token(server, request):
+                if token := await self._one_token(server, rank, request):
                     waited_s = now() - asked_at
                     if waited_s <= max(_QUEUED_S, (now() - self._sent_at) / _WORK_PER_WAIT):
                         break
@@ -133,15 +133,14 @@ class Saver:
         self._broke = False
         self._go_unsaved(server, "no_abort")
 
-    async def _one_token(self, server: Informant, request: Json) -> Generation | None:
+    async def _one_token(self, server: Informant, rank: int | None, request: Json) -> Generation | None:
         """None if this reply is to have no break."""
         asked: Any = {"messages": questions.GREETING} if self._chat else {"prompt": request["prompt"][-1:]}
         asked |= {key: request[key] for key in _PARSING if key in request} | _PROBE
         asked |= {"model": self._drawing.sent_name} if self._drawing.sent_name else {}
+        asked |= {} if self._chat else {"logprobs": 0}
         try:
-            if not (
-                token := await questions.generated(server, asked | ({} if self._chat else {"logprobs": 0}))
-            ):
+            if not (token := await questions.generated(server._replace(rank=rank), asked)):
                 raise CannotContinue("unsupported")
             if not self._known_safe:
                 trial = Continuation(self._body, [Piece(token)], self._savers.habits, chat=self._chat)

@@ -9,7 +9,7 @@ from typing import Any
 from rollbook.core.errors import ApiError
 from rollbook.core.weights import UNTOLD
 from rollbook.core.worker.engines import State
-from rollbook.engines.servers import questions
+from rollbook.engines.servers import questions, steering
 from rollbook.engines.servers.engine_http import Answer, Server, Unfinished, Unreached
 from rollbook.protocol.waiting import beside, every
 from rollbook.protocol.workers.engine_monitor import Sign
@@ -120,6 +120,17 @@ class EngineProbe:
     async def counting(self) -> bool | None:
         return await is_counting(self._server)
 
+    async def count_ranks(self) -> int:
+        if vllms := await self._read_ranks():
+            return len(vllms)
+        with suppress(*_NO_ANSWER):
+            async with asyncio.timeout(PING_S):
+                status, _, body = await self._get(b"/server_info")
+            match questions.parsed(status, body):
+                case {"internal_states": list(sglangs)}:
+                    return len(sglangs)
+        return 0
+
     async def has_hung_rank(self) -> bool:
         """Of vLLM's. Its counts must have stood still since the last time, unlike another's.
 
@@ -151,7 +162,7 @@ class EngineProbe:
     async def _token_from(self, rank: bytes) -> bool:
         path, request = self._smallest_request()
         with suppress(*_NO_ANSWER):
-            header = b"X-data-parallel-rank: %b\r\n" % rank
+            header = steering.to_rank(int(rank))
             return (await self._server.exchange(path, dumps(request), headers=header)).status == 200
         return False
 

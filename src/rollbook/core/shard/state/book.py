@@ -447,6 +447,8 @@ class Book(Lookup):
                 self.summary.live_bytes -= rollout.forget_tokens(fact.firsts)
             case facts.Salted():
                 branch.salt = fact.salt
+            case facts.Placed():
+                rollout.spots[fact.model] = fact.spot
             case facts.Started():
                 branch.settings = fact.settings
             case facts.OverBudget():

@@ -39,6 +39,7 @@ from rollbook.core.saved_tokens import SavedTokens
 from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
 from rollbook.core.shard.state.prefix_index import PrefixIndex
+from rollbook.core.spots import Spot
 
 DISPLACED = ""
 """Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
@@ -453,6 +454,8 @@ class Rollout:
     """The timeline of `obeyed`. A restore undoes what those requests did, so their ids count in no other."""
     pool: list[Call] = field(default_factory=list)
     """Copies that past branches share."""
+    spots: dict[str, Spot] = field(default_factory=dict)
+    """By model. No checkpoint holds them, so neither a restore nor a rewind changes them."""
     touched: int = field(default=0, compare=False)
     """The log position of its last change since it came into memory."""
 
@@ -522,7 +525,7 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(6, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
+        return Packed(6, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -610,6 +613,7 @@ class Packed(Struct, array_like=True, gc=False):
     echoes: bytes = b""
     obeyed_in: int = 0
     pool: list[Call] = []
+    spots: dict[str, Spot] = {}
 
     def unpacked(self) -> Rollout:
         if self.format < 5:
@@ -619,7 +623,7 @@ class Packed(Struct, array_like=True, gc=False):
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         # Before format 3, ids had no timeline. They count in the last one that touched the rollout.
         obeyed_in = self.obeyed_in or (max(branches, default=0) if self.obeyed else 0)
-        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool)
+        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool, self.spots)
 
 
 _decode = msgpack.Decoder(Packed).decode

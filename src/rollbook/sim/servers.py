@@ -1,0 +1,50 @@
+"""Several model servers, whose list and ranks keep changing, and the checks on where rollouts are placed.
+
+Workers hear nothing of one another's loads here, so their offers differ as much as they can.
+"""
+
+from random import Random
+
+from rollbook.core.models import name_of
+from rollbook.core.spots import Spot
+from rollbook.core.worker.loads import Loads, Visit, spots_of
+from rollbook.protocol.workers.worker import Worker
+from rollbook.sim.history import Exchange
+from rollbook.sim.models import source_of
+from rollbook.sim.world import World
+
+
+class Servers:
+    def __init__(self, world: World) -> None:
+        self._world, self._random = world, Random(world.shape.duration_s)
+        self._loads: dict[tuple[Worker, str], Loads] = {}
+        self._exchanges: dict[Loads, list[Exchange]] = {}
+        self._homes: dict[tuple[str, str], Spot] = {}
+
+    def visit(self, worker: object, exchange: Exchange) -> Visit | None:
+        if "several_servers" not in self._world.habits:
+            return None
+        assert isinstance(worker, Worker)
+        random = self._random
+        loads = self._loads.setdefault((worker, name_of(source_of(exchange.prompt))), Loads(random))
+        self._check_count(loads, exchange)
+        loads.offer_only(spots_of({f"s{n}": random.randint(1, 3) for n in random.sample(range(5), 3)}))
+        return Visit(loads)
+
+    def _check_count(self, loads: Loads, new: Exchange) -> None:
+        """A call that is over and still counts would keep rollouts from its server for good."""
+        now, earlier = self._world.now, self._exchanges.get(loads, ())
+        unanswered = [each for each in earlier if min(each.served_until, each.generated_at) >= now]
+        if (counted := sum(load.calls for load in loads.report())) > len(unanswered):
+            self._world.fail("placement", f"{new.worker} counts {counted} calls, and has {len(unanswered)}.")
+        self._exchanges[loads] = [*unanswered, new]
+
+    def generates(self, exchange: Exchange, visit: Visit) -> None:
+        world, rollout = self._world, exchange.prompt.rollout
+        key = rollout, name_of(source_of(exchange.prompt))
+        world.counts["placement.kept" if key in self._homes else "placement.new"] += 1
+        home, self._homes[key] = self._homes.get(key, visit.home), visit.home
+        if home == visit.home or world.shape.weather == "disaster":
+            return
+        if not any(word.rollout == rollout for word in world.history.deletions):  # A restore frees its id.
+            world.fail("placement", f"{exchange} went to {visit.home}, and its rollout was on {home}.")
