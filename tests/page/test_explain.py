@@ -155,6 +155,27 @@ def test_an_id_alone_finds_a_call_of_any_dialect_after_its_rollout_has_ended(sce
     assert "Hi." in json.dumps(found.request) and found.reply["role"] == "assistant"
 
 
+def test_a_tree_and_an_explanation_say_what_the_samples_train_on(scene):
+    agent, book = scene.agent(), Rollbook.from_dir(scene.cluster.dir)
+    lost, agent.fields["stub"] = agent.cut_off(), {"vary": True}
+    calls = [lost, agent.delivered().id, agent.turn(), agent.turn(), agent.turn()]
+    assert book.tree(agent.rollout).metadata == {}
+    agent.tell("finish", last_call=calls[3], metadata={"reward": 1}).ok()
+    tree = book.tree(agent.rollout)
+    for shown in tree.calls, map(book.explain, calls):
+        assert [(call.trained, call.proof, call.left_out) for call in shown] == [
+            (False, None, "abandoned"),
+            (False, "socket", "superseded"),
+            (True, "quoted", None),
+            (True, "acked", None),
+            (False, "socket", "unproven"),
+        ]
+    [sample] = book.samples(agent.rollout)
+    assert (sample.calls, sample.metadata) == (calls[2:4], tree.metadata)
+    printed = run(scene, "rollout", "show", agent.rollout).stdout
+    assert printed.index("no, superseded") < printed.index("yes, quoted") < printed.index("yes, acked")
+
+
 def test_the_commands(scene):
     agent = scene.agent()
     first, checkpoint, second = agent.turn(), scene.checkpoint().take(), agent.turn()

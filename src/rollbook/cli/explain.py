@@ -89,11 +89,19 @@ def _print_tree(tree: "Tree") -> None:
     for call in tree.calls:
         first = f"{call.first_checkpoint} (held)" if call.kind == "held" else call.first_checkpoint
         parent = numbers.get(call.parent.id or "", call.parent.link)
-        rows.append([numbers[call.id], parent, call.id, call.fate, call.worker, first, _remarks(call)])
+        rows.append(
+            [numbers[call.id], parent, call.id, call.fate, _trained(call), call.worker, first, _remarks(call)]
+        )
         if cut := cuts.get(call.id):
             names = cut.first if cut.checkpoints == 1 else f"{cut.first} to {cut.last} ({cut.checkpoints:,})"
-            rows.append(["", "", f"---- checkpoint {names} ----", "", "", "", ""])
-    print_table(["#", "PARENT", "CALL", "FATE", "WORKER", "FIRST IN", ""], rows)
+            rows.append(["", "", f"---- checkpoint {names} ----", "", "", "", "", ""])
+    print_table(["#", "PARENT", "CALL", "FATE", "TRAINED", "WORKER", "FIRST IN", ""], rows)
+
+
+def _trained(call: "TreeCall") -> str | None:
+    if call.fate != "delivered":
+        return None
+    return f"yes, {call.proof}" if call.trained else f"no, {call.left_out}"
 
 
 def _remarks(call: "TreeCall") -> str:

@@ -21,6 +21,11 @@ class TreeCall(Particulars):
     """Its kind in that one."""
     held_by: str | None
     """The rolling checkpoint whose hold keeps its reply back."""
+    trained: bool = False
+    """Whether the rollout's samples, if they were read now, would train on it."""
+    proof: str | None = None
+    left_out: str | None = None
+    """Why they would not."""
 
 
 class Cut(Struct):
@@ -40,6 +45,8 @@ class Tree(Record):
     """In order of arrival."""
     cuts: list[Cut]
     life: int = 1
+    metadata: Any = None
+    """What `finish` was given."""
 
 
 class Sighting(Struct):

@@ -4,6 +4,8 @@ import re
 from bisect import bisect_left
 from typing import Any
 
+from msgspec import Raw
+
 from rollbook.core import commands
 from rollbook.core.call import DELIVERED
 from rollbook.core.cluster.placement import rollout_digest, shard_with
@@ -35,14 +37,23 @@ class Inquiry:
             if page.next is None:
                 break
             first, life = page.next, page.life.number
+        outline = await self._outline(rollout)
+        steps = {step.id: step for step in outline.steps}
         return {
             "rollout": rollout,
             "state": page.life.ending or "live",
             "timeline": self._shards.timeline,
             "life": page.life.number,
-            "calls": [self._line(call) for call in calls],
+            "metadata": Raw((outline.ended and outline.ended.metadata) or b"{}"),
+            "calls": [self._line(call) | training(steps.get(call.id)) for call in calls],
             "cuts": self._cuts(calls),
         }
+
+    async def _outline(self, rollout: str) -> commands.Outline:
+        """What its samples are made from, so that the two cannot disagree."""
+        page = await self._shards.ask_about(rollout, commands.ListOutlines(None, chosen=[rollout]))
+        assert isinstance(page, commands.OutlinePage)
+        return page.items[0]
 
     def _line(self, call: Seen) -> dict[str, Any]:
         at = bisect_left(self._epochs, call.stamp.epoch)
@@ -87,6 +98,8 @@ class Inquiry:
         if gone := _gone(trace, self._shards.timeline):
             line |= {"fate": gone[0], "first_checkpoint": None, "kind": None}
             summary = gone[1]
+        steps = () if gone else (await self._outline(trace.rollout)).steps
+        line |= training(next((step for step in steps if step.id == call.id), None))
         return line | {
             "rollout": trace.rollout,
             "summary": summary,
@@ -111,6 +124,14 @@ class Inquiry:
             return None
         assert isinstance(page, commands.CallPage)
         return page.items[0].data if page.items else None
+
+
+def training(step: commands.Step | None) -> dict[str, Any]:
+    """Whether the present timeline's samples train on a call. One that it lacks has no step."""
+    if not step:
+        return {"trained": False, "proof": None, "left_out": None}
+    proof = step.proof if step.fate == "delivered" else None
+    return {"trained": not step.left_out, "proof": proof, "left_out": step.left_out}
 
 
 def _digest_in(call: str) -> bytes:
