@@ -1,0 +1,27 @@
+"""Starving some of a host's processes of CPU, as a VM's neighbours do."""
+
+import os
+import random
+import time
+from contextlib import suppress
+
+from rig.checkouts import sleep_until
+from rollbook.drill import processes
+
+KINDS = "host", "worker", "keeper"
+
+
+def starve(host, kind, core, share, since):
+    """Moves them to that core, and takes that share of it, some milliseconds at a time."""
+    os.sched_setaffinity(0, [core])
+    os.nice(-20)
+    sleep_until(since)
+    for process in processes.family(host):
+        for thread in os.listdir(f"/proc/{process.pid}/task") if kind in ("host", process.kind) else ():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), [core])
+    while True:
+        until = time.time() + share * (period_s := random.uniform(0.005, 0.035))
+        while time.time() < until:
+            pass
+        time.sleep((1 - share) * period_s)
