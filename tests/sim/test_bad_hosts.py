@@ -1,6 +1,7 @@
 """A slow or flapping host must cost no more than a dead one, and a sound one is never taken for either."""
 
 import asyncio
+from functools import partial
 from itertools import count
 
 import pytest
@@ -182,3 +183,68 @@ def test_a_slow_worker_comes_back_when_the_rest_need_it(need):
         await stage.health()
 
     assert play(script) is None
+
+
+def leaders(stage):
+    return {each.leader for each in stage.cluster.store.placements.values()}
+
+
+def terms(stage):
+    return [each.term for each in stage.cluster.store.placements.values()]
+
+
+def starve(stage, *hosts):
+    """Only their keepers, so that no worker is quarantined."""
+    return [stage.faults._pulse(partial(stage.faults.freeze, f"{host}/k"), 0.07, 0.013) for host in hosts]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_starved_keeper_gives_up_its_leads_and_for_longer_the_next_time(seed):
+    async def script(stage):
+        for rest_s in 30, 60:
+            await stage.until(lambda: "h1" in leaders(stage))
+            (end,), began = starve(stage, "h1"), stage.world.now
+            while "h1" in leaders(stage):
+                await stage.call("h0/w0")
+                assert stage.world.now - began < 10
+            await checkpoint(stage)
+            end()
+            await asyncio.sleep(rest_s - 5)
+            assert "h1" not in leaders(stage)
+            await asyncio.sleep(15)
+            assert "h1" in leaders(stage) and not run_of(stage).conduct
+
+    assert play(script, seed, keepers=1) is None
+
+
+@pytest.mark.parametrize("why", ["all are starved", "it is busy"])
+def test_a_late_keeper_keeps_its_leads_if_another_would_do_no_better(why):
+    async def script(stage):
+        await asyncio.sleep(15)
+        before = terms(stage)
+        if why == "it is busy":
+            stage.program("h1/k")._process.all_cpu_s = lambda: 0.9 * stage.world.now
+        ends = starve(stage, *(["h1"] if why == "it is busy" else stage.cluster.hosts))
+        await asyncio.sleep(20)
+        assert terms(stage) == before
+        for end in ends:
+            end()
+
+    assert play(script, keepers=1) is None
+
+
+def test_a_starved_keeper_leads_once_no_other_can():
+    async def script(stage):
+        await asyncio.sleep(15)
+        ends = starve(stage, "h0", "h1")
+        await stage.until(lambda: leaders(stage) == {"h2"})
+        ends.append(stage.faults.crash("h2/k"))
+        await asyncio.sleep(5)
+        assert "h2" not in leaders(stage)
+        await stage.call("h0/w0")
+        for shard, placement in stage.cluster.store.placements.items():
+            assert not stage.program(f"{placement.leader}/k").replicas[shard].leading.yields
+        for end in ends:
+            end()
+
+    assert play(script, hosts=3, keepers=1) is None

@@ -3,8 +3,8 @@
 Fencing makes a takeover safe at any time, so suspicion can be quick. Asking the other copies first only
 keeps a host that is cut off from deposing a leader that works.
 
-A leader that is cut off or quarantined, or whose disk is slow or full, says so in its heartbeats, and its
-followers then take it for silent. It goes on leading until one has taken over, since they may have just
+A leader that is cut off, quarantined or starved, or whose disk is slow or full, says so in its heartbeats,
+and its followers then take it for silent. It goes on leading until one has taken over, as they may have just
 restarted and need it to catch up.
 """
 
@@ -33,9 +33,11 @@ logger = logging.getLogger(__name__)
 
 
 def is_burdened(process: Process, replica: Replica) -> bool:
-    """Whether this host's disk or its quarantine is a reason for another to lead."""
+    """Whether this host's disk, CPU or quarantine is a reason for another to lead."""
     if leader := replica.leading:
         return leader.burdened
+    if replica.shard in process.starved_for:
+        return True
     run, placement = process.view.run, process.view.placements[replica.shard]
     return space.standing_aside(run, placement) == process.host or quarantine.yields(
         run, placement, process.host

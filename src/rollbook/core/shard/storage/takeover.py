@@ -51,6 +51,8 @@ class Standing(Message):
     """The serial and the stamp of the latest version of the run's record that its log has followed."""
     beyond: tuple[int, int] | None = None
     """If its file has sound frames beyond a gap, the most that its `rank` would be without the gap."""
+    late_s: float = 0.0
+    """How late its keeper's timers have lately been."""
 
     @property
     def rank(self) -> tuple[int, int]:
