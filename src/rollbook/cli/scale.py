@@ -74,6 +74,15 @@ def scale(
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
     roll_for: RollFor = None,
+    roll: Annotated[
+        float | None, Option(min=1, metavar="SECONDS", help="Add one such roll, after half of the pauses.")
+    ] = None,
+    rewind: Annotated[
+        int | None, Option(min=0, metavar="ROLLOUTS", help="Rewind this many, before the restore.")
+    ] = None,
+    outside_faults: Annotated[
+        bool, Option("--outside-faults", help="Something else harms the cluster: note which workers go.")
+    ] = False,
     failing: Failing = None,
     slow: Slow = None,
     dropping: Dropping = None,
@@ -81,7 +90,7 @@ def scale(
     restores: Annotated[int | None, Option(min=0, max=1, help="Restores before them.")] = None,
     warm: Annotated[float | None, Option(min=1, help="Seconds of calls before the first pause.")] = None,
     ramp: Annotated[float | None, Option(min=0, help="Seconds over which first calls are spread.")] = None,
-    audit: Annotated[float | None, Option(min=2, help="Seconds to read the ledger before a restore.")] = None,
+    audit: Annotated[float | None, Option(min=2, help="Least seconds of rest before a restore.")] = None,
     seed: Seed = None,
     hosts: Hosts = None,
     workers: Workers = None,
@@ -132,6 +141,7 @@ def scale(
         plan.settings,
         **given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes),
         **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores, rolling=rolling),
+        outside_faults=outside_faults,
     )
     if name == "saturated":
         all_workers = len(target.urls) if target else settings.hosts * settings.workers
@@ -141,7 +151,11 @@ def scale(
     plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
     if follow is not None and readers is None:
         readers = max(plan.readers, 1) if follow else 0
-    plan = replace(plan, **given(readers=readers, save_to=save_to))
+    plan = replace(plan, **given(readers=readers, save_to=save_to, roll_s=roll, rewinds=rewind))
+    if rolling and (roll or rewind):
+        fail("--roll and --rewind go with pauses, and --rolling leaves none.", Exit.USAGE)
+    if rewind and (not settings.restores or rewind > settings.profile.rollouts):
+        fail("--rewind needs --restores 1, and at least as many --rollouts.", Exit.USAGE)
     with drill_errors():
         result = perform(plan, me, target, claim_directory(out))
     if not result:

@@ -5,9 +5,11 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NoReturn
 
 from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.drill.readings import ROLLOUTS_AT_ONCE, few_at_a_time
 from rollbook.drill.record import Doubt, Verb, Word, Writer
 from rollbook.drill.traffic.fleet import Fleet
 
@@ -29,10 +31,13 @@ class Doubts:
         self._prefix, self._book, self._fleet, self._writer = f"{run}-", book, fleet, writer
         self._open: dict[str, Doubt] = {}
         self._turn = asyncio.Lock()
+        self.lives: dict[str, int] = {}
+        """Of the rollouts that were rewound."""
 
     def hear_of_restore(self) -> None:
         """One that another process made. Until then, the cluster would refuse this client's acks."""
         self._book.enter_timeline(self._fleet.timeline)
+        self.lives.clear()
 
     async def watch(self, *, while_playing: bool = True) -> NoReturn:
         while True:
@@ -55,8 +60,8 @@ class Doubts:
                 by_rollout: dict[str, list[Doubt]] = defaultdict(list)
                 for doubt in self._open.values():
                     by_rollout[doubt.rollout].append(doubt)
-                for rollout, doubts in by_rollout.items():
-                    await self._settle_rollout(rollout, doubts)
+                jobs = [partial(self._try_to_settle, *each) for each in by_rollout.items()]
+                await few_at_a_time(jobs, ROLLOUTS_AT_ONCE)
                 if by_rollout:
                     await self._look()
 
@@ -74,14 +79,18 @@ class Doubts:
                 self._open.setdefault(call, Doubt(rollout, call, now, now, "itself"))
 
     @contextlib.contextmanager
-    def _saying(self, rollout: str, verb: Verb, call: str | None = None) -> Iterator[None]:
-        word = Word(rollout, self._fleet.timeline, verb, call, time.time())
+    def _saying(self, rollout: str, verb: Verb, call: str | None = None) -> Iterator[Word]:
+        word = Word(rollout, self._fleet.timeline, verb, call, time.time(), life=self.lives.get(rollout, 1))
         try:
-            yield
+            yield word
             word.status = 200
         finally:
             word.ended = time.time()
             self._writer.write(word)
+
+    async def _try_to_settle(self, rollout: str, doubts: list[Doubt]) -> None:
+        with contextlib.suppress(RollbookError):
+            await self._settle_rollout(rollout, doubts)
 
     async def _settle_rollout(self, rollout: str, doubts: list[Doubt]) -> None:
         overdue = all(time.time() - doubt.seen > GRACE_S for doubt in doubts)
@@ -91,13 +100,13 @@ class Doubts:
         denied = []
         for doubt in doubts:
             if await self._fleet.has_taken(doubt.call):
-                with self._saying(rollout, "ack", doubt.call):
-                    await self._book.ack(rollout, doubt.call)
+                with self._saying(rollout, "ack", doubt.call) as word:
+                    await self._book.ack(rollout, doubt.call, life=word.life)
                 doubt.settled_by = "ack"
             else:
                 denied.append(doubt)
         if overdue and denied:
-            with self._saying(rollout, "abandon"):
-                await self._book.abandon(rollout)
+            with self._saying(rollout, "abandon") as word:
+                await self._book.abandon(rollout, life=word.life)
             for doubt in denied:
                 doubt.settled_by = "abandon"

@@ -9,7 +9,7 @@ from rollbook.drill.checks import resumable, unconfirmed
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore
+from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore, Rewind, Row
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
 _QUICKEST_RESTART_S, _RESTART_S = 0.1, 30.0
@@ -23,9 +23,12 @@ def check(history: History) -> Verdict:
         verdict.count("restores")
         _check_first_continuations(history, restore.timeline, lambda _: -math.inf, verdict)
         _check_starts_as_the_checkpoint(history, restore, verdict)
-        _check_replays(history, restore, verdict)
+        _check_replays(history, history.base(restore.timeline), restore.timeline, -math.inf, verdict)
         _check_nothing_returns(history, restore, verdict)
         _check_stale_words(history, restore, verdict)
+    for rewind in history.record.rewinds:
+        _check_rewound_rows(history, rewind, verdict)
+        _check_rewound_agents(history, rewind, verdict)
     for attempt in history.record.attempts:
         _check_not_turned_away(history, attempt, verdict)
         _check_displaced(history, attempt, verdict)
@@ -143,9 +146,56 @@ def _check_starts_as_the_checkpoint(history: History, restore: Restore, verdict:
                 )
 
 
-def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None:
-    """A restored agent that repeats a committed request must get the committed reply."""
-    base = history.base(restore.timeline)
+def _check_rewound_rows(history: History, rewind: Rewind, verdict: Verdict) -> None:
+    """Each rollout has its rows of the checkpoint, and no other call of its old life."""
+    saved = history.checkpoints.get(rewind.checkpoint, {})
+    base = {call: row for call, row in saved.items() if row.rollout in rewind.states}
+    begun = {row.rollout for row in base.values()}
+    ledger = history.audit(rewind.timeline) or {}
+    delivered = {call for call in base if call in ledger and ledger[call].fate == "delivered"}
+    for lost in base.keys() - ledger.keys():
+        verdict.violate("rewound wrongly", f"the ledger lacks {base[lost]} of {rewind.checkpoint}")
+    for rollout, state in rewind.states.items():
+        verdict.count(f"rollouts {state}")
+        if state != "rewound" and (state != "restarted" or rollout in begun):
+            verdict.violate("rewound wrongly", f"{rollout} was live, and is {state}")
+        tries = [each for each in history.of_rollout.get(rollout, ()) if each.timeline == rewind.timeline]
+        had = {each.call for each in tries if history.in_ended_life(each) and not history.was_undone(each)}
+        again = {each.call for each in tries if not history.in_ended_life(each)}
+        for attempt in filter(history.was_undone, tries):
+            if not (call := attempt.call) or call in had:
+                continue
+            if call not in base:
+                verdict.count("calls discarded by a rewind")
+                if call in ledger or call in again:
+                    verdict.violate("reappeared", f"after the rewind: {history.describe(attempt)}")
+            elif base[call].kind == "held" and call in delivered and call not in again:
+                verdict.violate("rewound wrongly", f"it is not owed: {history.describe(attempt)}")
+    _check_replays(history, base, rewind.timeline, rewind.began, verdict)
+
+
+def _check_rewound_agents(history: History, rewind: Rewind, verdict: Verdict) -> None:
+    def since(rollout: str) -> float:
+        return rewind.began if rollout in rewind.states else math.inf
+
+    _check_first_continuations(history, rewind.timeline, since, verdict)
+    served = 0
+    for rollout in rewind.states:
+        tries = [each for each in history.of_rollout.get(rollout, ()) if each.timeline == rewind.timeline]
+        kept = {None, *(each.call for each in tries if each.taken and not history.was_undone(each))}
+        later = [each for each in tries if not history.in_ended_life(each)]
+        served += any(each.taken for each in later)
+        if not later or any(each.parent not in kept for each in later):
+            verdict.violate("did not go back", f"{rollout} did not go on from {rewind.checkpoint}")
+    verdict.count("agents served after a rewind", served)
+    if not served:
+        verdict.violate("did not go back", "no agent got a reply after the rewind")
+
+
+def _check_replays(
+    history: History, base: dict[str, Row], timeline: int, since: float, verdict: Verdict
+) -> None:
+    """An agent that was put back, and repeats a committed request, must get the committed reply."""
     committed: dict[str, set[str]] = defaultdict(set)
     for call in base:
         # A stale client's call was no restored agent's, so it is due to none.
@@ -153,7 +203,7 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
             committed[history.first_receipt[call].request].add(call)
     replayed = 0
     for request, calls in committed.items():
-        tries = history.tries.get((restore.timeline, request), ())
+        tries = [each for each in history.tries.get((timeline, request), ()) if each.sent > since]
         answers = [each for each in tries if each.call]
         held = {call for call in calls if base[call].kind == "held"}
         if answers and answers[0].role == "parallel":

@@ -21,7 +21,7 @@ def check(history: History) -> Verdict:
 
 
 def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
-    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
+    taken = history.kept_replies(timeline)
     rows = history.audit(timeline)
     if rows is None:
         if taken:
@@ -67,7 +67,7 @@ def _check_sample_of_replies(history: History, timeline: int, verdict: Verdict) 
         return
     sample = [row for each in history.listings("replies") if each.timeline == timeline for row in each.rows]
     calls, rollouts = {row.id for row in sample}, {row.rollout for row in sample}
-    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
+    taken = history.kept_replies(timeline)
     if taken and not any(attempt.call in calls for attempt in taken):
         verdict.violate("unreadable", f"no reply of timeline {timeline} was read back")
     for attempt in taken:

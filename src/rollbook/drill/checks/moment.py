@@ -88,6 +88,7 @@ class Moment:
         while True:
             tries = (each for each in history.of_rollout.get(rollout, ()) if each.timeline == timeline)
             taken = (each for each in tries if each.taken and each.role != "stale")
+            taken = (each for each in taken if not history.was_undone(each))
             calls.update(each.call for each in taken if each.call and each.ended < until)
             if (remembered := history.remembered.get((timeline, rollout))) is not None:
                 return calls.union(*map(history.ancestry, remembered))

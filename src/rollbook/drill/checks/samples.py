@@ -53,8 +53,8 @@ def check(history: History, verdict: Verdict) -> None:
 def _check_ledger(history: History, reading: Samples, ledger: dict[str, Row], verdict: Verdict) -> None:
     """Samples that agree with an incomplete ledger prove nothing, and a later audit would hide the gap."""
     moment = Moment(history, reading.timeline, reading.at, reading.at)
-    for attempt in history.attempts[reading.timeline]:
-        if attempt.taken and attempt.arrived < reading.at:
+    for attempt in history.kept_replies(reading.timeline):
+        if attempt.arrived < reading.at:
             row = ledger.get(attempt.call or "")
             if not row or (row.fate != "delivered" and not unconfirmed.may_be_undelivered(moment, attempt)):
                 verdict.violate("not delivered when samples were read", history.describe(attempt))

@@ -153,7 +153,7 @@ class _Rollout:
 
         def is_sole(made: Attempt | None) -> bool:
             new = made and made.timeline == last and made.call not in self._history.base(last)
-            return bool(made and new and made.sole)
+            return bool(made and new and made.sole and not self._history.in_ended_life(made))
 
         if all(is_sole(self._made.get(word.call)) and word.timeline == last for word in endings if word.call):
             return [call for call, made in self._made.items() if is_sole(made)]

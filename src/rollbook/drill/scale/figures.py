@@ -8,7 +8,7 @@ from statistics import fmean
 from rollbook.drill import roll_figures
 from rollbook.drill.checks import History
 from rollbook.drill.figures import stall_s
-from rollbook.drill.record import Attempt, Pause, Record, Usage
+from rollbook.drill.record import Attempt, Pause, Record, Rewind, Usage
 from rollbook.drill.scale import followed
 from rollbook.drill.spread import Spread
 
@@ -34,7 +34,10 @@ def measure(history: History) -> Figures:
         return
     yield "request_kb", fmean(attempt.size for attempt in attempts) / 1000
     yield from _rate_and_cost(history)
-    yield from roll_figures.measure(history) if settings.get("rolling") else _checkpoints(history)
+    if not settings.get("rolling"):
+        yield from _checkpoints(history)
+    yield from roll_figures.measure(history)
+    yield from _rewind(history)
     yield from _restore(history)
     yield from _learning(record)
     yield from _latencies(history)
@@ -69,12 +72,12 @@ def _rate_and_cost(history: History) -> Figures:
 
 def _checkpoints(history: History) -> Figures:
     restored = {restore.checkpoint for restore in history.record.restores}
-    timed = [pause for pause in history.committed if pause.name not in restored]
+    timed = [pause for pause in history.committed if pause.name not in restored and not pause.rolling]
     yield "checkpoints", len(timed)
     yield "held_max", max((pause.counts["held"] for pause in timed), default=0)
     kinds: dict[str, Callable[[Pause], float]] = {
         "prepare_and_commit": lambda pause: pause.ended - pause.began - _hold_s(pause),
-        "stall": lambda pause: _stall_by_stub_s(history, pause),
+        "stall": lambda pause: stall_by_stub_s(history, pause),
         "stall_with_stub": lambda pause: stall_s(history, pause) or 0,
     }
     for name, of in kinds.items():
@@ -87,7 +90,7 @@ def _hold_s(pause: Pause) -> float:
     return (pause.released or 0) - (pause.prepared or 0)
 
 
-def _stall_by_stub_s(history: History, pause: Pause) -> float:
+def stall_by_stub_s(history: History, pause: Pause) -> float:
     """As `stall_s`, but a queued call counts only until the stub says that it had it."""
     last, released, rows = pause.ended, pause.released or 0, history.checkpoints.get(pause.name, {})
     for attempt in history.attempts[pause.timeline]:
@@ -103,6 +106,34 @@ def _admitted(history: History, attempt: Attempt) -> float:
         return (attempt.gave_up or attempt.ended) - attempt.latency_s
     at = made - attempt.latency_s - attempt.stub_late_s
     return attempt.arrived if made < attempt.sent else at
+
+
+def _rewind(history: History) -> Figures:
+    for rewind in history.record.rewinds:
+        yield "rewind_rollouts", len(rewind.states)
+        yield "rewind_ms", 1000 * (rewind.ended - rewind.began)
+        for name, values_s in zip(("before", "during"), beside_rewind_s(history, rewind), strict=True):
+            yield from _spread(f"{name}_rewind_added", values_s)
+
+
+def beside_rewind_s(history: History, rewind: Rewind) -> tuple[list[float], list[float]]:
+    """The added latency of other rollouts' calls that were sent or due in it, or in the second after it
+    when its agents return. First, that of as long a time just before it."""
+
+    def between(since: float, until: float) -> list[float]:
+        return [
+            added_s(each)
+            for each in history.attempts[rewind.timeline]
+            if since < each.sent < until or since < each.sent + each.latency_s < until
+            if each.rollout not in rewind.states and is_undisturbed(history, each)
+        ]
+
+    span_s = rewind.ended + 1 - rewind.began
+    return between(rewind.began - span_s, rewind.began), between(rewind.began, rewind.began + span_s)
+
+
+def is_undisturbed(history: History, attempt: Attempt) -> bool:
+    return attempt.taken and not history.may_be_replay(attempt) and not history.meets_pause(attempt)
 
 
 def _restore(history: History) -> Figures:
@@ -140,7 +171,7 @@ def _latencies(history: History) -> Figures:
     warm, _ = _warmed_up(record)
     phases: dict[str, list[Attempt]] = {"steady": [], "crowded": [], "starting": []}
     for attempt in record.attempts:
-        if attempt.taken and not history.may_be_replay(attempt) and not history.meets_pause(attempt):
+        if is_undisturbed(history, attempt):
             since_s = attempt.sent - crowds[bisect(crowds, attempt.sent) - 1]
             phase = "starting" if attempt.sent < warm else "crowded" if since_s < SETTLING_S else "steady"
             phases[phase].append(attempt)

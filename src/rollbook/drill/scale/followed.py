@@ -24,13 +24,18 @@ def problems(record: Record) -> Iterator[str]:
                 yield f"No rank was given {key[1]}, which had ended in timeline {timeline}."
 
 
+def readings(record: Record) -> list[tuple[float, float]]:
+    """When each rollout's samples had been read, and how long that was after its ending's answer."""
+    ended = _endings(record)
+    read = (((each.timeline, name), at) for each in record.followed for name, at in each.rollouts.items())
+    return [(at, at - ended[key]) for key, at in read if key in ended]
+
+
 def lags_s(record: Record) -> tuple[list[float], list[float]]:
     """From each ending's answer until its samples had been read, and until it had been deleted."""
     ended = _endings(record)
-    read = (((each.timeline, name), at) for each in record.followed for name, at in each.rollouts.items())
     gone = (((each.timeline, name), each.ended) for each in record.deletions for name in each.rollouts)
-    first, second = ([at - ended[key] for key, at in times if key in ended] for times in (read, gone))
-    return first, second
+    return [lag_s for _, lag_s in readings(record)], [at - ended[key] for key, at in gone if key in ended]
 
 
 def _endings(record: Record) -> dict[Key, float]:

@@ -2,56 +2,65 @@
 
 import asyncio
 import contextlib
-import hmac
 import os
-import socket
 import sys
 import time
-from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
 import msgspec
-from aiohttp import web
 from msgspec.structs import replace
 
-from rollbook.client import Checkpoint, RollbookError
+from rollbook.client import Checkpoint, RollbookError, TimelineEnded
+from rollbook.client.cancellation import is_cancelling
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
-from rollbook.drill.readings import few_at_a_time, insist
-from rollbook.drill.record import End, Pause, Restore, Row, Save, Start, Writer
+from rollbook.drill.readings import PATIENCE_S, few_at_a_time, insist
+from rollbook.drill.record import End, Pause, Restore, Rewind, Row, Save, Start, Writer
 from rollbook.drill.samples import MOST_KB
-from rollbook.drill.scale import member
-from rollbook.drill.scale.clock import Teller
-from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
-from rollbook.drill.scale.reader import CATCH_UP_S, reading
+from rollbook.drill.scale import cues, member
+from rollbook.drill.scale.chronicle import stamp
+from rollbook.drill.scale.crew import Crew
+from rollbook.drill.scale.plan import RESTORE_S, SNAPSHOT_HOLD_S, Plan
+from rollbook.drill.scale.reader import reading
 from rollbook.drill.scale.readings import BulkReadings
+from rollbook.drill.scale.witness import Witness
+from rollbook.drill.settings import Settings
 from rollbook.drill.snapshots import Taken
 from rollbook.drill.traffic.episode import is_outlined
 from rollbook.drill.traffic.fleet import Fleet
-from rollbook.drill.trainer import ROLL_SPARE_S, Trainer
+from rollbook.drill.traffic.generator import cancel_all
+from rollbook.drill.trainer import ROLL_SPARE_S, Expected, Trainer
 from rollbook.host.process import child
 
 LOCAL_START_S = 10.0
-RECORDS_LIMIT_S = 180.0
 REPLIES_READ = 10_000
 """About this many of a timeline's replies are compared with what the agents got."""
 SAMPLED_CALLS = 500
 """And the samples of about this many with the stub's tokens: as many of those that it read as of the rest."""
-MARGIN_S = 0.5
+STATUS_EVERY_S = 1.0
+CLOCKS_S = 0.2
+"""Far more than the machines' clocks differ by, so that a call's time tells which life it is of."""
 
 
 class _Trainer(Trainer):
-    inbox: "_Inbox"
+    crew: Crew
+    to_restore = False
 
     async def _take_snapshots(self, opened: Checkpoint) -> Taken:
         """The agents' machines take them."""
         assert self.settings.rolling
-        return await self.inbox.taken(opened.name, self.settings.rolling.over_s + ROLL_SPARE_S)
+        limit_s, whole = self.settings.rolling.over_s + ROLL_SPARE_S, Taken()
+        for answer in await self.crew.cue(cues.TakeRoll(opened.name, self.to_restore), limit_s):
+            if answer.taken:
+                whole.snapshots |= answer.taken.snapshots
+                whole.without += answer.taken.without
+        return whole
 
     async def _read_soon(self, pause: Pause) -> None:
         """Checkpoints are read once the agents have stopped, so that reading delays no call."""
@@ -68,8 +77,8 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
             plan = replace(plan, start=start, machines=("127.0.0.1", "agents"), port=free_ports(1))
             if cluster and plan.readers and not plan.save_to:
                 plan = replace(plan, save_to=str(directory.absolute() / "archive"))
-        inbox = _Inbox(plan, target, directory)
-        await stack.enter_async_context(inbox.open("127.0.0.1" if alone else "0.0.0.0"))
+        crew = Crew(plan, target, directory)
+        await stack.enter_async_context(crew.open("127.0.0.1" if alone else "0.0.0.0"))
         if alone:
             (directory / "agents").mkdir()
             part: member.Part = plan, "agents", setup.workers, setup.token, str(directory / "agents")
@@ -82,7 +91,6 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
         size = {"hosts": hosts, "workers": len(setup.workers) // max(1, hosts), "readers": plan.readers}
         described = msgspec.to_builtins(plan.settings) | size
         writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described, False))
-        failure = None
         async with asyncio.TaskGroup() as tasks:
             trainer = _Trainer(
                 run=plan.run,
@@ -94,198 +102,177 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
                 timeline=setup.timeline,
                 cluster=None,
                 tasks=tasks,
-                say=say,
+                say=lambda message: say(f"{stamp(time.time(), plan.start)}  {message}"),
             )
-            trainer.inbox = inbox
-            try:
-                await _Run(plan, trainer, BulkReadings(plan.run, target, writer), inbox, directory).perform()
-            except* (DrillError, RollbookError) as errors:
-                failure = runner.first_error(errors)
+            trainer.crew = crew
+            failure = await _Run(plan, trainer, target, directory).perform()
         writer.write(End(time.time(), failure))
-        if failure and not inbox.received >= set(plan.machines[1:]):
+        if failure and not crew.received >= set(plan.machines[1:]):
             raise DrillError(f"{failure} Without every agent's record, nothing can be checked.")
 
 
-class _Inbox:
-    """The trainer's port. It tells the time over UDP, and takes what each machine reports over HTTP."""
-
-    def __init__(self, plan: Plan, target: Cluster, directory: Path) -> None:
-        self._plan, self._key, self._directory = plan, target.key(plan.run), directory
-        self.target = target
-        self.clock = Teller(plan.run)
-        self.received: set[str] = set()
-        self._read: dict[int, set[str]] = defaultdict(set)
-        self._taken: dict[str, dict[str, Taken]] = defaultdict(dict)
-
-    @contextlib.asynccontextmanager
-    async def open(self, address: str) -> AsyncIterator[None]:
-        app, port = web.Application(), self._plan.port
-        app.router.add_put(f"/{self._plan.run}/record", self._receive)
-        app.router.add_put(f"/{self._plan.run}/snapshots", self._receive_snapshots)
-        app.router.add_put(f"/{self._plan.run}/read", self._receive_read)
-        server, loop = web.AppRunner(app, access_log=None, shutdown_timeout=1), asyncio.get_running_loop()
-        async with AsyncExitStack() as stack:
-            await server.setup()
-            stack.push_async_callback(server.cleanup)
-            try:
-                await web.TCPSite(server, address, port).start()
-                await loop.create_datagram_endpoint(
-                    lambda: self.clock, (address, port), family=socket.AF_INET
-                )
-            except OSError as error:
-                raise DrillError(f"Cannot listen on port {port}: {error.strerror}.") from error
-            stack.callback(self.clock.transport.close)
-            yield
-
-    async def taken(self, checkpoint: str, within_s: float) -> Taken:
-        """Once every machine of agents has done its part in that roll."""
-        reports, deadline = self._taken[checkpoint], time.monotonic() + within_s
-        while silent := set(self._plan.machines[1:]) - reports.keys():
-            if time.monotonic() > deadline:
-                raise DrillError(f"{', '.join(sorted(silent))} never finished the snapshots of {checkpoint}.")
-            await asyncio.sleep(0.05)
-        return Taken(
-            {rollout: each for report in reports.values() for rollout, each in report.snapshots.items()},
-            [rollout for report in reports.values() for rollout in report.without],
-        )
-
-    async def until_read(self, timeline: int) -> None:
-        """Until the other machines' ranks have stopped, so that nothing is deleted during an audit."""
-        deadline = time.monotonic() + 2 * CATCH_UP_S
-        while silent := set(self._plan.reading_on) - {self._plan.machines[0]} - self._read[timeline]:
-            if time.monotonic() > deadline:
-                raise DrillError(f"The ranks on {', '.join(sorted(silent))} never stopped.")
-            await asyncio.sleep(0.05)
-
-    async def _receive_read(self, request: web.Request) -> web.Response:
-        machine = self._sender(request)
-        self._read[int(request.query["timeline"])].add(machine)
-        return web.Response()
-
-    def _sender(self, request: web.Request) -> str:
-        machine, key = request.query.get("machine", ""), request.headers.get("Authorization", "")
-        if not key.isascii() or not hmac.compare_digest(key, self._key) or machine not in self.clock.machines:
-            raise web.HTTPForbidden
-        return machine
-
-    async def _receive_snapshots(self, request: web.Request) -> web.Response:
-        machine = self._sender(request)
-        report = msgspec.json.decode(await request.content.read(), type=Taken)
-        self._taken[request.query["checkpoint"]][machine] = report
-        return web.Response()
-
-    async def _receive(self, request: web.Request) -> web.Response:
-        machine = self._sender(request)
-        unfinished = self._directory / f"clients-{record.digest(machine)}.part"
-        with unfinished.open("wb") as file:
-            async for chunk in request.content.iter_any():
-                file.write(chunk)
-        unfinished.rename(unfinished.with_suffix(".jsonl"))
-        self.received.add(machine)
-        return web.Response()
-
-
 class _Run:
-    def __init__(
-        self, plan: Plan, trainer: Trainer, readings: BulkReadings, inbox: _Inbox, directory: Path
-    ) -> None:
-        self._plan, self._trainer, self._readings, self._inbox = plan, trainer, readings, inbox
-        self._directory = directory
+    def __init__(self, plan: Plan, trainer: _Trainer, target: Cluster, directory: Path) -> None:
+        self._plan, self._trainer, self._crew = plan, trainer, trainer.crew
+        self._target, self._directory = target, directory
+        self._readings = BulkReadings(plan.run, target, trainer.writer)
+        self._failures: list[str] = []
 
-    async def perform(self) -> None:
-        plan, trainer = self._plan, self._trainer
+    async def perform(self) -> str | None:
+        """Returns the first failure."""
+        plan, trainer, crew = self._plan, self._trainer, self._crew
         trainer.say(f"Agents start in {plan.start - time.time():.0f} s, for {plan.end - plan.start:.0f} s")
+        due = (f"{'roll' if how.rolling else 'pause'} {at - plan.start:+.0f} s" for at, how in plan.timed)
+        trainer.say(f"The timed checkpoints are due: {', '.join(due)}")
         await asyncio.sleep(plan.start - time.time())
-        if silent := {*plan.machines, *plan.reading_on} - {plan.machines[0]} - self._inbox.clock.machines:
-            raise DrillError(f"Not ready at the start, or given other options: {', '.join(sorted(silent))}.")
+        if silent := crew.needed - crew.clock.machines:
+            return f"Not ready at the start, or given other options: {', '.join(sorted(silent))}."
         async with asyncio.TaskGroup() as tasks:
             playing = tasks.create_task(self._play())
             if plan.save_to:
-                await self._save_each(plan.save_to, playing)
-        await self._collect()
-        await self._read_back()
-        await trainer.readings.catalogue()
-        if len(trainer.committed) < len(plan.pauses) + bool(plan.settings.restores):
-            raise DrillError("Some checkpoints were refused, or had no time left.")
+                tasks.create_task(self._save_each(plan.save_to, playing))
+            await playing
+            with self._going_on():
+                await crew.collect()
+                trainer.say(f"Got the records of {len(crew.received)} machines")
+                await self._read_back()
+                await trainer.readings.catalogue()
+        return next(iter(self._failures), None)
+
+    @contextlib.contextmanager
+    def _going_on(self) -> Iterator[None]:
+        """A step that fails makes the run fail, but the rest is still worth doing and checking."""
+        try:
+            yield
+        except* (DrillError, RollbookError) as errors:
+            self._failures.append(runner.first_error(errors))
+            self._trainer.say(f"Failed: {self._failures[-1]}")
 
     async def _play(self) -> None:
-        plan, trainer = self._plan, self._trainer
-        if plan.settings.restores:
-            await self._restore()
-        async with self._ranks():
-            for due in plan.pauses:
-                await asyncio.sleep(due - time.time())
-                if plan.settings.rolling:
-                    await trainer.try_roll()
-                    await asyncio.sleep(plan.settings.play_s)
-                elif time.time() + plan.settings.hold_s < plan.end:
-                    await trainer.try_checkpoint()
-            await asyncio.sleep(plan.end - time.time())
+        plan, play_s = self._plan, self._plan.settings.play_s
+        ramp_s, flow_s = plan.settings.profile.cycle_s if plan.ramp_s is None else plan.ramp_s, 0.0
+        with self._going_on():
+            if plan.settings.restores:
+                await self._restore(await self._play_first_timeline(ramp_s))
+                ramp_s, flow_s = 0, plan.rewarm_s
+            async with self._playing(ramp_s):
+                for due, settings in plan.timed:
+                    await _until(due, flow_s)
+                    await self._checkpoint(settings)
+                    flow_s = play_s
+                await _until(plan.end, play_s)
 
-    @contextlib.asynccontextmanager
-    async def _ranks(self) -> AsyncIterator[None]:
-        plan, timeline = self._plan, self._trainer.timeline
-        async with reading(plan, plan.machines[0], self._inbox.target, timeline, self._directory):
-            yield
-        await self._inbox.until_read(timeline)
-
-    async def _save_each(self, location: str, playing: asyncio.Task[None]) -> None:
-        """One at a time, in order."""
-        trainer, saved = self._trainer, 0
-        while saved < len(trainer.committed) or not playing.done():
-            for pause in trainer.committed[saved:]:
-                began, saved = time.time(), saved + 1
-                await insist(partial(trainer.book.save, pause.name, location))
-                trainer.writer.write(Save(pause.name, began, time.time()))
-            await asyncio.wait([playing], timeout=0.2)
-
-    async def _checkpoint_to_restore(self) -> Pause:
-        plan, trainer = self._plan, self._trainer
-        await asyncio.sleep(plan.snapshot_pause - time.time())
-        pause = await trainer.try_checkpoint(hold_s=SNAPSHOT_HOLD_S)
-        if pause.state != "committed":
-            raise DrillError(f"The checkpoint to restore was {pause.state}: {pause.reason}: {pause.detail}")
-        if pause.rolling and pause.ended > plan.first_stop:
-            raise DrillError("The roll to restore ended after the agents had stopped.")
-        if (
-            not pause.rolling
-            and (pause.prepared or pause.ended) > plan.snapshot_pause + SNAPSHOT_AFTER_S - MARGIN_S
-        ):
-            raise DrillError("The prepare answered too late for the agents' snapshots.")
+    async def _play_first_timeline(self, ramp_s: float) -> Pause:
+        plan, settings = self._plan, self._plan.settings
+        async with self._playing(ramp_s):
+            await _until(plan.snapshot_pause)
+            how = settings if settings.rolling else replace(settings, hold_s=SNAPSHOT_HOLD_S)
+            pause = await self._checkpoint(how, to_restore=True)
+            if plan.rewinds:
+                await _until(plan.rewind, settings.play_s)
+                with self._going_on():
+                    await self._rewind(pause)
+            await _until(plan.first_stop, settings.play_s)
         return pause
 
-    async def _restore(self) -> None:
+    @contextlib.asynccontextmanager
+    async def _playing(self, ramp_s: float) -> AsyncIterator[None]:
+        """Leaving waits for every machine's ranks to stop, so that nothing is deleted during an audit."""
         plan, trainer = self._plan, self._trainer
-        async with self._ranks():
-            pause = await self._checkpoint_to_restore()
-            await asyncio.sleep(plan.first_stop - time.time())
-        await asyncio.sleep(plan.first_stop + 1 - time.time())
-        await self._read_back()
-        if (late_s := time.time() - plan.restore) > 0:
-            raise DrillError(
-                f"Reading the ledger ended {late_s:.0f} s after the restore was due. Raise --audit."
-            )
-        await asyncio.sleep(plan.restore - time.time())
-        began = time.time()
-        trainer.timeline = await trainer.book.restore(pause.name, from_timeline=trainer.timeline)
-        trainer.writer.write(Restore(pause.name, trainer.timeline, began, time.time()))
-        if time.time() > plan.resume - MARGIN_S:
-            raise DrillError(f"The restore took {time.time() - began:.1f} s, and the agents did not wait.")
-        trainer.say(f"Restored {pause.name}")
+        watching = [asyncio.create_task(self._watch_doubts())]
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(cancel_all, watching)
+            if plan.settings.outside_faults:
+                witness = Witness(list(self._target.urls), trainer.writer, trainer.say)
+                watching.append(asyncio.create_task(witness.watch()))
+            ranks = reading(plan, plan.machines[0], self._target, trainer.timeline, self._directory)
+            await stack.enter_async_context(ranks)
+            await self._crew.cue(cues.Play(trainer.timeline, ramp_s))
+            stack.push_async_callback(self._stop_unless_interrupted)
+            yield
+        trainer.say("The agents and the ranks have stopped")
 
-    async def _collect(self) -> None:
-        inbox, deadline = self._inbox, time.monotonic() + RECORDS_LIMIT_S
-        while missing := inbox.clock.machines - inbox.received:
+    async def _stop_unless_interrupted(self) -> None:
+        if not is_cancelling():
+            await self._crew.cue(cues.Stop())
+
+    async def _watch_doubts(self) -> None:
+        while True:
+            await asyncio.sleep(STATUS_EVERY_S)
+            with contextlib.suppress(RollbookError):
+                self._crew.doubted = [each.rollout for each in (await self._trainer.book.status()).in_doubt]
+
+    async def _checkpoint(self, settings: Settings, *, to_restore: bool = False) -> Pause:
+        """Try until it commits. With outside faults, each refusal must later be found to lie near one."""
+        trainer, deadline = self._trainer, time.monotonic() + PATIENCE_S
+        trainer.settings, trainer.to_restore = settings, to_restore
+        expect: Expected = "any" if settings.outside_faults else "committed"
+
+        async def snapshot(_: Trainer) -> None:
+            if to_restore and not settings.rolling:
+                await asyncio.sleep(settings.hold_s / 2)  # A busy generator has yet to read its last replies.
+                await self._crew.cue(cues.Snapshot())
+
+        if not settings.rolling:
+            await self._crew.cue(cues.Leave(settings.hold_s))
+        while (pause := await trainer.try_checkpoint(expect=expect, prepared=snapshot)).state != "committed":
             if time.monotonic() > deadline:
-                raise DrillError(f"No record came from {', '.join(sorted(missing))}.")
-            await asyncio.sleep(0.1)
-        self._trainer.say(f"Got the records of {len(inbox.received)} machines")
+                raise DrillError(f"Checkpoint {pause.name} was {pause.state}: {pause.reason}: {pause.detail}")
+            await asyncio.sleep(1)
+        opening_s, commit_s = (pause.prepared or 0) - pause.began, pause.ended - (pause.released or 0)
+        trainer.say(f"It began in {opening_s:.3f} s, and committed in {commit_s:.3f} s")
+        return pause
+
+    async def _save_each(self, location: str, playing: asyncio.Task[None]) -> None:
+        """One at a time, in order, until one fails."""
+        trainer, done = self._trainer, 0
+        with self._going_on():
+            while done < len(trainer.committed) or not playing.done():
+                for pause in trainer.committed[done:]:
+                    await self._save(pause.name, location)
+                    done += 1
+                await asyncio.wait([playing], timeout=0.2)
+
+    async def _save(self, name: str, location: str) -> None:
+        trainer, began = self._trainer, time.time()
+        save = partial(trainer.book.save, name, location)
+        try:
+            saved = await insist(save)
+        except TimelineEnded:  # It met the restore.
+            await asyncio.sleep(RESTORE_S)
+            saved = await insist(save)
+        trainer.writer.write(Save(name, began, time.time(), saved.new_bytes))
+        trainer.say(f"Saved {name} in {time.time() - began:.1f} s: {saved.new_bytes / 1e6:,.0f} MB new")
+
+    async def _rewind(self, pause: Pause) -> None:
+        trainer, halted = self._trainer, await self._crew.cue(cues.Halt(self._plan.rewinds))
+        lives = {rollout: 1 for answer in halted for rollout in answer.halted}
+        await asyncio.sleep(CLOCKS_S)
+        began = time.time()
+        answers = await insist(partial(trainer.book.rewind, lives, to=pause.name))
+        ended, states = time.time(), {each.rollout: str(each.state) for each in answers}
+        trainer.writer.write(Rewind(pause.name, trainer.timeline, began, ended, states))
+        trainer.say(f"Rewound in {ended - began:.3f} s: {dict(Counter(states.values()))}")
+        await asyncio.sleep(began + CLOCKS_S - time.time())
+        await self._crew.cue(cues.Revive({e.rollout: (e.state, e.life, e.key) for e in answers}))
+
+    async def _restore(self, pause: Pause) -> None:
+        plan, trainer = self._plan, self._trainer
+        await asyncio.sleep(1)
+        await self._read_back()
+        await _until(plan.restore)
+        began, restore = time.time(), partial(trainer.book.restore, from_timeline=trainer.timeline)
+        trainer.timeline = await insist(partial(restore, pause.name))
+        trainer.writer.write(Restore(pause.name, trainer.timeline, began, time.time()))
+        trainer.say(f"Restored {pause.name} in {time.time() - began:.3f} s")
+        await _until(plan.resume, RESTORE_S)
+        await self._crew.cue(cues.PutBack(trainer.timeline))
 
     async def _read_back(self) -> None:
         trainer, timeline, began = self._trainer, self._trainer.timeline, time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._readings.checkpoints(trainer.committed))
-            for roll in trainer.committed if trainer.settings.rolling else ():
+            for roll in (each for each in trainer.committed if each.rolling):
                 tasks.create_task(trainer.readings.register(roll.name))
             rows = (await self._readings.audit(timeline)).rows
             trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
@@ -302,6 +289,11 @@ class _Run:
         samples.unread = len({row.rollout for row in rows}) - len(samples.rollouts)
         trainer.writer.write(samples)
         trainer.say("Read some rollouts' replies and samples")
+
+
+async def _until(due: float, planned_s: float = 0) -> None:
+    """A run that is late still waits for most of the time that was planned before this step."""
+    await asyncio.sleep(max(due - time.time(), 0.75 * planned_s))
 
 
 def _rollouts_with(calls: int, rows: list[Row]) -> list[str]:

@@ -1,23 +1,28 @@
-"""Any machine but the trainer's. It keeps to the timetable, and then hands its record to the trainer."""
+"""Any machine but the trainer's. It follows the trainer's cues, and then hands over its record."""
 
 import asyncio
 import contextlib
+import errno
+import itertools
 import os
+import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
 import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused, RollbookError
+from rollbook.client import AsyncRollbook, RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
+from rollbook.drill.readings import insist
 from rollbook.drill.record import (
     Attempt,
     Clock,
@@ -31,18 +36,20 @@ from rollbook.drill.record import (
     Word,
     Writer,
 )
+from rollbook.drill.scale import cues
 from rollbook.drill.scale.clock import Asker
-from rollbook.drill.scale.plan import LEAVING_PER_S, SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
+from rollbook.drill.scale.plan import LEAVING_PER_S, Plan
 from rollbook.drill.scale.reader import reading
 from rollbook.drill.scale.usage import note_usage
-from rollbook.drill.snapshots import RecordedRoll
+from rollbook.drill.snapshots import RecordedRoll, Taken
 from rollbook.drill.traffic.fleet import Fleet, open_fleet
-from rollbook.drill.trainer import ROLL_SPARE_S, checkpoint_name
 
 PART = "ROLLBOOK_DRILL_PART"
 """Where the trainer of a run on one machine puts this module's arguments. They include the token."""
-DOUBTS_S = 3.0
-POLL_S = 0.25
+DOUBTS_S = 20.0
+POLL_S = 0.5
+TRAINER_LOST_S = 120.0
+SAVED_AS = "restored"
 Part = tuple[Plan, str, list[str], str, str]
 
 
@@ -54,153 +61,150 @@ async def take_part(
     first = settings.processes * players.index(me) if me in players else 0
     indexes = range(first, first + settings.processes * (me in players))
 
-    async def put(what: str, body: AsyncIterator[bytes] | bytes, **about: str) -> None:
-        url, key = f"http://{plan.machines[0]}:{plan.port}/{plan.run}/{what}", target.key(plan.run)
-        try:
-            async with aiohttp.ClientSession(raise_for_status=True) as session:
-                await session.put(
-                    url, params={"machine": me, **about}, data=body, headers={"Authorization": key}
-                )
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise DrillError(f"The trainer did not take this machine's {what}: {error}") from error
-
-    @contextlib.asynccontextmanager
-    async def ranks(timeline: int) -> AsyncIterator[None]:
-        async with reading(plan, me, target, timeline, directory):
-            yield
-        if me in plan.reading_on:
-            await put("read", b"", timeline=str(timeline))
-
     async with (
-        runner.stage(settings, directory, print, target) as (setup, book, _),
+        runner.stage(settings, directory, print, target) as (setup, _, _),
         asyncio.TaskGroup() as tasks,
     ):
         setup = replace(setup, run=plan.run, processes=settings.processes * len(players))
+        trainer = _Line(plan, me, target.key(plan.run))
+        # Each machine begins at another worker, or one would carry every hold of a roll.
+        own = len(target.urls) * first // setup.processes
+        urls = [*target.urls[own:], *target.urls[:own]]
+        book = AsyncRollbook(urls, target.token, timeout_s=runner.REQUEST_TIMEOUT_S)
         with contextlib.closing(Writer(directory / "clients-usage.jsonl")) as writer:
             async with open_fleet(setup, indexes) as fleet:
-                asking = tasks.create_task(clock.keep_asking(plan.machines[0], plan.port))
-                noting = tasks.create_task(note_usage(me, writer, ancestor))
-                doubts = Doubts(plan.run, book, fleet, writer, fleet.plays) if indexes else None
-                rolls = _Rolls(plan, book, fleet, writer, put, plays=bool(indexes))
-                await _Agents(plan, fleet, clock, doubts, rolls).play(setup.timeline, ranks)
-            asking.cancel()
-            noting.cancel()
-    await put("record", _on_trainers_clock(directory, me, clock))
+                beside = [
+                    tasks.create_task(clock.keep_asking(plan.machines[0], plan.port)),
+                    tasks.create_task(note_usage(me, writer, ancestor)),
+                ]
+                await _until_answered(plan, clock)
+                ranks = partial(reading, plan, me, target, directory=directory)
+                agents = _Agents(plan, book, fleet, writer, trainer, ranks)
+                if indexes:
+                    beside.append(tasks.create_task(agents.watch_doubts()))
+                await agents.follow_cues()
+                for task in beside:
+                    task.cancel()
+                await asyncio.wait(beside)
+    await trainer.ask("PUT", "record", lambda: _on_trainers_clock(directory, me, clock))
 
 
-@dataclass
-class _Rolls:
-    """Each machine holds, snapshots and releases its own agents. The trainer opens and commits."""
-
-    plan: Plan
-    book: AsyncRollbook
-    fleet: Fleet
-    writer: Writer
-    put: Callable[..., Awaitable[None]]
-    plays: bool
-    number: int = 0
-
-    async def take_part(self, saved_as: str, *, slow: bool = True) -> list[str]:
-        """In the next roll. Returns the rollouts that were cut here."""
-        self.number += 1
-        if not self.plays:
-            return []
-        opened = await self.until("rolling")
-        roll = RecordedRoll(self.book, opened, self.plan.settings, self.fleet, self.writer)
-        with contextlib.suppress(CheckpointRefused):  # The trainer will hear of it too.
-            await roll.take_snapshots(saved_as, self._is_ours, slow=slow)
-        await self.put("snapshots", msgspec.json.encode(roll.taken), checkpoint=opened.name)
-        return [*roll.snapshots]
-
-    def _is_ours(self, rollout: str) -> bool:
-        return rollout.startswith(f"{self.plan.run}-") and self.fleet.plays(rollout)
-
-    async def until(self, *states: str) -> Checkpoint:
-        """Wait until the present roll is in one of those states, or is over."""
-        name = checkpoint_name(self.plan.run, self.number)
-        deadline = time.monotonic() + (self.plan.end - self.plan.start) + ROLL_SPARE_S * self.number
-        while time.monotonic() < deadline:
-            with contextlib.suppress(RollbookError):
-                found = await self.book.get_checkpoint(name)
-                if found.state in (*states, "committed", "refused", "aborted"):
-                    return found
-            await asyncio.sleep(POLL_S if self.plays else 1)
-        raise DrillError(f"The trainer never got on with {name}.")
-
-
-class _Agents:
-    def __init__(self, plan: Plan, fleet: Fleet, clock: Asker, doubts: Doubts | None, rolls: _Rolls) -> None:
-        self._plan, self._fleet, self._clock, self._doubts, self._rolls = plan, fleet, clock, doubts, rolls
-
-    async def play(self, timeline: int, ranks: Callable[[int], AbstractAsyncContextManager[None]]) -> None:
-        plan, fleet = self._plan, self._fleet
-        await self._until(plan.start)
-        if self._clock.offset_s is None:
+async def _until_answered(plan: Plan, clock: Asker) -> None:
+    while clock.offset_s is None:
+        if time.time() > plan.start:
             raise DrillError(
                 f"By the start, no trainer with the same options had answered at {plan.machines[0]}, "
                 f"on UDP port {plan.port}."
             )
-        await fleet.start(within_s=plan.settings.profile.cycle_s if plan.ramp_s is None else plan.ramp_s)
-        if plan.settings.restores:
-            async with ranks(timeline):
-                listed = await self._snapshot_to_restore()
-                await self._until(plan.first_stop)
+        await asyncio.sleep(0.05)
+
+
+class _Line:
+    """To the trainer's port. Every request is safe to repeat."""
+
+    def __init__(self, plan: Plan, me: str, key: str) -> None:
+        self._url, self._me = f"http://{plan.machines[0]}:{plan.port}/{plan.run}", me
+        self._request = partial(
+            aiohttp.request,
+            headers={"Authorization": key},
+            raise_for_status=True,
+            timeout=aiohttp.ClientTimeout(sock_connect=5, sock_read=30),
+        )
+
+    async def ask(self, method: str, what: str, body: Callable[[], object] = bytes, number: int = 0) -> bytes:
+        deadline, about = time.monotonic() + TRAINER_LOST_S, {"machine": self._me, "number": str(number)}
+        while True:
+            try:
+                async with self._request(method, f"{self._url}/{what}", params=about, data=body()) as answer:
+                    return await answer.read()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                if time.monotonic() > deadline or getattr(error, "errno", None) == errno.ECONNREFUSED:
+                    raise DrillError(f"The trainer has gone: {error}") from error
+            await asyncio.sleep(POLL_S)
+
+
+class _Agents:
+    def __init__(
+        self,
+        plan: Plan,
+        book: AsyncRollbook,
+        fleet: Fleet,
+        writer: Writer,
+        trainer: _Line,
+        ranks: Callable[[int], AbstractAsyncContextManager[None]],
+    ) -> None:
+        self._plan, self._book, self._fleet, self._writer = plan, book, fleet, writer
+        self._trainer, self._ranks, self._reading = trainer, ranks, contextlib.AsyncExitStack()
+        self._doubts = Doubts(plan.run, book, fleet, writer, fleet.plays)
+        self._cut: list[str] | None = None
+        """The rollouts to resume, unless that is all of them."""
+
+    async def follow_cues(self) -> None:
+        async with self._reading:
+            for number in itertools.count():
+                while not (given := await self._trainer.ask("GET", "cue", number=number)):
+                    pass
+                if isinstance(cue := msgspec.json.decode(given, type=cues.Cue), cues.Finish):
+                    return
+                answer = partial(msgspec.json.encode, await self._do(cue))
+                await self._trainer.ask("PUT", "answer", answer, number)
+
+    async def watch_doubts(self) -> NoReturn:
+        """Only an agent's own machine knows what it took."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            if any(map(self._is_ours, msgspec.json.decode(await self._trainer.ask("GET", "doubted")))):
+                await self._doubts.clear()
+
+    async def _do(self, cue: cues.Cue) -> cues.Answer:
+        fleet, settings = self._fleet, self._plan.settings
+        match cue:
+            case cues.Play():
+                await fleet.start(cue.within_s)
+                await self._reading.enter_async_context(self._ranks(cue.timeline))
+            case cues.Leave():  # All through the pause, and a little beyond, to race the reopening.
+                ways, span_s = [way for way in settings.profile.ways if way != "deaf"], cue.hold_s + 0.5
+                await fleet.leave(LEAVING_PER_S * span_s, span_s, ways)
+            case cues.Snapshot():
+                await fleet.snapshot(SAVED_AS)
+            case cues.TakeRoll() if fleet.has_agents:
+                return cues.Answer(taken=await self._take_roll(cue))
+            case cues.Halt():
+                return cues.Answer(halted=await fleet.halt(cue.rollouts))
+            case cues.Revive():
+                lives = {rollout: each for rollout, each in cue.lives.items() if fleet.plays(rollout)}
+                self._doubts.lives = {rollout: life for rollout, (_, life, _) in lives.items()}
+                await fleet.revive(SAVED_AS, lives)
+            case cues.Stop():
                 await fleet.stop()
                 await self._settle_doubts()
-            await self._until(plan.resume)
-            await fleet.restore(
-                "restored", timeline := timeline + 1, listed, None if plan.settings.rolling else ()
-            )
-            if self._doubts:
+                await self._reading.aclose()
+            case cues.PutBack():
+                await fleet.restore(SAVED_AS, cue.timeline, self._cut, None if settings.rolling else ())
                 self._doubts.hear_of_restore()
-            await fleet.start(within_s=0)
-        async with ranks(timeline):
-            await self._play_timed()
+        return cues.Answer()
 
-    async def _play_timed(self) -> None:
-        plan, fleet = self._plan, self._fleet
-        for due in plan.pauses:
-            if plan.settings.rolling:
-                await self._until(due)
-                await self._rolls.take_part("timed")
-            else:
-                await self._leave(due, plan.settings.hold_s)
-        if plan.settings.rolling:
-            await self._rolls.until()
-            await asyncio.sleep(plan.settings.play_s)
-        await self._until(plan.end)
-        await fleet.stop()
-        await self._settle_doubts()
+    async def _take_roll(self, cue: cues.TakeRoll) -> Taken | None:
+        roll = None
+        try:
+            opened = await insist(partial(self._book.get_checkpoint, cue.checkpoint))
+            roll = RecordedRoll(self._book, opened, self._plan.roll_settings, self._fleet, self._writer)
+            saved_as = SAVED_AS if cue.to_restore else "timed"
+            await roll.take_snapshots(saved_as, self._is_ours, slow=not cue.to_restore)
+        except RollbookError as error:  # The trainer's commit is then refused.
+            print(f"The snapshots of {cue.checkpoint} broke off: {error}", file=sys.stderr)
+        if roll and cue.to_restore:
+            self._cut = [*roll.snapshots]
+        return roll.taken if roll else None
 
-    async def _snapshot_to_restore(self) -> list[str] | None:
-        """Returns the rollouts to resume, unless that is all of them."""
-        plan = self._plan
-        if plan.settings.rolling:
-            await self._until(plan.snapshot_pause)
-            return await self._rolls.take_part("restored", slow=False)
-        await self._leave(plan.snapshot_pause, SNAPSHOT_HOLD_S)
-        await self._until(plan.snapshot_pause + SNAPSHOT_AFTER_S)
-        await self._fleet.snapshot("restored")
-        return None
+    def _is_ours(self, rollout: str) -> bool:
+        return rollout.startswith(f"{self._plan.run}-") and self._fleet.plays(rollout)
 
     async def _settle_doubts(self) -> None:
-        """A crowd can lose a client's acknowledgement, and only the agent's machine knows what it took."""
-        if self._doubts:
+        if self._fleet.has_agents:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(DOUBTS_S):
                     await self._doubts.clear()
-
-    async def _leave(self, due: float, hold_s: float) -> None:
-        """Some give up all through the pause, and a little beyond, to race the reopening."""
-        ways, span_s = [way for way in self._plan.settings.profile.ways if way != "deaf"], hold_s + 0.5
-        await self._until(due - DOUBTS_S)
-        await self._settle_doubts()
-        await self._until(due)
-        await self._fleet.leave(LEAVING_PER_S * span_s, span_s, ways)
-
-    async def _until(self, at: float) -> None:
-        while (left_s := at - time.time() - (self._clock.offset_s or 0)) > 0:
-            await asyncio.sleep(min(left_s, 1))
 
 
 async def _on_trainers_clock(directory: Path, me: str, clock: Asker) -> AsyncIterator[bytes]:

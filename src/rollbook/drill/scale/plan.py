@@ -1,4 +1,6 @@
-"""The timetable of a run. Every machine works it out from the same options, so none takes orders."""
+"""The timetable of a run. No step begins before its time, and one that is late puts off the next."""
+
+from itertools import accumulate
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -9,10 +11,8 @@ from rollbook.drill.settings import Rolling, Settings
 from rollbook.drill.traffic.profile import Profile
 
 SNAPSHOT_HOLD_S = 6.0
-SNAPSHOT_AFTER_S = 4.0
-"""The agents save their state this long after the prepare that is to be restored is due."""
-RESTORE_LIMIT_S = 3.0
-"""They go on this long after the restore is due."""
+RESTORE_S = 3.0
+"""The agents go on this long after the restore is due."""
 REWARM_S = 30.0
 """Restored rollouts are in the ledger already, so their first calls store little."""
 ROLL_SPARE_S = 12.0
@@ -22,9 +22,8 @@ LEAVING_PER_S = 0.01
 
 
 class Plan(Struct, frozen=True):
-    """Calls flow for `warm_s`. With a restore there follow a checkpoint, a stop of `audit_s` in which the
-    ledger is read, the restore, and up to 30 s more. Then come the checkpoints that are timed. A roll that
-    waits for a slow snapshot puts off the rest."""
+    """Calls flow for `warm_s`. With a restore there follow a checkpoint, any rewind, a stop of `audit_s` in
+    which the ledger is read, the restore, and up to 30 s more. Then come the checkpoints that are timed."""
 
     name: str
     settings: Settings
@@ -32,6 +31,10 @@ class Plan(Struct, frozen=True):
     ramp_s: float | None = None
     """The agents' first calls are spread over this long, or over one cycle. Each stores a whole history."""
     audit_s: float = 30
+    rewinds: int = 0
+    """How many rollouts go back to the checkpoint that is later restored."""
+    roll_s: float = 0
+    """If it is not 0, a roll of this length comes after half of the timed pauses."""
     readers: int = 1
     """How many ranks read each rollout's samples as it ends, and delete it."""
     reading_on: tuple[str, ...] = ()
@@ -61,9 +64,14 @@ class Plan(Struct, frozen=True):
         return self.start + self.warm_s
 
     @property
-    def first_stop(self) -> float:
-        taking_s = self._roll_s + ROLL_SPARE_S if self.settings.rolling else SNAPSHOT_HOLD_S
+    def rewind(self) -> float:
+        rolling = self.settings.rolling
+        taking_s = rolling.over_s + ROLL_SPARE_S if rolling else SNAPSHOT_HOLD_S
         return self.snapshot_pause + taking_s + self.settings.play_s
+
+    @property
+    def first_stop(self) -> float:
+        return self.rewind + self.settings.play_s * bool(self.rewinds)
 
     @property
     def restore(self) -> float:
@@ -71,25 +79,35 @@ class Plan(Struct, frozen=True):
 
     @property
     def resume(self) -> float:
-        return self.restore + RESTORE_LIMIT_S
+        return self.restore + RESTORE_S
 
     @property
-    def pauses(self) -> list[float]:
-        restores = self.settings.restores
-        first = self.resume + min(self.warm_s, REWARM_S) if restores else self.start + self.warm_s
-        return [first + number * self._period_s for number in range(self.settings.checkpoints)]
+    def rewarm_s(self) -> float:
+        return min(self.warm_s, REWARM_S)
+
+    @property
+    def roll_settings(self) -> Settings:
+        if self.settings.rolling:
+            return self.settings
+        return replace(rolled(self).settings, rolling=Rolling(over_s=self.roll_s))
+
+    @property
+    def timed(self) -> list[tuple[float, Settings]]:
+        """When each timed checkpoint is due, and how it is taken."""
+        kinds = [self.settings] * self.settings.checkpoints
+        if self.roll_s:
+            kinds.insert((len(kinds) + 1) // 2, self.roll_settings)
+        first = self.resume + self.rewarm_s if self.settings.restores else self.start + self.warm_s
+        return list(zip(accumulate(map(_period_s, kinds), initial=first), kinds, strict=False))
 
     @property
     def end(self) -> float:
-        return self.pauses[-1] + self._period_s
+        due, settings = self.timed[-1]
+        return due + _period_s(settings)
 
-    @property
-    def _period_s(self) -> float:
-        return self._roll_s + self.settings.hold_s + self.settings.play_s
 
-    @property
-    def _roll_s(self) -> float:
-        return self.settings.rolling.over_s if self.settings.rolling else 0
+def _period_s(settings: Settings) -> float:
+    return (settings.rolling.over_s if settings.rolling else 0) + settings.hold_s + settings.play_s
 
 
 def rolled(plan: Plan) -> Plan:
@@ -100,7 +118,7 @@ def rolled(plan: Plan) -> Plan:
 
 def _cheap(profile: Profile) -> Profile:
     """The stub reads one agent's messages in a hundred, and tokens are checked only after the timed part."""
-    return replace(profile, outlined=0.99, token_sample=0)
+    return replace(profile, outlined=0.99, token_sample=0, fails_over=True)
 
 
 def _agents(name: str, rollouts: int, readers: int) -> Plan:

@@ -29,7 +29,7 @@ MODULE = "rollbook.drill.scale.reader"
 JOB = "ROLLBOOK_DRILL_READER"
 """Where its arguments are. They include the token."""
 SWEEP_S = 0.5
-CATCH_UP_S = 20.0
+CATCH_UP_S, CATCH_UP_AFTER_FAULTS_S = 20.0, 90.0
 WORKERS_ASKED = 4
 
 
@@ -59,8 +59,9 @@ async def reading(
         for process in ranks:
             with contextlib.suppress(ProcessLookupError):  # The record shows that it never caught up.
                 process.send_signal(signal.SIGUSR1)
+        limit_s = CATCH_UP_AFTER_FAULTS_S if plan.settings.outside_faults else CATCH_UP_S
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CATCH_UP_S):
+            async with asyncio.timeout(limit_s):
                 for process in ranks:
                     await process.wait()
 

@@ -1,39 +1,37 @@
 """Reads back millions of rows. A checkpoint repeats most of the last, so each line is parsed only once."""
 
 import asyncio
-import itertools
+import random
 import time
 from collections.abc import Sequence
 from functools import partial
+from typing import Any
 
-import aiohttp
 import msgspec
 
-from rollbook.client import IncompleteListing
 from rollbook.client.cluster import Cluster
+from rollbook.client.transport import Transport
 from rollbook.drill.readings import SETTLING_S, few_at_a_time, insist
 from rollbook.drill.record import Listing, Pause, Row, Writer
 
 LISTINGS_AT_ONCE = 24
+FIRST_ROWS_S = 60.0
 
 
-class _End(msgspec.Struct):
-    end: bool
-    count: int
-
-
-class _Parsed(dict[bytes, Row]):
+class _Parsed(dict[bytes, Any]):
     _decode = msgspec.json.Decoder(Row).decode
 
-    def __missing__(self, line: bytes) -> Row:
-        self[line] = row = self._decode(line)
+    def __missing__(self, line: bytes) -> Any:
+        try:
+            self[line] = row = self._decode(line)
+        except msgspec.ValidationError:  # It is the listing's last line.
+            return msgspec.json.decode(line)
         return row
 
 
 class BulkReadings:
     def __init__(self, run: str, target: Cluster, writer: Writer) -> None:
-        self._prefix, self._token, self._writer = f"{run}-", target.token, writer
-        self._workers = itertools.cycle(target.urls)
+        self._prefix, self._target, self._writer = f"{run}-", target, writer
 
     async def audit(self, timeline: int) -> Listing:
         """The ledger without replies, once the calls of the clients that have just stopped are settled."""
@@ -60,33 +58,17 @@ class BulkReadings:
             before = listing.rows
 
     async def _read(self, listing: Listing, path: str, parsed: _Parsed) -> Listing:
+        transport = Transport(self._target, FIRST_ROWS_S, parsed.__getitem__)
+
+        async def ask() -> list[Row]:
+            batches = transport.shifted(random.random()).stream(path)
+            return [row async for batch in batches for row in batch]
+
         listing.at = time.time()
-        async with _session() as session:
-            rows = await insist(lambda: self._rows(session, next(self._workers) + path, parsed))
+        rows = await insist(ask)
         listing.rows = [row for row in rows if row.rollout.startswith(self._prefix)]
         listing.foreign = len(rows) - len(listing.rows)
         return listing
-
-    async def _rows(self, session: aiohttp.ClientSession, url: str, parsed: _Parsed) -> list[Row]:
-        rows: list[Row] = []
-        rest = b""
-        try:
-            async with session.get(url, headers={"Authorization": f"Bearer {self._token}"}) as response:
-                async for chunk in response.content.iter_any():
-                    *lines, last, unfinished = (b"\n" + rest + chunk).split(b"\n")
-                    rows += map(parsed.__getitem__, filter(None, lines))
-                    rest = last + b"\n" + unfinished  # The last whole line may be the end.
-            end = msgspec.json.decode(rest, type=_End)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-            raise IncompleteListing(f"{url} failed after {len(rows):,} rows: {error!r}") from error
-        if end.count != len(rows):
-            raise IncompleteListing(f"{url} gave {len(rows):,} rows, and counted {end.count:,}.")
-        return rows
-
-
-def _session() -> aiohttp.ClientSession:
-    timeout = aiohttp.ClientTimeout(sock_read=60)
-    return aiohttp.ClientSession(timeout=timeout, raise_for_status=True, read_bufsize=1 << 20)
 
 
 def as_changes(listing: Listing, before: list[Row]) -> Listing:

@@ -1,6 +1,9 @@
 """One machine's part in a timed run, from a terminal."""
 
 import gc
+import resource
+import sys
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,7 +15,7 @@ from rollbook.drill import record
 from rollbook.drill.checks import PROMISES, History, Verdict
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
-from rollbook.drill.scale import figures, followed
+from rollbook.drill.scale import chronicle, figures, followed
 from rollbook.drill.scale.forks import in_a_fork
 from rollbook.drill.scale.lead import lead
 from rollbook.drill.scale.member import take_part
@@ -21,6 +24,7 @@ from rollbook.drill.session import narrator
 from rollbook.host.process import run_until_signalled
 
 RESULT_FILE = "result.json"
+CHRONICLE_FILE = "chronicle.txt"
 CHECKERS = slice(0, 1), slice(1, 3), slice(3, None)
 """Which promises share a process. Each process comes to copy much of the record."""
 YOUNG_OBJECTS = 100_000
@@ -40,6 +44,8 @@ def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path)
         finished = True
 
     gc.set_threshold(YOUNG_OBJECTS)
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)  # Each hold of a roll may need a connection.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     try:
         run_until_signalled(run())
     except* DrillError as errors:
@@ -58,8 +64,11 @@ def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path)
 def judge(directory: Path) -> dict[str, Any]:
     found = record.load(directory)
     history = History(found)
+    told = "".join(f"{line}\n" for line in chronicle.lines(history))
+    print(told, file=sys.stderr, flush=True)
+    (directory / CHRONICLE_FILE).write_text(told)
     failure = found.end.failure if found.end else "The run was interrupted."
-    failure = failure or next(followed.problems(found), None)
+    failure = failure or next(followed.problems(found), None) or next(_refusals_with_no_fault(history), None)
     waits = [in_a_fork(partial(_check, history, promises)) for promises in CHECKERS]
     measured = {name: round(value, 3) for name, value in figures.measure(history)}
     verdicts = [verdict for wait in waits for verdict in wait()]
@@ -72,6 +81,12 @@ def judge(directory: Path) -> dict[str, Any]:
     }
     (directory / RESULT_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(result)))
     return result
+
+
+def _refusals_with_no_fault(history: History) -> Iterator[str]:
+    for pause in history.record.pauses:
+        if pause.state != "committed" and history.slack_s(pause.began, pause.ended) is not None:
+            yield f"{pause.name} was {pause.state} with no fault near: {pause.reason}: {pause.detail}"
 
 
 def _check(history: History, promises: slice) -> list[Verdict]:

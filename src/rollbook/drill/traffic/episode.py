@@ -68,6 +68,7 @@ class Episode:
     key: str = ""
     key_timeline: int = 0
     """The one that its API key names. A memory image keeps its key, and a disk's copy gets a new one."""
+    life: int = 1
 
     @property
     def side_calls(self) -> list[str]:

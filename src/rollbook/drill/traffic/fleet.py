@@ -13,7 +13,7 @@ from rollbook.drill.errors import DrillError
 from rollbook.drill.record import Way
 from rollbook.drill.traffic import generator
 from rollbook.drill.traffic.episode import agent_of
-from rollbook.drill.traffic.generator import Setup
+from rollbook.drill.traffic.generator import NewLife, Setup
 
 
 class Fleet:
@@ -23,7 +23,7 @@ class Fleet:
         """These are the processes from number `first` on, among `in_all` on all machines."""
         self._processes, self.timeline, self.first, self._in_all = processes, timeline, first, in_all
         self._turns = {process: asyncio.Lock() for process in processes}
-        self.playing = False
+        self.playing, self.has_agents = False, bool(processes)
 
     async def start(self, within_s: float | None = None) -> None:
         self.playing = True
@@ -32,6 +32,12 @@ class Fleet:
     async def stop(self) -> None:
         self.playing = False
         await self._order("stop")
+
+    async def halt(self, in_all: int) -> list[str]:
+        return await self._gather("halt", in_all=in_all)
+
+    async def revive(self, name: str, lives: dict[str, NewLife]) -> None:
+        await self._order("revive", name=name, lives=lives)
 
     async def route(self, workers: Sequence[str]) -> None:
         await self._order("route", workers=workers)

@@ -1,0 +1,40 @@
+"""Puts faults from outside in the record, so that the checks excuse only those workers and those times."""
+
+import errno
+import os
+import time
+from collections.abc import Callable
+
+from rollbook.drill.record import Fault, Writer
+from rollbook.drill.traffic.lookout import Lookout
+
+
+class Witness:
+    def __init__(self, workers: list[str], writer: Writer, say: Callable[[str], None]) -> None:
+        self._lookout, self._writer, self._say = Lookout(workers, self._lost, self._back), writer, say
+        self._since: dict[str, float] = {}
+        self._dead: set[str] = set()
+
+    async def watch(self) -> None:
+        try:
+            await self._lookout.watch()
+        finally:
+            for worker in list(self._since):
+                self._end_outage(worker)
+
+    def _lost(self, worker: str, error: str | None) -> None:
+        if worker not in self._since:
+            self._since[worker] = self._lookout.heard[worker]
+            self._say(f"{worker} does not answer")
+        if error == os.strerror(errno.ECONNREFUSED) and worker not in self._dead:
+            self._dead.add(worker)
+            self._writer.write(Fault("died", self._since[worker], time.time(), killed=[worker]))
+
+    def _back(self, worker: str) -> None:
+        if worker in self._since:
+            self._end_outage(worker)
+            self._say(f"{worker} answers again")
+
+    def _end_outage(self, worker: str) -> None:
+        self._dead.discard(worker)
+        self._writer.write(Fault("did not answer", self._since.pop(worker), time.time(), frozen=[worker]))
