@@ -6,18 +6,22 @@ import subprocess
 import time
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from rollbook.drill import record
-from rollbook.drill.checks import History, check
+from rollbook.drill.checks import History, check, continuous
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.record import Link, Listing, Row, Start, Writer
 from rollbook.drill.scale import clock, followed
 from rollbook.drill.scale.readings import as_changes
 from rollbook.drill.scale.session import judge
+from rollbook.drill.traffic import lookout
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
-SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 5 --audit 8 --routing base-url --save-to archive"
+SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 5 --audit 3 --routing base-url --save-to archive"
+STEPS = "--rewind 20 --roll 1"
 READERS = "--readers 4 --read-on 127.0.0.1,a,host"
 
 
@@ -38,7 +42,7 @@ def spread_run(tmp_path_factory):
             time.sleep(0.1)
         shared = f"--dir cluster --machines 127.0.0.1,a,b --port {free_ports(1)} --start {time.time() + 15}"
         parts = [
-            start(f"drill scale {SMALL} {SHORT} {READERS} {shared} --me {me} --out on-{me}")
+            start(f"drill scale {SMALL} {SHORT} {STEPS} {READERS} {shared} --me {me} --out on-{me}")
             for me in ("127.0.0.1", "a", "b", "host")
         ]
         assert [part.wait() for part in parts] == [0, 0, 0, 0]
@@ -62,7 +66,7 @@ def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
 
 def test_the_trainer_follows_deletes_and_saves_while_each_rollout_keeps_to_one_worker(spread_run):
     figures, merged = json.loads((spread_run / "result.json").read_text())["figures"], record.load(spread_run)
-    assert figures["followed_calls"] and figures["saves"] == 3 and figures["ended_to_deleted_p50_ms"] > 0
+    assert figures["followed_calls"] and figures["saves"] == 4 and figures["ended_to_deleted_p50_ms"] > 0
     assert {each.timeline for each in merged.deletions if each.rollouts} == {1, 2}
     routes = {(attempt.rollout, attempt.worker) for attempt in merged.attempts}
     assert len(routes) == len(dict(routes)) and len(set(dict(routes).values())) == 3
@@ -80,6 +84,41 @@ def test_the_ranks_read_each_ending_once_and_that_check_bites(spread_run):
         ([each for each in merged.followed if each.rank != 2], "never caught up"),
     ):
         assert problem in next(followed.problems(dataclasses.replace(merged, followed=changed)))
+
+
+def test_a_rewind_and_a_roll_share_the_run_and_the_rewinds_check_bites(spread_run):
+    figures, merged = json.loads((spread_run / "result.json").read_text())["figures"], record.load(spread_run)
+    assert figures["rolls_committed"] == 1 and figures["rewind_rollouts"] == 20
+    assert (spread_run / "chronicle.txt").read_text().count("committed at try 1") == 4
+
+    history, (rewind,) = History(merged), merged.rewinds
+    saved = history.checkpoints[rewind.checkpoint]
+    gone = next(a for a in merged.attempts if a.taken and history.was_undone(a) and a.call not in saved)
+    next(history.listings("audit")).rows.append(Row(gone.call, gone.rollout, "delivered", Link("root")))
+    next(each for each in history.of_rollout[gone.rollout] if each.sent > rewind.ended).parent = gone.call
+    assert {"reappeared", "did not go back"} <= continuous.check(History(merged)).violations.keys()
+
+
+async def test_agents_leave_a_silent_worker_until_it_is_ready_again(monkeypatch):
+    for name in ("PROBE_EVERY_S", "PROBE_S", "LEAST_GAP_S"):
+        monkeypatch.setattr(lookout, name, getattr(lookout, name) / 5)
+    awake, silent, answers = asyncio.Event(), asyncio.Queue(), asyncio.Queue()
+
+    async def ready(request):
+        if request.url.port == lost.port:
+            await awake.wait()
+        return web.Response()
+
+    async with RawTestServer(ready) as lost, RawTestServer(ready) as sound, asyncio.TaskGroup() as tasks:
+        urls = [f"http://127.0.0.1:{each.port}" for each in (lost, sound)]
+        watcher = lookout.Lookout(urls, lambda worker, _: silent.put_nowait(worker), answers.put_nowait)
+        watching = tasks.create_task(watcher.watch())
+        assert await silent.get() == urls[0] and watcher.usable == urls[1:]
+        awake.set()
+        while await answers.get() != urls[0]:
+            pass
+        assert watcher.usable == urls
+        watching.cancel()
 
 
 def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):

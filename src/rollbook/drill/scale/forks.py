@@ -4,11 +4,21 @@ import os
 import traceback
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
 from rollbook.drill.checks import Verdict
 from rollbook.drill.errors import DrillError
+
+
+def room_for_forks() -> int:
+    """How many fit in memory. Counting references makes each copy nearly every page that it reads."""
+    return _kib("/proc/meminfo", "MemAvailable:") // _kib("/proc/self/status", "VmRSS:")
+
+
+def _kib(path: str, field: str) -> int:
+    return int(Path(path).read_text().partition(field)[2].split()[0])
 
 
 def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]:

@@ -67,7 +67,7 @@ async def take_part(
     ):
         setup = replace(setup, run=plan.run, processes=settings.processes * len(players))
         trainer = _Line(plan, me, target.key(plan.run))
-        # Each machine begins at another worker, or one would carry every hold of a roll.
+        # Each machine begins at another worker, or one would settle every doubt.
         own = len(target.urls) * first // setup.processes
         urls = [*target.urls[own:], *target.urls[:own]]
         book = AsyncRollbook(urls, target.token, timeout_s=runner.REQUEST_TIMEOUT_S)

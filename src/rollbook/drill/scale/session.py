@@ -16,7 +16,7 @@ from rollbook.drill.checks import PROMISES, History, Verdict
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
 from rollbook.drill.scale import chronicle, figures, followed
-from rollbook.drill.scale.forks import in_a_fork
+from rollbook.drill.scale.forks import in_a_fork, room_for_forks
 from rollbook.drill.scale.lead import lead
 from rollbook.drill.scale.member import take_part
 from rollbook.drill.scale.plan import Plan
@@ -24,7 +24,8 @@ from rollbook.drill.session import narrator
 from rollbook.host.process import run_until_signalled
 
 RESULT_FILE = "result.json"
-CHRONICLE_FILE = "chronicle.txt"
+CHRONICLE_FILE, FIGURES_FILE = "chronicle.txt", "figures.txt"
+"""These do not wait for the verdicts."""
 CHECKERS = slice(0, 1), slice(1, 3), slice(3, None)
 """Which promises share a process. Each process comes to copy much of the record."""
 YOUNG_OBJECTS = 100_000
@@ -69,9 +70,12 @@ def judge(directory: Path) -> dict[str, Any]:
     (directory / CHRONICLE_FILE).write_text(told)
     failure = found.end.failure if found.end else "The run was interrupted."
     failure = failure or next(followed.problems(found), None) or next(_refusals_with_no_fault(history), None)
-    waits = [in_a_fork(partial(_check, history, promises)) for promises in CHECKERS]
+    checkers, room = [partial(_check, history, promises) for promises in CHECKERS], room_for_forks()
+    waits = [in_a_fork(checker) for checker in checkers[:room]]
     measured = {name: round(value, 3) for name, value in figures.measure(history)}
-    verdicts = [verdict for wait in waits for verdict in wait()]
+    (directory / FIGURES_FILE).write_text("".join(f"{name} {value}\n" for name, value in measured.items()))
+    rest = [verdict for checker in checkers[room:] for verdict in checker()]
+    verdicts = [verdict for wait in waits for verdict in wait()] + rest
     result = {
         "name": found.start.scenario,
         "passed": not failure and all(verdict.outcome == "held" for verdict in verdicts),
