@@ -158,6 +158,20 @@ def test_no_reading_of_the_feed_waits_again_for_a_worker_that_was_silent(worker)
             off.accept()
 
 
+def test_a_save_does_not_wait_again_for_a_worker_that_was_silent(worker):
+    good = worker(checkpoint("committed") | {"archive": "/a", "bytes": 2, "new_bytes": 1})
+    with socket.create_server(("127.0.0.1", 0)) as off:
+        book = Rollbook([f"http://127.0.0.1:{off.getsockname()[1]}", good.url], TOKEN)
+        book.save("step")
+        off.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            while True:
+                off.accept()[0].close()
+        assert book.save("step").new_bytes == 1
+        with pytest.raises(BlockingIOError):
+            off.accept()
+
+
 def test_a_slow_worker_that_shows_signs_of_life_is_waited_for(worker, monkeypatch):
     monkeypatch.setattr(transport, "PROBE_EVERY_S", 0.01)
     slow, other = worker(checkpoint("prepared"), probes_first=5), worker(NOT_NOW)
