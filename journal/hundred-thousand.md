@@ -42,3 +42,17 @@ The 24 other hosts went on serving. Every shard had its third copy again within 
 | The ledger was never read | The drill's listing asks one fixed worker, which was in that rack | Open |
 
 About 50 s after the rack came back, one status had 29 of 128 workers reporting and no shard sound. The next, 8 s later, had all that were running. There was no load, and we did not find the cause.
+
+## A drill that outlasts faults
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| The trainer cues the other machines | A timetable that each follows alone | A refused checkpoint or a slow listing ended the run |
+| The trainer probes the workers, and records each outage as a fault | The blanket `outside_faults` of other drills | That turns off the checks of timing for the whole run |
+| Only the trainer polls the status for doubts | Each machine of agents, twice a second | A status asks every worker and shard |
+| The agents share the clients' probe times, but not their code | `Route` | It is built on aiohttp, and these agents need raw sockets to know what their kernel took |
+| The rewind comes between the first checkpoint and its restore | Anywhere | One snapshot serves both. So this drill checks no checkpoint of a second life |
+| The judge keeps one copy of each id, and forks only as memory allows | Three forks | A record of 142,213 requests took 456 MB, and each fork copied up to 372 MB. At 4 million that is over 40 GB. They are now 292 and 223 MB |
+
+Rehearsals had eight hosts in four racks of network namespaces. They showed that with the first rack cut off, every save took 5 s longer, since the client forgot which workers were silent. It now remembers.
+With 400 rollouts of full size, the first save wrote 83 MB and later ones about 20 KB a call. So 100,000 need an archive of about 70 GB.

@@ -69,9 +69,7 @@ def _may_be_joining(history: History, attempt: Attempt) -> bool:
     """
     if attempt.timeline == 1:
         return False
-    replies = [
-        each for each in history.attempts[attempt.timeline] if each.worker == attempt.worker and each.call
-    ]
+    replies = history.replies_by_worker.get((attempt.timeline, attempt.worker), ())
     earlier = [each for each in replies if each.arrived < attempt.sent]
     if history.record.start.outside_faults:
         return all(each.arrived < attempt.sent - _QUICKEST_RESTART_S for each in earlier)
