@@ -54,6 +54,21 @@ The first version of the benchmark made the other calls in the process that pars
 The cure for both is to store and send a long rollout in pieces, which changes the record's format. These still run on the loop, and were not timed: bringing a rollout back from the shelf, as when one that
 has been idle for 120 s is finished; its part of a snapshot; and its first use after a restore.
 
+## Several reads at once
+
+A worker repeats a question after 2 s. Each repeat began its jobs afresh, behind the tries that nobody waited for, so once the thread's queue was 2 s long hardly any read was answered.
+A read now has a ticket, and its repeats join its work. A leader whose thread is busy says so, which renews the worker's patience. Work that nobody has asked for in 4 s is dropped.
+
+Joining equal queries would need no ticket, but a later reader could get a live rollout as it was before it asked.
+
+Samples of six rollouts of 30,000 calls on one shard, in single runs on a shared machine:
+
+| Reads at once | Before | After |
+| --- | --- | --- |
+| 1 | 2.2 s | 2.1 s |
+| 6 | Five failed after 60 s | All within 23 s |
+| 24 | All failed after 60 s | All within 51 s |
+
 ## A wrong guess
 
 That encoding the record in a thread would bring leaving memory under the aim. It took 100 ms off the loop, and the difference was lost in the noise.
