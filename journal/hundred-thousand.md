@@ -36,10 +36,10 @@ The 24 other hosts went on serving. Every shard had its third copy again within 
 | --- | --- | --- |
 | `rollbook status` timed out, cancels took 6 to 10 s, and readers were up to 55 s behind | The trainer's client waited 2.5 s for each silent host in turn. Racks of two or three hosts had hidden that. We did not trace the readers | It probes the next hosts together. That has not run at this size |
 | 27 replies were sent after their rollout was called off | In the five that we read, the late cancel had not been answered yet. In the whole run, three replies came after an answer, by at most 25 ms, as one that is being sent may | The same |
-| Both checkpoints were refused as `in_doubt` | The lost workers' sends were in doubt, and the drill settled none. It tries for only 3 s before a pause, which one silent host uses up | Open. It should watch for doubts throughout |
-| 16,436 calls waited over 30 s | 16,173 clients timed out on the lost rack. The drill's agents are plain sockets, which a host that is cut off cannot tell. The others are not accounted for | Open. They should leave a silent host, as our clients do |
+| Both checkpoints were refused as `in_doubt` | The lost workers' sends were in doubt, and the drill settled none. It tries for only 3 s before a pause, which one silent host uses up | It watches for doubts throughout, and retries a refusal |
+| 16,436 calls waited over 30 s | 16,173 clients timed out on the lost rack. The drill's agents are plain sockets, which a host that is cut off cannot tell. The others are not accounted for | They leave a worker after two failed probes, as our clients do |
 | 363,940 connects timed out | Its agents keep trying the lost hosts | The same |
-| The ledger was never read | The drill's listing asks one fixed worker, which was in that rack | Open |
+| The ledger was never read | The drill's listing asks one fixed worker, which was in that rack | It fails over, through the client's transport |
 
 About 50 s after the rack came back, one status had 29 of 128 workers reporting and no shard sound. The next, 8 s later, had all that were running. There was no load, and we did not find the cause.
 
