@@ -11,7 +11,8 @@ import socket
 import struct
 import subprocess
 import sys
-from contextlib import ExitStack
+from collections import Counter
+from contextlib import ExitStack, suppress
 from unittest.mock import ANY
 from urllib.parse import parse_qs, urlsplit
 
@@ -137,6 +138,41 @@ async def test_a_crowd_leaves_a_silent_rack_together(worker, stack):
     book = AsyncRollbook(urls, TOKEN, timeout_s=20)
     await asyncio.gather(*(book.status() for _ in range(10 * lanes.AT_ONCE)))
     assert len(good.requests) == 10 * lanes.AT_ONCE
+
+
+async def test_a_rolls_holds_leave_a_silent_rack_together(worker, stack):
+    rack = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
+    good = worker({"rollouts": [{"rollout": "r", "state": "held", "token": 1}]})
+    good.health, good.probe_s = 200, 0.2
+    book = AsyncRollbook([*(f"127.0.0.1:{each.getsockname()[1]}" for each in rack), good.url], TOKEN)
+    book.enter_timeline(3)
+    async with book._kept_open() as busy:
+        await asyncio.gather(*(busy.hold("step", ["r"], epoch=7) for _ in range(100)))
+    assert len(good.requests) == 100
+    methods = Counter(request[:4] for each in rack for request in requests_to(each))
+    searching = methods[b"GET "] - methods[b"POST"]  # Each hold probes its own worker once.
+    assert 0 < searching < methods[b"POST"]
+
+
+async def test_clients_whose_lists_only_begin_alike_search_apart(worker, silent, stack):
+    off = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    off_url, good = f"127.0.0.1:{off.getsockname()[1]}", worker(STATUS)
+    good.health, good.probe_s = 200, 0.2
+    books = (AsyncRollbook([silent, *rest], TOKEN) for rest in ([good.url, off_url], [off_url, good.url]))
+    await asyncio.gather(*(book.status() for book in books))
+    assert len(good.requests) == 2
+    assert all(each.startswith(b"GET /healthz") for each in requests_to(off) if each)
+
+
+def requests_to(listener):
+    """What its kernel has taken for it, by connection."""
+    listener.setblocking(False)
+    found = []
+    with suppress(BlockingIOError):
+        while True:
+            with listener.accept()[0] as connection:
+                found.append(connection.recv(100))
+    return found
 
 
 def test_a_near_worker_that_is_cut_off_does_not_hide_a_far_one_behind_a_silent_one(worker, silent):
