@@ -22,7 +22,8 @@ from tests.support.http import bearer, fetch
 C, R = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
 READS = {
     *(f"GET {C}{rest}" for rest in ("", "/uncut", "/calls", "/rollouts", "/unconfirmed", "/samples")),
-    *(f"GET {R}/{rest}" for rest in ("samples", "calls", "tree")),
+    *(f"GET {R}/{rest}" for rest in ("samples", "calls", "tree", "transcript")),
+    "GET /v1/rollouts",
     *(f"GET /v1/{rest}" for rest in ("checkpoints", "samples", "endings", "calls", "calls/{call}", "hosts")),
     *(f"GET /v1/{rest}" for rest in ("weights", "timeline", "engines", "status", "openapi.json")),
     "POST /v1/endings/repartition",

@@ -46,6 +46,8 @@ def explain(
 
 
 def _print_explanation(found: "Explanation") -> None:
+    from rollbook.client.transcript import in_words
+
     verdict = found.checkpoint.why if found.checkpoint else "This timeline has no checkpoint yet."
     if found.first_checkpoint and found.checkpoint and found.first_checkpoint != found.checkpoint.name:
         verdict += f" This timeline's checkpoints have it from {found.first_checkpoint} on."
@@ -53,6 +55,10 @@ def _print_explanation(found: "Explanation") -> None:
     print(plain(f"call     {found.id}"))
     print(plain(f"rollout  {found.rollout}"))
     print(plain(f"fate     {found.fate}. {found.summary}"))
+    if words := in_words(found):
+        print(plain(f"arrived  {words}"))
+    if error := found.failure:
+        print(plain(f"error    {error.status} {error.code}. {error.message}"))
     print(plain(f"parent   {found.lineage}"), end="\n\n")
     print_table(["WORKER", "WHAT IT SAW"], ([each.worker, each.text] for each in found.sightings))
 

@@ -23,6 +23,7 @@ from rollbook.cli import (
     launch,
     matrix,
     node,
+    post_mortem,
     read_token,
     recover,
     rewind,
@@ -108,7 +109,9 @@ checkpoint.app.command()(archive.resume)
 checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(rollout.app, name="rollout")
 rollout.app.command("delete")(delete.rollouts)
+rollout.app.command("list")(post_mortem.listing)
 rollout.app.command()(explain.show)
+rollout.app.command()(post_mortem.transcript)
 rollout.app.command()(endings.endings)
 rollout.app.command()(endings.repartition)
 app.add_typer(host.app, name="host")

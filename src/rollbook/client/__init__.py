@@ -14,7 +14,7 @@ from rollbook.client.errors import (
     UnprovenWarning,
 )
 from rollbook.client.hosts import Hosts
-from rollbook.client.inquiries import Explanation, Tree
+from rollbook.client.inquiries import Explanation, ListedRollout, Tree
 from rollbook.client.records import (
     Call,
     Checkpoint,
@@ -33,6 +33,7 @@ from rollbook.client.records import (
 )
 from rollbook.client.rolling import Roll
 from rollbook.client.samples import EndedRollout, Sample
+from rollbook.client.transcript import Transcript
 from rollbook.client.verification import Verification
 
 __all__ = [
@@ -51,6 +52,7 @@ __all__ = [
     "Hold",
     "Hosts",
     "IncompleteListing",
+    "ListedRollout",
     "NotSaved",
     "RequestRejected",
     "Resumed",
@@ -63,6 +65,7 @@ __all__ = [
     "Saved",
     "Status",
     "TimelineEnded",
+    "Transcript",
     "Tree",
     "Unavailable",
     "UnconfirmedCall",

@@ -161,6 +161,8 @@ class Rollbook(ClientBase):
     keep_last = _blocking(AsyncRollbook.keep_last)
     explain = _blocking(AsyncRollbook.explain)
     tree = _blocking(AsyncRollbook.tree)
+    rollouts = _iterating(AsyncRollbook.rollouts)
+    transcript = _blocking(AsyncRollbook.transcript)
     status = _blocking(AsyncRollbook.status)
     verify = _blocking(AsyncRollbook.verify)
     hosts = _blocking(AsyncRollbook.hosts)

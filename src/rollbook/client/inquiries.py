@@ -4,7 +4,36 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from rollbook.client.records import Parent, Particulars, Record, RolloutState
+from rollbook.client.records import Failure, Parent, Particulars, Record, RolloutState, Usage
+
+
+class ListedRollout(Record):
+    rollout: str
+    state: RolloutState
+    life: int
+    calls: int
+    delivered: int
+    open: int
+    failed: int
+    """Its calls that are abandoned or in doubt."""
+    began_at: float | None
+    active_at: float | None
+    """When a call last arrived, or came back from the model."""
+    idle_s: float | None
+    usage: Usage | None
+    """Of all its calls."""
+    engine: str | None
+    failure: Failure | None
+    """These two are the latest."""
+    metadata: Any
+    """Its ending's, or None if that is over 4 KiB."""
+
+
+class RolloutList(Record):
+    rollouts: list[ListedRollout]
+    cursor: str | None
+    """Only the last page has none. Any page may be short."""
+    timeline: int
 
 
 class TreeCall(Particulars):
