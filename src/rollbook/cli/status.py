@@ -107,6 +107,8 @@ def _print_summary(found: "Status") -> None:
     print(
         f"rate     {traffic.delivered_per_s:,.1f} delivered/s, {traffic.undelivered_per_s:,.1f} not{latency}"
     )
+    print(f"tokens   {traffic.tokens_per_s:,.0f}/s in delivered replies")
+    print(f"rollouts {sum(shard.live or 0 for shard in shards):,} live")
     if found.unresolved:
         links = (f"{each.calls:,} {each.detail or each.reason}" for each in found.unresolved)
         print(f"links    unresolved: {', '.join(links)}")
