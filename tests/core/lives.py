@@ -11,6 +11,7 @@ from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.run import Checkpoint, Pause, Rolling, Run
 from rollbook.core.commands import Scope
 from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.state.book import Book
@@ -31,6 +32,8 @@ def code(answer):
 
 
 class Shard:
+    call_id = "call-{}"
+
     def __init__(self):
         self.book, self.follower, self.records, self.position = Book(), Book(), {}, 1
         self.run = Run("c", ("h0",), 1, roster={WORKER.worker: WORKER.number})
@@ -70,7 +73,7 @@ class Shard:
 
     def arrive(self, rollout, after=None, *, like=None, epoch=None, **fields):
         """The attempt and its answer. It goes on from the call `after`, or repeats the call `like`."""
-        attempt = f"call-{next(_serials)}"
+        attempt = self.call_id.format(next(_serials))
         asked = (
             self.requests[like].fingerprint if like else Fingerprint(attempt.encode(), after and mark(after))
         )
@@ -117,6 +120,17 @@ class Shard:
             return code(answer)
         (outcome,) = answer.outcomes
         return outcome.state, outcome.life
+
+    def fork(self, rollout, at, child):
+        command = commands.Fork(child, ForkedFrom(rollout, at))
+        if isinstance(history := self.ask(commands.FindHistory(rollout, at)), commands.History):
+            line = self.ask(commands.ReadCalls(None, [(rollout, step.id) for step in history.line])).items
+            row = self.flatten([self.records[each.stored] for each in line])
+            command = replace(command, prefix=history.prefix, settings=history.settings, row=row)
+        return getattr(answer := self.ask(command), "state", code(answer))
+
+    def flatten(self, line):
+        return line[-1]
 
     def pause(self):
         self.change(pause=Pause(self._attempt("prepared"), 28, "refuse"))

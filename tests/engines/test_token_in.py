@@ -4,6 +4,7 @@ import anthropic
 import pytest
 from transformers import AutoTokenizer
 
+from rollbook import Rollbook
 from rollbook.stub import routed_experts
 from rollbook.stub.vocabulary import Real
 from tests.engines.formats import TOOLS
@@ -62,6 +63,22 @@ def test_with_it_a_rollout_is_one_sample(scene, tokenizer, sticky):
         assert experts(row["routed_experts"]) == routed_experts(row["prompt_token_ids"] + row["token_ids"])
     before = rows[-2]["prompt_token_ids"] + rows[-2]["token_ids"]
     assert sent["routed_experts_start_len"] == sent["routed_experts_prompt_start"] == len(before) - 1
+
+
+def test_a_child_goes_on_from_its_parents_very_tokens_and_experts(scene):
+    book, agent, prefix = Rollbook.from_dir(scene.cluster.dir), scene.agent(tools=TOOLS), []
+    for _ in range(3):
+        calls = [agent.turn(), agent.turn(stub={"text": "Looking.", "tool_calls": 2})]
+        book.finish(agent.rollout, last_call=calls[-1])
+        (sample,), last = book.samples(agent.rollout, routed_experts=True), rows_of(agent)[-1]
+        tokens = sample.token_ids.tolist()
+        assert sample.calls == calls and tokens == last["prompt_token_ids"] + last["token_ids"]
+        assert tokens[: len(prefix)] == prefix and not sample.loss_mask[: len(prefix)].any()
+        routed = sample.routed_experts.reshape(len(tokens) - 1, -1).tolist()
+        assert routed == experts(last["routed_experts"]) == routed_experts(tokens)
+        book.fork(agent.rollout, at=calls[-1], into=[child := f"{agent.rollout}.a"])
+        book.delete_rollout(agent.rollout)
+        agent.rollout, prefix = child, tokens
 
 
 def test_tools_dropped_reasoning_and_a_cut_reply_do_not_split_it(scene, tokenizer):

@@ -98,6 +98,9 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask(f"POST {checkpoint}/commit", {"metadata": {"snapshots": ["a"]}})
     ask(f"POST {rollout}/ack", {"call": call})
     ask(f"POST {rollout}/start", {"max_calls": 9}, rollout="started")
+    ask(f"POST {rollout}/fork", {"timeline": 1, "at": call, "into": ["child", other.rollout]})
+    (child := agent.snapshot()).rollout = "child"
+    child.tell("finish", last_call=child.turn()).ok()
     ask(f"POST {rollout}/abandon", {"request_id": "once"})
     ask(f"POST {rollout}/finish", {"last_call": call, "metadata": {"reward": 1}})
     ask(f"POST {rollout}/cancel", rollout=quitter.rollout)

@@ -304,9 +304,9 @@ class Archive:
                 raise Damaged(self.location, file, "has a deleted rollout that has calls or has not ended")
             earlier: set[str | None] = {None}
             for call in rollout.calls:
-                if call.id in earlier or call.parent.id not in earlier:
+                if call.id_in_ledger in earlier or call.parent.id not in earlier:
                     raise Damaged(self.location, file, "lists a call twice, or before its parent")
-                earlier.add(call.id)
+                earlier.add(call.id_in_ledger)
         return rollouts
 
     async def rows(self, part: Part, calls: Iterable[SavedCall]) -> dict[str, bytes]:

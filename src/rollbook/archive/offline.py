@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rollbook.archive.files import Archive, Manifest
 from rollbook.core import commands, facts
 from rollbook.core.commands import Outline, Row, Scope, Step
+from rollbook.core.saved import prefix_name
 from rollbook.core.shard.reads import queries
 from rollbook.core.shard.state.book import Book
 
@@ -36,8 +37,8 @@ class Offline:
 
     async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
         """Of calls in the latest page of `outlines`."""
-        for _, step in wanted:
-            yield self._rows[step.id]
+        for rollout, step in wanted:
+            yield self._rows[prefix_name(step.id, rollout) if step.is_prefix else step.id]
 
     async def _pages(self, query: commands.PagedQuery) -> AsyncIterator[commands.Page]:
         await self._archive.require_files(self._manifest)

@@ -18,6 +18,7 @@ from rollbook.cli import (
     engine,
     explain,
     export,
+    fork,
     host,
     init,
     launch,
@@ -108,6 +109,7 @@ checkpoint.app.command()(archive.load)
 checkpoint.app.command()(archive.resume)
 checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(rollout.app, name="rollout")
+rollout.app.command()(fork.fork)
 rollout.app.command("delete")(delete.rollouts)
 rollout.app.command("list")(post_mortem.listing)
 rollout.app.command()(explain.show)

@@ -149,6 +149,7 @@ class Rollbook(ClientBase):
     engines = _blocking(AsyncRollbook.engines)
     set_engines = _blocking(AsyncRollbook.set_engines)
     start = _blocking(AsyncRollbook.start)
+    fork = _blocking(AsyncRollbook.fork)
     abandon = _blocking(AsyncRollbook.abandon)
     cancel = _blocking(AsyncRollbook.cancel)
     finish = _blocking(AsyncRollbook.finish)

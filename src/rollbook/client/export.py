@@ -29,8 +29,8 @@ GROUP_ROWS = 4096
 
 _TOKEN_BYTES = 16
 """About what a token takes in memory, with its mask and logprob."""
-_JSON_TEXTS = "metadata", "weight_versions", "split", "left_out", "media"
 _TIMES, _COUNTS = ("arrived_at", "started_at", "generated_s"), ("prompt_tokens", "completion_tokens")
+_JSON_TEXTS = "metadata", "weight_versions", "split", "left_out", "media", "forked_from"
 _TEXT, _INT, _IDS, _LOGPROBS = pa.string(), pa.int64(), pa.list_(pa.int64()), pa.list_(pa.float64())
 
 
@@ -46,6 +46,7 @@ SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
     + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
     + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT, media=_TEXT, served_by=_TEXT)
+    + _fields(forked_from=_TEXT)
 )
 CALLS = pa.schema(
     _fields(id=_TEXT, rollout=_TEXT, epoch=_INT, worker=_TEXT, fate=_TEXT, kind=_TEXT, weight_version=_TEXT)

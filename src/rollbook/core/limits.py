@@ -29,6 +29,8 @@ LISTED_ROLLOUTS = 1000
 """On one page of a search."""
 LISTED_METADATA_BYTES = 4096
 """A search gives larger metadata as null."""
+CHILDREN = 64
+"""Of one fork."""
 COMMAS = 2_000_000
 BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""
@@ -65,7 +67,7 @@ EXCERPT_BYTES = 8192
 EXCERPTS = 3
 """Only so many of the latest failed calls keep their requests."""
 ANCESTRY_BYTES = 2 * BODY_BYTES
-"""Of the stored rows that a `previous_response_id` stands for."""
+"""Of the stored rows that a `previous_response_id` stands for, or that a fork copies."""
 
 # One worker
 WORKER_REQUESTS = 20_000

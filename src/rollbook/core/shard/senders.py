@@ -64,7 +64,8 @@ def _is_first_life(book: Book, rollout: str) -> bool:
     known, branch = book.find(rollout), book.branch(rollout)
     if not known or not (restored_in := book.restored_in(branch)):
         return True
-    if (first := next(iter(branch.calls.values()), None)) and (first.went_back or first.asked):
+    first = next((call for call in branch.calls.values() if not call.forked_from), None)
+    if first and (first.went_back or first.asked):
         return not first.went_back and first.asked[0].key is None
     earlier = any(each.calls or each.begun_in for each in book.served_before(rollout))
     return not (earlier or known.echoes or branch.life > 1 or 0 < branch.begun_in < restored_in)

@@ -30,11 +30,18 @@ def start(entry: Entry, command: commands.Start, run: Run) -> Answer:
         return Refused(409, "already_started", f"Rollout {id} {how}. Start a rollout before its first call.")
     if branch.ended:
         return commands.rollout_ended(branch.ended.ending)
-    roll = book.summary.roll
-    epoch = rolling.epoch_of(book, roll, id) if roll else run.epoch + bool(run.pause)
-    entry.add(facts.Began(id, max(epoch, book.summary.open_epoch)))
-    entry.add(facts.Started(id, command.settings))
+    begin(entry, id, command.settings, run)
     return commands.Declared("live")
+
+
+def begin(entry: Entry, id: str, settings: Settings | None, run: Run) -> int:
+    """Make a new rollout live, as if it had called. Returns the first epoch whose checkpoint has it."""
+    book, roll = entry.book, entry.book.summary.roll
+    epoch = rolling.epoch_of(book, roll, id) if roll else run.epoch + bool(run.pause)
+    entry.add(facts.Began(id, epoch := max(epoch, book.summary.open_epoch)))
+    if settings:
+        entry.add(facts.Started(id, settings))
+    return epoch
 
 
 def over_budget(book: Book, request: CallRequest, equal: Sequence[Call]) -> Refused | None:

@@ -4,6 +4,7 @@ A call *extends* its verified parent if its prompt starts with the parent's prom
 links make a forest, and a sample is the path from a root to a leaf. The first child to extend a call is its
 *heir*. A sample trains on its leaf, and on each ancestor that it reaches from there through heirs alone.
 Following heirs down from any call leads to one leaf, so every call is trained on exactly once.
+A prefix has no span and no heir here, since the rollout that it was copied from trains on it.
 """
 
 from bisect import bisect_left
@@ -122,17 +123,18 @@ class Sample(NamedTuple):
         return [each.part for each in self.spans[-1].delta.origin.media]
 
 
-def sift(steps: Sequence[Step]) -> tuple[list[Step], list[LeftOut]]:
+def sift(steps: Sequence[Step], prefix: Step | None = None) -> tuple[list[Step], list[LeftOut]]:
     """The calls whose rows the samples need, and why each call that is left out is so.
 
     An untrained call is among both if a trained one goes on from it, since its row has part of the history.
+    A `prefix` is needed likewise, and is no call to leave out.
     """
     left_out = [LeftOut(step.id, step.left_out, step.detail) for step in steps if step.left_out]
     needed = set[str | None]()
     for step in reversed(steps):
         if not step.left_out or step.id in needed:
             needed.update((step.id, step.parent.id))
-    return [step for step in steps if step.id in needed], left_out
+    return [step for step in (prefix, *steps) if step and step.id in needed], left_out
 
 
 @dataclass(slots=True)
@@ -194,7 +196,7 @@ class Builder:
         ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
         if parent:
             delta = delta._replace(origin=delta.origin.following(parent.delta.origin))
-        node = _Node(step, delta, parent if delta.shared else None)
+        node = _Node(step, delta, parent if delta.shared else None, has_heir=step.is_prefix)
         complete = []
         if not parent:
             reason = step.parent.reason
@@ -236,6 +238,8 @@ def _attach(node: _Node, parent: _Node) -> None:
 def _sample(leaf: _Node) -> Sample:
     spans, split = [], None
     for node in leaf.run():
+        if node.step.is_prefix:
+            break
         spans.append(
             Span(node.step.id, node.reply_start, node.end, split is None, node.step.proof, node.delta)
         )

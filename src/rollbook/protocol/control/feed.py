@@ -9,6 +9,7 @@ from rollbook.core import commands
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Ended
 from rollbook.core.parts import Part
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
 from rollbook.core.worker.cursors import Cursor, NewRanks, OldRanks, Reached, invalid
 from rollbook.protocol import timing
@@ -28,6 +29,7 @@ class Endings(NamedTuple):
     """False only if no shard has more, so that nobody takes a part for the whole."""
     unanswered: list[int]
     """The cursor has not moved in these shards, so their endings come later."""
+    forked_from: dict[str, ForkedFrom]
 
 
 async def read(shards: Shards, text: str, part: Part, timeline: int | None, wait_s: float) -> Endings:
@@ -109,6 +111,7 @@ class _Reading:
     def _answer(self) -> Endings:
         """In the order of the shards, so that asking again from any of its cursors gives the same order."""
         found, more = list[tuple[Ended, str]](), bool(self._unanswered)
+        origins: dict[str, ForkedFrom] = {}
         for reached, pages in zip(self._cursor.shards, self._pages, strict=True):
             for page in pages:
                 for place, ended in page.items:
@@ -116,7 +119,8 @@ class _Reading:
                     found.append((ended, str(self._cursor)))
                 reached.move_to(page.next)
                 more |= page.more
-        return Endings(found, str(self._cursor), more, sorted(self._unanswered))
+                origins |= page.forked_from
+        return Endings(found, str(self._cursor), more, sorted(self._unanswered), origins)
 
 
 async def repartition(shards: Shards, texts: Sequence[str | None], world: int, group_until: str) -> list[str]:

@@ -42,7 +42,7 @@ async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> Asyn
         nonlocal current, parents
         if row.rollout != current:
             current, parents = row.rollout, set()
-        if row.parent.id and row.parent.id not in parents:
+        if row.parent.id and row.parent.id not in parents and not row.prefix:
             return False
         if row.data or row.fate != "open" or not with_data:
             parents.add(row.id)

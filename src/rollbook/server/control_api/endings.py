@@ -51,7 +51,8 @@ async def listing(request: Request) -> web.StreamResponse:
 
     async def lines() -> AsyncIterator[list[dict[str, Any]]]:
         yield [
-            sample_forms.rollout_json(ended.rollout, ended) | {"timeline": shards.timeline, "cursor": cursor}
+            sample_forms.rollout_json(ended.rollout, ended, found.forked_from.get(ended.rollout))
+            | {"timeline": shards.timeline, "cursor": cursor}
             for ended, cursor in found.items
         ]
 

@@ -31,10 +31,15 @@ class Past:
         own = own if self._tokens else own._replace(shared=0, tokens=b"")
         return own if self._experts else own._replace(shared_experts=0, experts=None)
 
-    def add(self, row: Row, own: rows.Addition) -> None:
-        step = Step(row.id, row.parent, row.fate, size=len(row.data or b""))
-        self._calls[row.id] = step, own.shared, own.shared_experts
-        self._keep(row.id, own)
+    def add(self, step: Step, own: rows.Addition) -> None:
+        self._calls[step.id] = step, own.shared, own.shared_experts
+        self._keep(step.id, own)
+
+    async def unless_known(self, step: Step) -> bytes | None:
+        """Its stored row, if it has not been added."""
+        if step.id in self._calls:
+            return None
+        return b"".join([data async for data in self._reread([(self.rollout, step)])])
 
     def _keep(self, call: str, own: rows.Addition) -> None:
         if _size(own) <= self._kept.maxsize:

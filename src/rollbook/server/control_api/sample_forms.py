@@ -15,6 +15,7 @@ from rollbook.core import weights
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import checked_name
 from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
 from rollbook.server.control_api.forms import experts_json
@@ -98,10 +99,10 @@ async def sample_lines(
     async for page in outlines:
         wanted = {o.rollout for o in page if query.state in (None, _state(o.ended))}
         covered = [o for o in page if o.rollout in wanted or "rollouts" in end]
-        chosen = [(o, *sift(o.steps if o.rollout in wanted else [])) for o in covered]
+        chosen = [(o, *sift(o.steps if o.rollout in wanted else [], o.prefix)) for o in covered]
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
-            about = rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
+            about = rollout_json(outline.rollout, outline.ended, outline.forked_from) | {"left_out": left_out}
             if outline.deleted:
                 about["state"] = "deleted"
             repeated = about
@@ -118,7 +119,7 @@ async def sample_lines(
                 tokens += (len(sample.token_ids) + sum(map(len, sample.media))) // TOKEN_BYTES
                 yield [repeated | _sample_json(sample) | arrays(sample, experts, with_experts)]
                 if query.brief and len(about["metadata"]) + _LEFT_OUT_BYTES * len(left_out) > REPEATED_BYTES:
-                    repeated = {key: about[key] for key in ("rollout", "state")}
+                    repeated = {key: about[key] for key in about if key not in ("metadata", "left_out")}
             left_out = [*left_out, *(LeftOut(call, UNREADABLE) for call in untrained)]
             about["left_out"] = left_out
             omissions.update(call.reason for call in left_out)
@@ -176,9 +177,10 @@ def _state(ended: Ended | None) -> str:
     return ended.ending if ended else "live"
 
 
-def rollout_json(rollout: str, ended: Ended | None) -> dict[str, Any]:
+def rollout_json(rollout: str, ended: Ended | None, forked_from: ForkedFrom | None) -> dict[str, Any]:
     metadata = ended.metadata if ended else b""
-    return {"rollout": rollout, "state": _state(ended), "metadata": Raw(metadata or b"{}")}
+    origin = {"forked_from": forked_from} if forked_from else {}
+    return {"rollout": rollout, "state": _state(ended), "metadata": Raw(metadata or b"{}")} | origin
 
 
 def _sample_json(sample: Sample) -> dict[str, Any]:

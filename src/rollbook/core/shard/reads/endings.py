@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from rollbook.core import commands
 from rollbook.core.commands import Answer
 from rollbook.core.facts import Ended
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS, Page
 from rollbook.core.shard.state.rollout import Branch
@@ -39,13 +40,16 @@ def listed(book: Book, query: commands.ListEndings, calls: int, most_bytes: int)
         own, end = own[: query.most], own[query.most][0]
     page = book.page(own, calls)
     found, size, end = list[tuple[int, Ended]](), 0, page.next or end
+    origins: dict[str, ForkedFrom] = {}
     for branch, ended in _standing(book, page):
         if size >= most_bytes:
             end = branch.place
             break
         found.append((branch.place, ended))
         size += len(ended.metadata)
-    return commands.EndingPage(found, end - 1 if end else count, bool(end), book.numbering(timeline))
+        if origin := branch.forked_from:
+            origins[ended.rollout] = origin
+    return commands.EndingPage(found, end - 1 if end else count, bool(end), book.numbering(timeline), origins)
 
 
 def places(book: Book, query: commands.ListPlaces, calls: int) -> Answer:

@@ -15,7 +15,8 @@ def trace_call(book: Book, query: commands.TraceCall) -> Answer:
         return refusal
     for id in [query.rollout] if query.rollout else book.starting_with(query.digest):
         rollout = book.find(id)
-        if rollout and any(query.call in life.calls for _, life in rollout.lives()):
+        copies = (life.calls.get(query.call) for _, life in rollout.lives()) if rollout else ()
+        if rollout and any(call and not call.forked_from for call in copies):
             return _trace(book, rollout, query)
     message = f"The ledger has no call {query.call}. If it had one, that was deleted or discarded."
     return Refused(404, "unknown_call", message)

@@ -451,6 +451,10 @@ class Book(Lookup):
                 rollout.spots[fact.model] = fact.spot
             case facts.Started():
                 branch.settings = fact.settings
+            case facts.Forked():
+                prefix = fact.prefix.call_of(rollout.id, fact.epoch, fact.stored)
+                branch.calls[prefix.id], branch.index = prefix, None
+                self._add_row(rollout, fact.stored)
             case facts.OverBudget():
                 branch.unkept += (fact.asked,)
             case facts.Rekeyed():

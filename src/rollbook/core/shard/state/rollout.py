@@ -21,6 +21,7 @@ from rollbook.core.asked import Asked
 from rollbook.core.call import (
     CUT_OFF,
     DELIVERED,
+    FORKED,
     OWED,
     RESTORED,
     UNCONFIRMED,
@@ -34,6 +35,7 @@ from rollbook.core.call import (
 )
 from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
 from rollbook.core.models import Settings, is_trained
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.saved_tokens import SavedTokens
 from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens
@@ -89,6 +91,15 @@ class Branch:
         """The first epoch whose checkpoint can hold this life."""
         return self.rewound.epoch if self.rewound else 0
 
+    @property
+    def prefix(self) -> Call | None:
+        first = next(iter(self.calls.values()), None)
+        return first if first and first.state is FORKED else None
+
+    @property
+    def forked_from(self) -> ForkedFrom | None:
+        return ForkedFrom(prefix.forked_from, prefix.id) if (prefix := self.prefix) else None
+
     def as_of(self, epoch: int | None) -> "Branch":
         """The life that the timeline's checkpoint of this epoch holds, or with None the last."""
         if epoch is None or self.since <= epoch:
@@ -109,6 +120,8 @@ class Branch:
         """Become the life after `last`."""
         self.life, self.rewound, self.begun_in = fact.life, fact, last.begun_in
         self.settings = last.settings
+        if (prefix := last.prefix) and not self.calls:
+            self.calls[prefix.id] = replace(prefix, has_child=False, quoted_in=0, went_back=True)
         self.earlier, last.earlier, last.index = [*last.earlier, last], [], None
         if last.since == fact.epoch:  # No checkpoint can hold it, and the calls that it copied are elsewhere.
             last.calls = last.with_twins({id for id, c in last.calls.items() if c.arrived_in >= last.since})
@@ -257,7 +270,7 @@ class Branch:
         return self.begun_in if self.begun_in <= epoch and not self.deleted_by(epoch) else 0
 
     def kept_in(self, epoch: int) -> list[Call]:
-        """A checkpoint's rows, and among them its unconfirmed calls."""
+        """A checkpoint's rows, and among them its unconfirmed calls and any prefix."""
         return list(self._kept_in(epoch))
 
     def keeps_any_in(self, epoch: int) -> bool:
@@ -265,7 +278,7 @@ class Branch:
 
     def _kept_in(self, epoch: int) -> Iterator[Call]:
         calls = () if self.deleted_by(epoch) else self.calls.values()
-        return (call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch))
+        return (call for call in calls if call.kept_in(epoch))
 
     def unanswered_in(self, epoch: int) -> Unanswered:
         """The requests that the checkpoint lacks, and that an agent in its snapshots may be waiting on."""
@@ -278,7 +291,7 @@ class Branch:
         failed: dict[str | bytes | None, set[tuple[bytes, bytes | None]]] = {}
         for call in self.calls.values():
             name = call.request, call.key_in(epoch)
-            if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
+            if call.kept_in(epoch):
                 for each in failed.pop(call.quoted_history, ()) if failed else ():
                     if each[0] != call.request:
                         asked.pop(each, None)
@@ -302,7 +315,7 @@ class Branch:
         """The checkpoint's requests whose calls a copy of it lacks. They prove as much as any."""
         found = {asked.undated: asked for asked in self.unkept_by(epoch)}
         for call in self.calls.values():
-            if not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)):
+            if not call.kept_in(epoch):
                 parent = (call.parent.id,) if call.parent.id else ()
                 for each in call.asked_by(epoch):
                     asked = replace(each, quoted=each.quoted + parent)
@@ -316,7 +329,7 @@ class Branch:
         own = {
             id: LostDraws(call.request, call.draws, call.redrawn_in)
             for id, call in self.calls.items()
-            if call.arrived_in <= epoch and not (call.in_checkpoint(epoch) or call.unconfirmed_in(epoch))
+            if call.arrived_in <= epoch and not call.kept_in(epoch)
         }
         waiting = [
             (id, replace(each, redrawn_in=0))
@@ -358,6 +371,8 @@ class Branch:
         beaten = {} if requests else legacy_verdicts.superseded(rows, epoch)
 
         def state(call: Call) -> State:
+            if call.state is FORKED:
+                return FORKED
             if call.unconfirmed_in(epoch):
                 return UNCONFIRMED
             return (CUT_OFF if ended else OWED) if call.held_in(epoch) else DELIVERED
@@ -367,7 +382,7 @@ class Branch:
                 call,
                 state=state(call),
                 stamp=call.stamp
-                if call.in_checkpoint(epoch)
+                if call.in_checkpoint(epoch) or call.state is FORKED
                 else Stamp(flag_as_of(call.unconfirmed, epoch)[0]),
                 cause=RESTORED,
                 claim=None,

@@ -42,7 +42,9 @@ def echoes_of(calls: Iterable[Call]) -> set[bytes]:
         if call.mark and call.maybe_received:
             # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
             chains = call.mark.chains[call.added_nothing :]
-            echoes |= {*map(echo, chains), echo(mark_name(call.id).encode())}
+            echoes.update(map(echo, chains))
+            if not call.forked_from:  # As in `Lookup.discarded`.
+                echoes.add(echo(mark_name(call.id).encode()))
             if call.mark.tokens:
                 echoes.add(echo(call.mark.tokens))
             if call.mark.size:

@@ -1,0 +1,26 @@
+# Forks
+
+## The problem
+
+Best-of-n and tree search run several agents on from one snapshot, and give each its own reward. In one rollout they would share a key, a reward and an ending.
+In new rollouts, each first request was `unresolved`: token-in mode rendered the history afresh, so it lost the sampled tokens and their routed experts, and nothing said where the rollout came from.
+
+## The options
+
+Only the chosen ones were built, so the others have no numbers.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| The history | Share the parent's rows, or **copy them** | A child is mostly on another shard. Sharing would need counts of references across shards, for deletion, restores, rewinds and archives |
+| The copy | Every ancestor, or **one flattened row** | One row is one fact, so no takeover leaves half a child, and no other call of the parent can be linked to |
+| Its id | One of its own everywhere, or **the call's, with another name only in archives** | Links, marks, `Rollbook-Parent` and `previous_response_id` then work with no translation. Only an archive finds rows by id alone |
+| Its state | Delivered with a flag, or **a final state, `FORKED`** | Tallies, listings, proofs and budgets all ask for `DELIVERED`, so they skip it unchanged |
+| A request for many children | Atomic, or **one entry for each** | A repeat finishes the rest, and needs no transaction |
+| A child's model server | The parent's, or **the least loaded** | The parent's may have the prefix cached, but a whole tree would then run on one server |
+
+## What had to know of it
+
+- A restore frees a child's id, and its prefix then counts as a discarded reply. The id may be forked again at a later call, whose history has the first one's mark. So a prefix's mark never refuses a request.
+- A rollout's first call settled whether it was in its first life. A prefix has no request, so that is now its first own call.
+- Listings drop a row whose parent they have not seen, and rebuild tokens from earlier rows. So a row says when its parent is the prefix, which is read only then.
+- An archive's reader checks that parents come first. It took the prefix's other name for a missing parent, and called sound archives damaged. `tests/archives/test_stories.py` found that on its first run.

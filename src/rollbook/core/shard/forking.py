@@ -1,0 +1,54 @@
+"""A fork's two steps in the shards: the parent's says what the history is, and a child's stores its copy."""
+
+from functools import partial
+
+from rollbook.core import commands, facts, limits
+from rollbook.core.call import DELIVERED
+from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Answer, Step
+from rollbook.core.lineage import STEP_BYTES, step
+from rollbook.core.prefix import ForkedFrom, Prefix
+from rollbook.core.shard import starts
+from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.entry import Entry
+from rollbook.core.shard.state.rollout import Branch
+
+
+def find_history(book: Book, query: commands.FindHistory) -> Answer:
+    branch = book.branch(query.rollout)
+    call = None if branch.deleted_in else branch.calls.get(query.call)
+    if call and call.state is DELIVERED:
+        return book.read_from(query.rollout, branch, partial(_history, query))
+    return commands.Wait() if call and call.sending else commands.NO_SOURCE
+
+
+def _history(query: commands.FindHistory, branch: Branch) -> commands.History:
+    line = [last := branch.calls[query.call]]
+    while id := line[-1].parent.id:
+        line.append(branch.calls[id])
+    line.reverse()
+    quoted = (call.steps + step("assistant", call.mark.chain) for call in line[:-1] if call.mark)
+    steps = last.steps and b"".join([*quoted, last.steps])[-limits.EXPLAINED_STEPS * STEP_BYTES :]
+    assert last.mark
+    origin, root = ForkedFrom(query.rollout, query.call), last.parent.link == "root"
+    return commands.History(
+        Prefix(origin, root, steps, last.mark, last.basis, last.source),
+        branch.settings,
+        [Step(call.id, call.parent, call.state.fate, size=call.stored.size) for call in line if call.stored],
+    )
+
+
+def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:
+    """A prepare asks every shard, so no fork comes between its answer and its commit."""
+    if run.pause:
+        return commands.IN_PAUSE
+    id, branch = command.rollout, entry.book.branch(command.rollout)
+    if branch.forked_from == command.origin and not branch.deleted_in:
+        return commands.ForkOutcome("forked")
+    if branch.live or branch.ended:
+        return commands.ForkOutcome("taken")
+    if not command.prefix:
+        return commands.ForkOutcome("no_source")
+    epoch = starts.begin(entry, id, command.settings, run)
+    entry.add(facts.Forked(id, epoch, command.prefix, entry.attach(command.row)))
+    return commands.ForkOutcome("forked")

@@ -1,0 +1,108 @@
+"""A fork's rules in one shard."""
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.core.call import CUT, TAKEN, UNKNOWN
+from rollbook.core.prefix import ForkedFrom
+from rollbook.core.request import Receipt, Sender, ToolMark, mark_name
+from tests.core.lives import Shard, code
+
+DISCARDED = 410, "discarded_history"
+
+
+class Marking(Shard):
+    """Each call has a mark of its own."""
+
+    call_id = "c{:09x}"
+
+
+@pytest.fixture
+def shard():
+    return Marking()
+
+
+def origins(shard, scope):
+    return {id: each.forked_from for id, each in shard.listed(scope).items() if each.forked_from}
+
+
+@pytest.mark.parametrize(("event", "state"), [(TAKEN, "forked"), (CUT, "no_source"), (UNKNOWN, "no_source")])
+def test_a_send_settles_first(shard, event, state):
+    at = shard.call("p", event=None)
+    assert shard.ask(commands.FindHistory("p", at)) == commands.Wait()
+    shard.settle(at, event)
+    assert shard.fork("p", at, "c") == state
+
+
+def test_an_owed_reply_is_no_source(shard):
+    at = shard.call("p", held=True)
+    shard.restore(shard.checkpoint())
+    assert shard.fork("p", at, "c") == "no_source"
+
+
+def test_a_child_waits_for_a_pause_and_is_outside_a_roll(shard):
+    at = shard.call("p")
+    shard.pause()
+    assert shard.fork("p", at, "c") == (503, "checkpoint_open")
+    paused = shard.checkpoint()
+    shard.roll()
+    assert shard.fork("p", at, "c") == "forked" and shard.uncut() == ["p"]
+    own = shard.call("c", at)
+    shard.release(shard.hold("p"))
+    rolled, later = shard.checkpoint(), shard.checkpoint()
+    assert [origins(shard, each) for each in (paused, rolled, later)] == [{}, {}, {"c": ForkedFrom("p", at)}]
+    assert [each.id for each in shard.save(rolled)] == ["p"]
+    assert shard.kinds(later, "c") == {own: "delivered"}
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_rewind_keeps_the_prefix_whatever_befalls_the_parent(shard, listed):
+    before = shard.checkpoint()
+    shard.fork("p", at := shard.call("p"), "c")
+    base = shard.checkpoint() if listed else before
+    for life in 1, 2:
+        lost = shard.call("c", at)
+        assert shard.rewind(before, "p", life) == ("restarted", life + 1)
+        assert shard.rewind(base, "c", life) == ("rewound" if listed else "restarted", life + 1)
+        assert code(shard.arrive("c", lost)[1]) == DISCARDED and shard.fates("c") == {}
+    assert (shard.fork("p", at, "c"), shard.fork("p", at, "d")) == ("forked", "no_source")
+    shard.restore(shard.checkpoint())
+    own = shard.call("c", at)
+    assert [(row.id, row.parent.id) for row in shard.rows(None, "c")] == [(own, at)]
+
+
+@pytest.mark.parametrize("forgotten", [False, True])
+def test_a_restore_frees_the_id_and_its_old_prefix_turns_no_new_agent_away(shard, forgotten):
+    early, late = shard.line("p", 2)
+    base = shard.checkpoint()
+    shard.fork("p", early, "c")
+    shard.restore(base)
+    if forgotten:
+        shard.forget(base)
+        shard.shelve()
+    assert code(shard.arrive("c", early)[1]) == DISCARDED
+    assert shard.fork("p", late, "c") == "forked"
+    own = shard.call("c", late, marks=tuple(ToolMark(mark_name(id)) for id in (early, late)))
+    assert [(row.id, row.parent.id) for row in shard.rows(None, "c")] == [(own, late)]
+
+
+def test_no_proof_makes_the_prefix_a_row(shard):
+    shard.fork("p", at := shard.call("p"), "c")
+    own = shard.call("c", at, parent=at, marks=(ToolMark(mark_name(at)),), receipts=(Receipt(1, at),))
+    shard.declare("c", 1, receipts=(Receipt(1, at),))
+    assert code(shard.declare("c", 1, ack=at)) == (404, "unknown_call")
+    shard.declare("c", 1, abandon=True)
+    assert shard.declare("c", 1, ending="finished", ack=own) == commands.Declared("finished", 0, 1)
+    assert shard.kinds(shard.checkpoint(), "c") == {own: "delivered"}
+    assert shard.declare("p", 1, ending="finished") == commands.Declared("finished", 1, 1)
+
+
+def test_a_child_that_is_forked_after_a_restore_is_untouched_by_it(shard):
+    at = shard.call("p")
+    shard.fork("p", at, "old")
+    shard.restore(shard.checkpoint())
+    shard.fork("p", at, "new")
+    for child in "old", "new":
+        shard.call(child, at, sender=Sender(2, 1, "key"))
+    outlines = shard.ask(commands.ListOutlines(None, chosen=["old", "new"], train_unproven=True)).items
+    assert [step.left_out for each in outlines for step in each.steps] == ["unproven", None]
