@@ -10,7 +10,7 @@ from rollbook.core.errors import ApiError
 
 
 class Effort(Struct, frozen=True, array_like=True, gc=False):
-    """A call's time with the model. A shard keeps it packed, in a third of the memory."""
+    """A call's time with the model. A shard keeps it packed, in under a third of the memory."""
 
     started_ms: int
     generated_ms: int
