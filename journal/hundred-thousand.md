@@ -56,3 +56,8 @@ About 50 s after the rack came back, one status had 29 of 128 workers reporting 
 
 Rehearsals had eight hosts in four racks of network namespaces. They showed that with the first rack cut off, every save took 5 s longer, since the client forgot which workers were silent. It now remembers.
 With 400 rollouts of full size, the first save wrote 83 MB and later ones about 20 KB a call. So 100,000 need an archive of about 70 GB.
+
+## The whole run
+
+**The question.** Does every promise hold at this size with saves, a rewind, a restore, a roll, a lost host and a lost rack in one run? Rehearsals of 5,000 rollouts on one machine pass, and so did
+smaller ones before the run above failed. It needs the same 48 machines.
