@@ -24,3 +24,4 @@ Only the chosen ones were built, so the others have no numbers.
 - A rollout's first call settled whether it was in its first life. A prefix has no request, so that is now its first own call.
 - Listings drop a row whose parent they have not seen, and rebuild tokens from earlier rows. So a row says when its parent is the prefix, which is read only then.
 - An archive's reader checks that parents come first. It took the prefix's other name for a missing parent, and called sound archives damaged. `tests/archives/test_stories.py` found that on its first run.
+- A load filed the prefix under that name too. A restore files calls afresh, which hid it, but the loaded checkpoint's own samples got `calls_lost`. The black-box harness found that, and the stories now read each checkpoint once loaded as well.

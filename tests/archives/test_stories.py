@@ -1,4 +1,4 @@
-"""Random stories, whose checkpoints must read alike from the ledger and, with no cluster, from an archive."""
+"""Random stories, whose checkpoints must read alike from the ledger, from an archive, and once loaded."""
 
 import asyncio
 import json
@@ -60,15 +60,26 @@ class Ledger(Shard):
         )
         return await reading(self, scope, outlines, calls)
 
-    async def saved_reading(self, scope, location):
+    async def saved_readings(self, scope, location):
+        """With no cluster, and from another shard that is sent the archive's contents twice."""
+
         class Client:
             async def ask(_, shard, query, timeline):
                 return self.read(query)
 
         moved = await parts.save_part(Client(), parts.SavePart(location, (), scope, 0, 0, None))
         checkpoint = Checkpoint("step", "committed", scope.epoch, scope.timeline)
-        offline = Offline(Archive(location), Manifest(checkpoint, "c", 0.0, moved.parts))
-        return await reading(offline, None, offline.outlines(), offline.calls())
+        archive, manifest = Archive(location), Manifest(checkpoint, "c", 0.0, moved.parts)
+        offline, heir, loaded = Offline(archive, manifest), Ledger(), manifest.loaded.scope
+        for part in moved.parts:
+            rollouts = await archive.rollouts(part)
+            rows = await archive.rows(part, (call for each in rollouts for call in each.calls))
+            heir.ask(command := commands.Import(loaded.timeline, rollouts, rows))
+            logged = len(heir.facts)
+            heir.ask(command)
+            assert len(heir.facts) == logged
+        assert heir.ask(commands.Freeze(loaded)).tally == self.cuts[scope].tally
+        return await reading(offline, None, offline.outlines(), offline.calls()), await heir.reading(loaded)
 
 
 async def reading(source, scope, outlines, calls):
@@ -77,7 +88,8 @@ async def reading(source, scope, outlines, calls):
         sample_lines(source, outlines, scope, SamplesQuery(), {}),
         rows_json(calls, partial(source.rows, scope), {"reply", "tokens"}, (), {}, with_kind=True),
     )
-    return [[json.loads(msgspec.json.encode(line)) async for page in each for line in page] for each in lists]
+    found = [[json.loads(msgspec.json.encode(line)) async for page in one for line in page] for one in lists]
+    return [sorted(lines, key=lambda line: line["rollout"]) for lines in found]
 
 
 class Story:
@@ -191,6 +203,7 @@ def test_an_archive_gives_the_ledgers_samples_and_rows(first, tmp_path, monkeypa
             check_against_the_model(story, samples, rows)
             assert len(rows) == story.ledger.cuts[scope].tally.rows
             assert asyncio.run(story.ledger.reading(scope)) == [samples, rows], seed
-            assert asyncio.run(story.ledger.saved_reading(scope, str(tmp_path))) == [samples, rows], seed
+            for saved in asyncio.run(story.ledger.saved_readings(scope, str(tmp_path))):
+                assert saved == [samples, rows], seed
             seen.update("child" if "forked_from" in each else "root" for each in samples)
     assert seen["child"] > 20 and seen["root"] > 20

@@ -323,7 +323,7 @@ class Book(Lookup):
             else:
                 timeline.unended[rollout.number] = NEVER
             for each in saved.calls:
-                branch.calls[each.id] = each.revived(rollout.id, position)
+                branch.calls[each.id_in_ledger] = each.revived(rollout.id, position)
                 self._add_row(rollout, Stored(position, each.size, each.crc))
                 timeline.count_unconfirmed(rollout.number, branch.while_live(each.unconfirmed))
                 position += each.size

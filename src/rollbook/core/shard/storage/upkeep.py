@@ -233,7 +233,7 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
         )
         for call in saved.calls:
             rollout.add_row(stored := decision.attach(rows[call.id]))
-            branch.calls[call.id] = call.revived(saved.id, stored.entry)
+            branch.calls[call.id_in_ledger] = call.revived(saved.id, stored.entry)
         card = _card(decision, rollout, None)
         assert card
         cards.append(card)
