@@ -147,7 +147,8 @@ def scale(
         all_workers = len(target.urls) if target else settings.hosts * settings.workers
         rollouts = rollouts or CALLERS_PER_WORKER * all_workers
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
-    settings = replace(settings, profile=replace(settings.profile, at_home=routing == "base-url", **shape))
+    profile = replace(settings.profile, at_home=routing == "base-url", fails_over=outside_faults, **shape)
+    settings = replace(settings, profile=profile)
     plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
     if follow is not None and readers is None:
         readers = max(plan.readers, 1) if follow else 0

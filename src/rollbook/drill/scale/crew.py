@@ -69,8 +69,9 @@ class Crew:
 
     async def collect(self) -> None:
         self._announce(Finish())
-        if not await self._until(lambda: self.needed <= self.received, ANSWER_LIMIT_S):
-            raise DrillError(f"No record came from {', '.join(sorted(self.needed - self.received))}.")
+        due = self.needed if self._plan.settings.outside_faults else self.needed | self.clock.machines
+        if not await self._until(lambda: due <= self.received, ANSWER_LIMIT_S):
+            raise DrillError(f"No record came from {', '.join(sorted(due - self.received))}.")
         await self._until(lambda: self.clock.machines <= self.received, USAGE_LIMIT_S)
 
     def _announce(self, cue: Cue) -> None:

@@ -249,7 +249,7 @@ class _Run:
         lives = {rollout: 1 for answer in halted for rollout in answer.halted}
         await asyncio.sleep(CLOCKS_S)
         began = time.time()
-        answers = await insist(partial(trainer.book.rewind, lives, to=pause.name))
+        answers = await trainer.outlast_faults(partial(trainer.book.rewind, lives, to=pause.name))
         ended, states = time.time(), {each.rollout: str(each.state) for each in answers}
         trainer.writer.write(Rewind(pause.name, trainer.timeline, began, ended, states))
         trainer.say(f"Rewound in {ended - began:.3f} s: {dict(Counter(states.values()))}")
@@ -262,7 +262,7 @@ class _Run:
         await self._read_back()
         await _until(plan.restore)
         began, restore = time.time(), partial(trainer.book.restore, from_timeline=trainer.timeline)
-        trainer.timeline = await insist(partial(restore, pause.name))
+        trainer.timeline = await trainer.outlast_faults(partial(restore, pause.name))
         trainer.writer.write(Restore(pause.name, trainer.timeline, began, time.time()))
         trainer.say(f"Restored {pause.name} in {time.time() - began:.3f} s")
         await _until(plan.resume, RESTORE_S)

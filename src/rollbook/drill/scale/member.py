@@ -17,7 +17,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.client import AsyncRollbook, CheckpointRefused, RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.doubts import Doubts
@@ -192,6 +192,8 @@ class _Agents:
             saved_as = SAVED_AS if cue.to_restore else "timed"
             await roll.take_snapshots(saved_as, self._is_ours, slow=not cue.to_restore)
         except RollbookError as error:  # The trainer's commit is then refused.
+            if not (self._plan.settings.outside_faults or isinstance(error, CheckpointRefused)):
+                raise
             print(f"The snapshots of {cue.checkpoint} broke off: {error}", file=sys.stderr)
         if roll and cue.to_restore:
             self._cut = [*roll.snapshots]

@@ -118,7 +118,7 @@ def rolled(plan: Plan) -> Plan:
 
 def _cheap(profile: Profile) -> Profile:
     """The stub reads one agent's messages in a hundred, and tokens are checked only after the timed part."""
-    return replace(profile, outlined=0.99, token_sample=0, fails_over=True)
+    return replace(profile, outlined=0.99, token_sample=0)
 
 
 def _agents(name: str, rollouts: int, readers: int) -> Plan:

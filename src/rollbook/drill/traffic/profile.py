@@ -28,7 +28,8 @@ class Profile(Struct, frozen=True):
     """Each rollout's calls go to the worker that `base_url` names. Otherwise each goes to another."""
     fails_over: bool = False
     """Agents leave a worker that has gone, and stay away until it is ready, as rollbook's own clients do. It
-    is off because plain SDKs do not. Turn it on to time a run. See journal/hundred-thousand.md."""
+    is off because the checks excuse much to a client that left, and its wait goes uncounted. Turn it on to
+    time a run that loses hosts. See journal/hundred-thousand.md."""
     busy: float = 0.002
     """The share of rollouts that never think, and whose generations are 20 times quicker."""
     stream: float = 0.3
