@@ -14,11 +14,8 @@ from yarl import URL
 
 from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
 from rollbook.agent.rollbook_exec import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S
+from rollbook.probing import PROBE_EVERY_S, PROBE_S
 
-PROBE_EVERY_S = 3.0
-"""While a request waits, and nothing else has been heard from its worker."""
-PROBE_S = 2.5
-"""Two in a row take longer than the cluster waits before it fences a silent worker."""
 NEXT_PROBE_S = 0.2
 LISTING_S = 30.0
 LISTED_S = 600.0
