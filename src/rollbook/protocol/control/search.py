@@ -27,13 +27,17 @@ async def page(shards: Shards, search: Search, cursor: str, most: int) -> tuple[
             shard, commands.ListOverviews(search, unread[shard], share), shards.timeline
         )
         assert isinstance(answer, commands.OverviewPage)
-        waiting[shard], unread[shard] = deque(answer.items), answer.before
+        waiting[shard] += answer.items
+        unread[shard] = answer.before
+
+    def short_of(items: int) -> list[int]:
+        return [shard for shard, line in enumerate(waiting) if unread[shard] and len(line) < items]
 
     while len(found) < most:
-        if dry := [shard for shard, line in enumerate(waiting) if unread[shard] and not line]:
+        if short_of(1):
             if now() > deadline:
                 break
-            await every(map(refill, dry))
+            await every(map(refill, short_of(share)))  # Or each would soon cost a round trip of its own.
         elif any(waiting):
             found.append(max(filter(None, waiting), key=_newness).popleft())
         else:
