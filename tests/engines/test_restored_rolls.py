@@ -14,7 +14,7 @@ from rollbook.protocol.workers.engine_monitor import Lookout
 from tests.archives.support import listing, loaded, rollbook, save
 from tests.cluster.test_rolling_checkpoints import Roll
 from tests.engines.support import ENGINES, cut, labels, publish, running_scene, send_and_abort
-from tests.sim.test_lookout import in_virtual_time
+from tests.sim.lookouts import in_virtual_time
 
 FIVE, SIX, LOST = ("5", None), ("6", None), (None, "5")
 

@@ -16,7 +16,7 @@ from rollbook.engines.servers.probe import EngineProbe
 from rollbook.engines.upstream import Upstreams
 from rollbook.wire.engine_extras import Span
 from tests.engines.reciter import Reciter, ask
-from tests.sim.test_lookout import Cluster, in_virtual_time
+from tests.sim.lookouts import Cluster, in_virtual_time
 
 
 @asynccontextmanager

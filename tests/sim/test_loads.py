@@ -1,67 +1,10 @@
 """Where many workers place new rollouts, with their real reports and the simulator's clock."""
 
 import asyncio
-from collections import Counter
-from random import Random
-from types import SimpleNamespace
 
 import pytest
 
-from rollbook.core.spots import Spot
-from rollbook.core.worker.loads import Loads, Visit
-from rollbook.protocol.waiting import Crew
-from rollbook.protocol.workers.engine_monitor import Lookout
-from tests.sim.test_lookout import Server, in_virtual_time
-
-
-class Fleet:
-    def __init__(self, workers, servers, seed=0):
-        self.random, self.spots = Random(seed), [Spot(f"s{number}") for number in range(servers)]
-        names, probes = [f"w{n}" for n in range(workers)], {url: Server(url) for url, _ in self.spots}
-        self.run = SimpleNamespace(
-            first_worker="w0", roster=names, weight_version=None, served_as=None, pause=None
-        )
-        self.loads, self.lookouts, self.cut_off = {}, {}, set()
-        for name in names:
-            random, view = Random(f"{seed} {name}"), SimpleNamespace(run=self.run)
-            loads = self.loads[name] = Loads(random)
-            loads.offer_only(self.spots)
-            pool = SimpleNamespace(
-                loads=loads, report_loads=loads.report, probes=probes.copy, sightings=list, obey=len
-            )
-            process = SimpleNamespace(name=name, view=view, network=self, crew=Crew(), random=random)
-            self.lookouts[name] = Lookout(process, pool, 300)
-            self.lookouts[name].start()
-
-    def call(self, peer, request):
-        answer = asyncio.get_running_loop().create_future()
-        if request.worker not in self.cut_off:
-            answer.set_result(self.lookouts[peer].hear(request))
-        return answer
-
-    def arrive(self, worker=None):
-        return Visit(self.loads[worker or self.random.choice(self.run.roster)])
-
-    async def keep_busy(self, *calls, worker=None):
-        """With that many calls of older rollouts on each server."""
-        for spot, count in zip(self.spots, calls, strict=False):
-            for _ in range(count):
-                self.arrive(worker).told(spot)
-        await asyncio.sleep(3)
-
-    async def start(self, rollouts, over_s=0.0, *, brief=False):
-        """Returns how many each server got. With no time, all arrive before any shard has answered."""
-        placed, visits = Counter(), (self.arrive() for _ in range(rollouts))
-        for visit in visits if over_s else list(visits):
-            visit.told(None)
-            placed[visit.home] += 1
-            if brief:
-                visit.end()
-            await asyncio.sleep(over_s / rollouts)
-        return [placed[spot] for spot in self.spots]
-
-    def shown(self):
-        return {load.spot.server: load.calls for load in self.lookouts["w1"].loads}
+from tests.sim.lookouts import Fleet, in_virtual_time
 
 
 @pytest.mark.parametrize("workers", [1, 4, 12])
