@@ -130,7 +130,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=2)
     parser.add_argument("--slots", type=int, default=8)
     parser.add_argument("--fill", type=float, default=1.25, help="rollouts for each slot")
-    parser.add_argument("--settle", type=float, default=3, help="seconds from the tail to the step")
+    parser.add_argument("--settle", type=float, default=31, help="seconds from the tail to the step")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--python", default=sys.executable, help="runs the cluster")
     options = parser.parse_args()

@@ -136,3 +136,11 @@ def test_a_rollout_keeps_its_spot_through_a_restore_a_takeover_and_a_rewind(flee
     for agent in agents:
         agent.turn(headers={"Authorization": f"Bearer {keys[agent.rollout]}"})
     assert [fleet.went[agent.rollout] for agent in agents] == [[home] for home in homes]
+
+
+def test_a_forks_first_children_start_where_their_parent_is_and_the_rest_spread(fleet):
+    book, (parent, *children) = Rollbook.from_dir(fleet.cluster.dir), fleet.scene.agents(33)
+    [home] = spots(fleet, [parent])
+    book.fork(parent.rollout, at=parent.turn(), into=[each.rollout for each in children])
+    homes = spots(fleet, children)
+    assert homes[:3] == [home] * 3 and homes.count(home) < 20

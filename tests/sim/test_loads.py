@@ -61,3 +61,11 @@ async def test_nothing_is_remembered_of_calls_that_are_long_over():
     assert fleet.shown() == {"s0": 0, "s1": 0}
     await asyncio.sleep(35)
     assert fleet.shown() == {}
+
+
+@in_virtual_time
+async def test_children_join_their_parent_only_while_its_server_has_room():
+    fleet = Fleet(2, 3)
+    await fleet.keep_busy(10, 15, 30)
+    assert [fleet.loads["w0"].take_room(spot, 64) for spot in reversed(fleet.spots)] == [0, 3, 8]
+    assert fleet.loads["w0"].take_room(fleet.spots[0]._replace(server="removed"), 64) == 0

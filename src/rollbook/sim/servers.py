@@ -19,7 +19,7 @@ class Servers:
         self._world, self._random = world, Random(world.shape.duration_s)
         self._loads: dict[tuple[Worker, str], Loads] = {}
         self._exchanges: dict[Loads, list[Exchange]] = {}
-        self._homes: dict[tuple[str, str], Spot] = {}
+        self._homes: dict[tuple[str, str], list[tuple[Exchange, Spot]]] = {}
 
     def visit(self, worker: object, exchange: Exchange) -> Visit | None:
         if "several_servers" not in self._world.habits:
@@ -40,11 +40,33 @@ class Servers:
         self._exchanges[loads] = [*unanswered, new]
 
     def generates(self, exchange: Exchange, visit: Visit) -> None:
-        world, rollout = self._world, exchange.prompt.rollout
-        key = rollout, name_of(source_of(exchange.prompt))
-        world.counts["placement.kept" if key in self._homes else "placement.new"] += 1
-        home, self._homes[key] = self._homes.get(key, visit.home), visit.home
-        if home == visit.home or world.shape.weather == "disaster":
-            return
-        if not any(word.rollout == rollout for word in world.history.deletions):  # A restore frees its id.
-            world.fail("placement", f"{exchange} went to {visit.home}, and its rollout was on {home}.")
+        world = self._world
+        before = self._homes.setdefault((exchange.prompt.rollout, name_of(source_of(exchange.prompt))), [])
+        world.counts["placement.kept" if before else "placement.new"] += 1
+        for earlier, home in before:
+            if home != visit.home and not self._may_differ(earlier, exchange):
+                world.fail("placement", f"{exchange} went to {visit.home}, and {earlier} to {home}.")
+        before.append((exchange, visit.home))
+
+    def _may_differ(self, earlier: Exchange, later: Exchange) -> bool:
+        """A shard forgets a rollout that was deleted, or that a restore left nothing of.
+
+        And a takeover can lose an arrival, until a reply has synced it.
+        """
+        history, since = self._world.history, min(earlier.sent_at, later.sent_at)
+        return (
+            self._world.shape.weather == "disaster"
+            or any(word.rollout == later.prompt.rollout for word in history.deletions)
+            or self._was_discarded(earlier)
+            or any(since < each.at < earlier.written_at for each in history.takeovers)
+        )
+
+    def _was_discarded(self, exchange: Exchange) -> bool:
+        """Whether a later restore went back to before the rollout's first reply."""
+        history, rollout = self._world.history, exchange.prompt.rollout
+        own = [each for each in history.exchanges if each.prompt.rollout == rollout]
+        return any(
+            not any(each.written_at < base.began_at and each.timeline == base.timeline for each in own)
+            for timeline, base in history.bases.items()
+            if timeline > exchange.timeline
+        )

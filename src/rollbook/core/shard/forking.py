@@ -7,22 +7,25 @@ from rollbook.core.call import DELIVERED
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, Step
 from rollbook.core.lineage import STEP_BYTES, step
+from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom, Prefix
 from rollbook.core.shard import starts
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.spots import Spot
 
 
 def find_history(book: Book, query: commands.FindHistory) -> Answer:
     branch = book.branch(query.rollout)
     call = None if branch.deleted_in else branch.calls.get(query.call)
     if call and call.state is DELIVERED:
-        return book.read_from(query.rollout, branch, partial(_history, query))
+        spot = known.spots.get(name_of(call.source)) if (known := book.find(query.rollout)) else None
+        return book.read_from(query.rollout, branch, partial(_history, query, spot))
     return commands.Wait() if call and call.sending else commands.NO_SOURCE
 
 
-def _history(query: commands.FindHistory, branch: Branch) -> commands.History:
+def _history(query: commands.FindHistory, spot: Spot | None, branch: Branch) -> commands.History:
     line = [last := branch.calls[query.call]]
     while id := line[-1].parent.id:
         line.append(branch.calls[id])
@@ -35,6 +38,7 @@ def _history(query: commands.FindHistory, branch: Branch) -> commands.History:
         Prefix(origin, root, steps, last.mark, last.basis, last.source),
         branch.settings,
         [Step(call.id, call.parent, call.state.fate, size=call.stored.size) for call in line if call.stored],
+        spot,
     )
 
 
@@ -51,4 +55,6 @@ def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:
         return commands.ForkOutcome("no_source")
     epoch = starts.begin(entry, id, command.settings, run)
     entry.add(facts.Forked(id, epoch, command.prefix, entry.attach(command.row)))
+    if command.spot:
+        entry.add(facts.Placed(id, name_of(command.prefix.source), command.spot))
     return commands.ForkOutcome("forked")

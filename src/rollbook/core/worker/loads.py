@@ -16,6 +16,8 @@ RECENT_WEIGHT = 0.25
 """For that many reports, a new rollout also counts as this much of a call, since it will be back."""
 UNHEARD_REPORTS = 2
 """After so many of its own reports, a worker has heard what the others were doing before the first."""
+CACHE_WORTH = 8
+"""A spot that has a child's history gets the child, until it is so many calls above the least loaded."""
 
 
 class Load(NamedTuple):
@@ -115,6 +117,18 @@ class Loads:
         self._others.add(reported, -1)
         self._others.prune()  # A new watcher may not have had that report.
 
+    def take_room(self, spot: Spot, children: int) -> int:
+        """How many may start on their parent's spot. With no limit, a whole tree would share one queue."""
+        if spot not in self._open:
+            return 0
+        room = min(map(self._weight, self._spots)) + CACHE_WORTH - self._weight(spot)
+        for _ in range(taken := max(0, min(children, int(room)))):
+            self._note_placed(spot)
+        return taken
+
+    def _weight(self, spot: Spot) -> float:
+        return self._own.weight(spot) + self._others.weight(spot)
+
     def _least(self) -> Spot:
         scores = self._scores = self._scores or [*map(self._score, self._spots)]
         return self._spots[scores.index(min(scores))]
@@ -122,8 +136,7 @@ class Loads:
     def _score(self, spot: Spot) -> float:
         """Without the random part, workers that place one rollout each would all pick the same spot."""
         unheard = (self._workers - 1) * sum(each.get(spot, 0) for each in self._unheard)
-        known = self._own.weight(spot) + self._others.weight(spot)
-        return known + unheard + self._workers * self._random.random()
+        return self._weight(spot) + unheard + self._workers * self._random.random()
 
     def _count(self, spot: Spot, change: int, unheard: Counter[Spot] | None) -> None:
         self._own.calls[spot] += change

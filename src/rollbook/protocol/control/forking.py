@@ -5,7 +5,7 @@ So the request may be repeated on any worker, and a repeat finishes what an earl
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -15,7 +15,9 @@ from rollbook.core.batches import batches
 from rollbook.core.cluster.space import require_space
 from rollbook.core.commands import ForkState
 from rollbook.core.errors import ApiError
+from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom
+from rollbook.core.worker.loads import Loads
 from rollbook.protocol import timing
 from rollbook.protocol.control.sample_reader import Harvest
 from rollbook.protocol.control.shards import Shards
@@ -29,14 +31,23 @@ _SHARD_BYTES = limits.MIB
 _GONE = commands.NO_SOURCE.code, commands.DELETED.code, commands.OUTLIVED_LISTING.code
 
 
-async def fork(shards: Shards, origin: ForkedFrom, into: Sequence[str], flatten: Flatten) -> list[ForkState]:
-    """Each child's state, in the order of `into`. One shard's failure does not stop the others."""
+async def fork(
+    shards: Shards, origin: ForkedFrom, into: Sequence[str], flatten: Flatten, loads: Mapping[str, Loads] = {}
+) -> list[ForkState]:
+    """Each child's state, in the order of `into`. One shard's failure does not stop the others.
+
+    The first children start on their parent's spot, as far as its model's `loads` allow.
+    """
     view = shards.session.view
     view.run.require_resumed()
     command, found = await _command(shards, origin, flatten), dict[str, ForkState]()
+    near: Sequence[str] = ()
+    if command.prefix and command.spot and (known := loads.get(name_of(command.prefix.source))):
+        near = into[: known.take_room(command.spot, len(into))]
 
     async def make(child: str) -> None:
-        answer = await shards.ask_about(child, replace(command, rollout=child))
+        spot = command.spot if child in near else None
+        answer = await shards.ask_about(child, replace(command, rollout=child, spot=spot))
         assert isinstance(answer, commands.ForkOutcome)
         found[child] = answer.state
 
@@ -64,7 +75,7 @@ async def _command(shards: Shards, origin: ForkedFrom, flatten: Flatten) -> comm
             raise
         return commands.Fork("", origin)
     row = await running_loop().run_in_executor(None, partial(flatten, line))
-    return commands.Fork("", origin, history.prefix, history.settings, row)
+    return commands.Fork("", origin, history.prefix, history.settings, row, history.spot)
 
 
 async def _history(shards: Shards, origin: ForkedFrom) -> commands.History:
