@@ -44,3 +44,12 @@ async def test_a_call_does_not_insist_on_a_rank_that_may_be_broken(start_engine)
     engine.script = [web.Response(status=500), web.Response(status=500)]
     assert await ranks_asked(engine, 3) == ["3", "3", None]
     assert await ranks_asked(engine, 3, state="hung") == await ranks_asked(engine, 3, retry=2) == [None]
+
+
+async def test_a_worker_that_has_not_heard_of_the_ranks_trusts_the_rollouts(start_engine):
+    engine, other = await start_engine(), await start_engine()
+    async with Upstreams([engine.url, other.url]) as upstreams:
+        (visit := upstreams.pool.visit()).told(Spot(engine.url, 3))
+        with reaching_by(now() + 30, 0, visit):
+            await upstreams.generate("task-7", b"{}")
+    assert [headers["X-data-parallel-rank"] for headers, _ in engine.seen] == ["3"]
