@@ -55,7 +55,34 @@ with the run, so a worker keeps the list and reads only the name whose pause it 
 
 One number would mislead: the gate is closed for as long as the trainer's snapshots take, and the commit goes on after
 the reopening. So there are three, each from one clock. An attempt that is refused or aborted has no `closed_s`, since
-the workers do not report on it again. The protocol has no wall clock, so a checkpoint has no time of day.
+the workers do not report on it again.
+
+## A token that changes nothing
+
+Viewing needed the token that can also restore and delete.
+
+| Option | Cost |
+| --- | --- |
+| A second secret in the file | Existing clusters need a new file and a restart |
+| Tokens in the control store | They could be revoked one by one, but none could be made while the store is down |
+| **A signature of a fixed text, by the cluster's token** | It changes only with that token |
+
+Opening every `GET` to it would open later routes unseen. So the reads are a list, and a test walks the routes of every
+module that has any. Its prefix lets a client refuse to make a key, which would otherwise fail only at the agent's first call.
+
+## Showing the run
+
+| Figure | Chosen | Passed over |
+| --- | --- | --- |
+| What is trained on | The shard's answer from which samples are made | Judging in the page, which could disagree with them |
+| Rewards | Each shard's last endings, read every 5 s while someone watches | Counting at `finish`, which counts retries twice, keeps what a restore undid, and costs a run that nobody watches. Following the feed, which reads the whole run first |
+| Live rollouts | A count of the table that each leader keeps for seals | Listing them |
+| Hours and days | Two more rings of 300 steps, fed once a second, and read only when chosen | A longer ring of seconds, which every poll would carry |
+| Saved | The run's record, as the metrics read it | The status's `archive.saving`, which is empty while the control store is silent, so that all would look saved |
+
+With 100,000 live rollouts of one call each, in 64 shards on three hosts of one busy machine, `python -m tests.page.measure` gave 19 ms
+for a poll, 221 ms for the rewards, 2.5 ms for five hours of history and 15 ms for a tree. The cluster used 1.34 and 1.59 cores
+idle, and 1.59 and 1.70 while it was polled. A search by prefix took 61 ms. Counting a call took 1.2 µs. It was not measured on 32 hosts.
 
 ## Wrong guesses
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from timeit import timeit
 
 from rollbook.core.worker.pulse import Pulse
-from rollbook.server.page_api import FRESH_S
+from rollbook.server.page_api import FRESH_S, SLOW_FRESH_S
 from tests.support.http import bearer, fetch
 
 POLLS = 20
@@ -33,9 +33,9 @@ def main(directory, rollout):
     def get(path):
         return fetch("GET", worker + path, None, bearer(cluster["token"])).ok()
 
-    def median_ms(path, gap_s=0.0):
+    def median_ms(path, gap_s=0.0, polls=POLLS):
         times = []
-        for _ in range(POLLS):
+        for _ in range(polls):
             times.append(timeit(lambda: get(path), number=1))
             time.sleep(gap_s)
         return 1000 * statistics.median(times)
@@ -54,6 +54,8 @@ def main(directory, rollout):
     paths = ["/page/checkpoints.json?afresh", "/page/checkpoints.json", f"/v1/rollouts/{rollout}/tree"]
     for path in [*paths, f"/v1/calls/{calls[0]['id']}?include=messages"]:
         print(f"{median_ms(path):6.1f} ms  {path}")
+    for path in "/page/rewards.json", "/page/history.json?span_s=18000":
+        print(f"{median_ms(path, SLOW_FRESH_S + 0.08, 3):6.1f} ms  {path}")
     pulse = Pulse(0)
     print(f"counting a call: {timeit(lambda: pulse.ended(0.5, 5.0, delivered=True)):.2f} us")
 

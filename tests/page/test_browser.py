@@ -1,12 +1,15 @@
 """The status page in headless Chromium, against a real cluster."""
 
+import re
 import shutil
 
 import pytest
 from playwright.async_api import async_playwright, expect
 
 from rollbook import Rollbook
+from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
+from tests.support.scene import Scene
 from tests.support.tools import missing
 from tests.support.waiting import PATIENCE_S
 
@@ -39,7 +42,7 @@ async def sign_in(page, token):
 
 async def visit(page, scene, place=""):
     await page.goto(f"{scene.cluster.workers[0]}/{place}")
-    await sign_in(page, scene.cluster.token)
+    await sign_in(page, Rollbook.from_dir(scene.cluster.dir).read_token)
 
 
 def test_every_worker_serves_it_and_only_the_token_opens_its_data(scene):
@@ -99,8 +102,9 @@ async def test_it_follows_a_pause_a_commit_and_a_refusal(page, scene):
     rows = page.locator("#checkpoints tbody tr")
     await expect(rows.first).to_contain_text(f"{refused.name}refusedpause_limit")
     cells = await rows.nth(1).locator("td").all_inner_texts()
-    assert cells[:2] + cells[5:] == [checkpoint.name, "committed", f"{delivered:,}", "1", "1", "1", "0"]
-    assert all(cell.endswith("s") for cell in cells[2:5])
+    assert cells.pop(3) == "\N{EN DASH}"  # It has no archive.
+    assert cells[:2] + cells[6:] == [checkpoint.name, "committed", f"{delivered:,}", "1", "1", "1", "0"]
+    assert all(cell.endswith("s") for cell in cells[2:6])
     await page.get_by_label("Filter checkpoints").fill(checkpoint.name)
     await expect(rows).to_have_count(1)
     await page.locator("#links tr", has_text="turn_changed").get_by_role("link").click()
@@ -169,4 +173,101 @@ async def test_it_shows_how_far_a_roll_has_got_and_for_whom_it_waits(page, own_s
         await expect(page.locator("#checkpoints tbody tr")).to_contain_text("step-1rolling")
         roll.each(str)
     await expect(page.locator("#roll")).to_be_hidden()
-    await expect(page.locator("#checkpoints tbody tr")).to_contain_text("step-1committedrolled")
+    await expect(page.locator("#checkpoints tbody tr")).to_contain_text(
+        re.compile(r"step-1committed\d+ s.rolled")
+    )
+
+
+async def test_it_shows_what_is_trained_on_by_what_proof_and_for_what_reward(page, scene):
+    agent = scene.agent(stub={"tokens": 40, "tool_calls": 0, "vary": True})
+    agent.messages[0]["content"] = HOSTILE
+    agent.turn()
+    agent.delivered()  # It is never used.
+    agent.turn()
+    assert agent.ask(stub={"status": 400}).status == 400
+    last = agent.turn()
+    await visit(page, scene, f"#rollout={agent.rollout}")
+    rows, verdicts = page.locator(".tree > a"), page.locator(".tree > a > :nth-child(4)")
+    await expect(verdicts).to_have_text(["trained: quoted", "superseded", "trained: quoted", "", "unproven"])
+    agent.tell("finish", last_call=last, metadata={"reward": 0.25, "note": HOSTILE}).ok()
+    await page.get_by_role("button", name="Refresh").click()
+    await expect(verdicts.last).to_have_text("trained: acked")
+    await expect(page.locator("#tree h2")).to_contain_text("finished reward 0.25")
+    green = [await row.get_attribute("id") for row in await rows.filter(has=page.locator(".trained")).all()]
+    [sample] = Rollbook.from_dir(scene.cluster.dir).samples(agent.rollout)
+    assert green == sample.calls
+
+    await rows.first.click()
+    await expect(page.locator("#call")).to_contain_text(f"40 out · {scene.upstream.url}")
+    await rows.nth(3).click()
+    await expect(page.locator("#call p.bad")).to_contain_text("400")
+    await page.get_by_role("link", name="Transcript").click()
+    await expect(page.locator("#transcript article")).to_have_count(5)
+    await expect(page.locator("#transcript article.trained")).to_have_count(3)
+    texts = [each["content"] for each in agent.messages[:-1]]
+    await expect(page.locator("#transcript article.trained pre")).to_have_text(texts)
+    Rollbook.from_dir(scene.cluster.dir).fork(agent.rollout, at=last, into=[child := scene.agent().rollout])
+    await page.goto(f"{scene.cluster.workers[0]}/#rollout={child}")
+    await page.get_by_role("link", name=agent.rollout).click()
+    await expect(page.locator(".tree [aria-current]")).to_have_id(last)
+    assert await page.evaluate("() => window.hacked") is None
+
+
+async def test_a_prefix_finds_rollouts_a_page_at_a_time(page, scene):
+    agents, prefix = scene.agents(103), scene.agent().rollout
+    for number, agent in enumerate(agents):
+        agent.rollout = f"{prefix}.{number}"
+        agent.ask().ok()
+    scene.agent().turn()
+    agents[7].tell("finish", metadata={"reward": -1.5}).ok()
+    await visit(page, scene)
+    await page.get_by_label("Rollout or call id").fill(prefix)
+    await page.keyboard.press("Enter")
+    rows = page.locator("#rollouts tbody tr")
+    await expect(rows).to_have_count(100)
+    await page.get_by_role("button", name="Look for more").click()
+    await expect(page.locator("#rollouts")).to_contain_text("103 rollouts.")
+    assert sorted(await rows.locator("a").all_inner_texts()) == sorted(each.rollout for each in agents)
+    await page.get_by_role("link", name="finished").click()
+    await expect(rows).to_have_count(1)
+    await expect(rows).to_contain_text(f"{prefix}.7finished-1.5")
+
+
+async def test_it_follows_saves_tokens_and_rewards_through_a_restore(page, upstream, tmp_path):
+    archive = tmp_path / "archive"
+    options = {"hosts": 1, "upstreams": [upstream.url], "options": ["--archive", archive]}
+    with running_cluster(tmp_path / "run", **options) as cluster:
+        scene = Scene(cluster, upstream)
+        await visit(page, scene)
+        await expect(page.locator("#last-checkpoint")).to_contain_text("None")
+        *ended, undone, _ = agents = scene.agents(6, stub={"tokens": 50, "tool_calls": 0})
+        for agent in agents:
+            agent.turn()
+        await expect(page.locator("#tokens")).to_contain_text("50 in a delivered reply")
+        for agent, reward in zip(ended, [0, True, HOSTILE, None], strict=True):
+            agent.tell("finish", metadata={"reward": reward}).ok()
+        saved = scene.checkpoint().take()
+        undone.tell("finish", metadata={"reward": 8}).ok()
+        await expect(page.locator("#last-checkpoint")).to_contain_text(re.compile(r"\d s agosaved"))
+        await expect(page.locator("#live .figure")).to_have_text("1")
+        await expect(page.locator("#reward")).to_have_text("Reward3 meanof 3 recent endings")
+        await expect(page.locator("#rewards")).to_contain_text(f"Highest{undone.rollout} 8")
+
+        archive.rename(tmp_path / "aside")
+        archive.touch()
+        scene.checkpoint().take()
+        states = page.locator("#checkpoints td:nth-child(4)")
+        await expect(states).to_have_text(["failed", "saved"])
+        await expect(page.locator("#last-checkpoint")).to_contain_text("failed The last saved is")
+        archive.unlink()
+        (tmp_path / "aside").rename(archive)
+        saved.restore().ok()
+        await expect(states).to_have_text(["saved", "saved"])
+        await expect(page.locator("#live .figure")).to_have_text("2")
+        await expect(page.locator("#reward")).to_have_text("Reward0.5 meanof 2 recent endings")
+
+        async with page.expect_response("**/history.json?span_s=18000") as asked:
+            await page.get_by_label("History").select_option("5 hours")
+        assert (await asked.value).ok
+        await expect(page.locator("#token-chart")).to_contain_text("5 hours ago")
+        assert cluster.get("/page/history.json?span_s=7").error == (400, "invalid_request")

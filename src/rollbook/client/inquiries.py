@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from rollbook.client.records import Failure, Parent, Particulars, Record, RolloutState, Usage
+from rollbook.client.records import Failure, ForkedFrom, Parent, Particulars, Record, RolloutState, Usage
 
 
 class ListedRollout(Record):
@@ -76,6 +76,7 @@ class Tree(Record):
     life: int = 1
     metadata: Any = None
     """What `finish` was given."""
+    forked_from: ForkedFrom | None = None
 
 
 class Sighting(Struct):

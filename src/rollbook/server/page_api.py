@@ -1,26 +1,30 @@
-"""The status page: its files, which say nothing about the cluster, and its data, which needs the token."""
+"""The status page: its files, which say nothing about the cluster, and its data, which needs a token."""
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from functools import partial
 from importlib.resources import files
 from typing import Any
 
 from aiohttp import web
-from msgspec import to_builtins
+from msgspec import Struct, to_builtins
 
 from rollbook.client.records import Status
 from rollbook.config import Config
-from rollbook.core.worker.pulse import HISTORY_S
+from rollbook.core.cluster.retention import awaits_saving
+from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.limits import MIB
+from rollbook.core.worker.pulse import HISTORY_S, SPANS_S
+from rollbook.protocol.control.glance import history, latest_rewards
 from rollbook.protocol.control.status import cluster_status
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import catalogue
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server.control_api.forms import checkpoint_json
+from rollbook.server.control_api.forms import checkpoint_json, parse_query
 from rollbook.server.control_api.routes import guarded
 
-FRESH_S = 0.9
-"""However many watch through one worker, it asks the cluster no more often than this."""
+FRESH_S, SLOW_FRESH_S = 0.9, 4.5
 
 _TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 _POLICY = (
@@ -41,37 +45,91 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         if kind := _TYPES.get(file.name.rpartition(".")[2]):
             path = "/" if file.name == "index.html" else f"/page/{file.name}"
             app.router.add_get(path, partial(_file, file.read_bytes(), kind))
-    feed = _Feed(worker, config.workers)
-    app.router.add_get("/page/status.json", guarded(feed.status, config, only_reads=True))
-    app.router.add_get("/page/checkpoints.json", guarded(feed.checkpoints, config, only_reads=True))
+    feed = _Feed(worker, config)
+    for route in feed.status, feed.history, feed.rewards, feed.checkpoints:
+        app.router.add_get(f"/page/{route.__name__}.json", guarded(route, config, only_reads=True))
 
 
 async def _file(body: bytes, kind: str, _: web.Request) -> web.Response:
     return web.Response(body=body, content_type=kind, charset="utf-8", headers=_HEADERS)
 
 
-class _Feed:
-    def __init__(self, worker: Worker, workers_per_host: int) -> None:
-        self._worker = worker
-        self._workers_per_host = workers_per_host
+class _HistoryQuery(Struct):
+    span_s: int = HISTORY_S
+
+    def __post_init__(self) -> None:
+        if self.span_s not in SPANS_S:
+            raise ValueError(f"`span_s` is one of {SPANS_S}")
+
+
+class _Shared:
+    """However many watch through one worker, it asks the cluster once in `fresh_s`, for 1 MiB/s at most."""
+
+    def __init__(self, ask: Callable[[], Awaitable[dict[str, Any]]], fresh_s: float) -> None:
+        self._ask, self._fresh_s = ask, fresh_s
         self._asking = asyncio.Lock()
-        self._status: dict[str, Any] = {}
+        self._answer: dict[str, Any] = {}
         self._stale_at = -math.inf
 
-    async def status(self, _: web.Request) -> dict[str, Any]:
+    async def get(self) -> dict[str, Any]:
         async with self._asking:
             if now() >= self._stale_at:
-                process = self._worker.process
-                status = await cluster_status(self._worker, self._workers_per_host, HISTORY_S)
-                judged = Status.from_json(to_builtins(status))  # So that it agrees with `rollbook status`.
-                self._status = status | {
-                    "problems": judged.problems(),
-                    "warnings": judged.warnings(),
-                    "checkpoints_version": catalogue.version(process.view.run),
-                }
-                self._stale_at = now() + FRESH_S
-        return self._status
+                self._answer = await self._ask()
+                self._stale_at = now() + max(self._fresh_s, self._answer.get("bytes_read", 0) / MIB)
+        return self._answer
+
+
+class _Feed:
+    def __init__(self, worker: Worker, config: Config) -> None:
+        self._worker, self._config = worker, config
+        self._status = _Shared(self._ask_status, FRESH_S)
+        self._rewards = _Shared(partial(latest_rewards, worker), SLOW_FRESH_S)
+        self._histories = {span: _Shared(partial(history, worker, span), SLOW_FRESH_S) for span in SPANS_S}
+
+    async def status(self, _: web.Request) -> dict[str, Any]:
+        return await self._status.get()
+
+    async def history(self, http: web.Request) -> dict[str, Any]:
+        return await self._histories[parse_query(http.query, _HistoryQuery).span_s].get()
+
+    async def rewards(self, _: web.Request) -> dict[str, Any]:
+        return await self._rewards.get()
 
     async def checkpoints(self, http: web.Request) -> list[dict[str, Any]]:
         attempts = await self._worker.catalogue.checkpoints(afresh="afresh" in http.query)
-        return [checkpoint_json(each) for each in attempts]
+        run, archive = self._worker.process.view.run, self._config.archive
+        return [
+            checkpoint_json(each) | {"committed_at": each.committed_at, "saving": _saving(run, each, archive)}
+            for each in attempts
+        ]
+
+    async def _ask_status(self) -> dict[str, Any]:
+        process = self._worker.process
+        status = await cluster_status(self._worker, self._config.workers, HISTORY_S)
+        judged = Status.from_json(to_builtins(status))  # So that it agrees with `rollbook status`.
+        run = process.view.run
+        saves = (
+            run.autosaved_to,
+            run.autosaved,
+            run.unsaved,
+            run.loaded_unsaved,
+            [*run.failing],
+            [*run.leaning],
+        )
+        return status | {
+            "now": process.unix_time(),
+            "problems": judged.problems(),
+            "warnings": judged.warnings(),
+            "checkpoints_version": f"{catalogue.version(run)} {saves}",
+        }
+
+
+def _saving(run: Run, checkpoint: Checkpoint, archive: str | None) -> str | None:
+    """What the `archive` setting has done with it. The run keeps no note of a save to anywhere else."""
+    if not archive or checkpoint.state != "committed":
+        return None
+    if checkpoint.rest:
+        return "loading"
+    if checkpoint.name in run.unsaved or checkpoint.name in run.failing:
+        return "failed"
+    return "saving" if awaits_saving(run, checkpoint, archive) else "saved"

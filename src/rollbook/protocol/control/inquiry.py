@@ -44,6 +44,7 @@ class Inquiry:
             "state": page.life.ending or "live",
             "timeline": self._shards.timeline,
             "life": page.life.number,
+            "forked_from": outline.forked_from,
             "metadata": Raw((outline.ended and outline.ended.metadata) or b"{}"),
             "calls": [self._line(call) | training(steps.get(call.id)) for call in calls],
             "cuts": self._cuts(calls),

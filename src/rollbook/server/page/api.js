@@ -3,6 +3,7 @@
 
 const KEY = "rollbook-token";
 const PATIENCE_MS = 15000;
+const SLOW_MS = 4500;
 
 export const signedIn = () => sessionStorage.getItem(KEY) !== null;
 export const signIn = (token) => sessionStorage.setItem(KEY, token);
@@ -13,8 +14,23 @@ export const get = async (path) => (await ask(path)).json();
 // A listing's rows. It fails unless the last line shows that they all came.
 export async function lines(path) {
   const rows = (await (await ask(path)).text()).trim().split("\n").map((line) => JSON.parse(line));
-  if (rows.pop().count !== rows.length) throw new Error("The list broke off.");
+  const last = rows.pop();
+  if (last.count !== rows.length) throw new Error(last.error?.message ?? "The list broke off.");
   return rows;
+}
+
+// For figures that change slowly. The function that it returns asks for a path at most once in `SLOW_MS`.
+// A failure leaves the last answer shown, and the verdict says what is wrong.
+export function slowly(show) {
+  let wanted, due;
+  return async (path) => {
+    if (path === wanted && performance.now() < due) return;
+    [wanted, due] = [path, Infinity];
+    const answer = path && (await get(path).catch(() => null));
+    if (path !== wanted) return;
+    due = performance.now() + SLOW_MS;
+    if (answer) show(answer);
+  };
 }
 
 async function ask(path) {

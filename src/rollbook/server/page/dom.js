@@ -21,7 +21,10 @@ export const svg = (tag, attributes, ...children) =>
 // Content that has not changed is left alone, so that a selection in it survives the next poll.
 export function fill(element, ...children) {
   const fresh = build(element.cloneNode(), {}, children);
-  if (!fresh.isEqualNode(element)) element.replaceChildren(...fresh.childNodes);
+  if (fresh.isEqualNode(element)) return;
+  const left = element.querySelector(".scrolls")?.scrollLeft;
+  element.replaceChildren(...fresh.childNodes);
+  if (left) element.querySelector(".scrolls")?.scrollTo({ left });
 }
 
 export const span = (kind, ...children) => html("span", { class: kind }, children);
@@ -30,6 +33,11 @@ export const button = (label, click) => html("button", { click }, label);
 export const heading = (title, ...aside) => html("div", { class: "heading" }, html("h2", {}, title), aside);
 export const words = (code) => code.replaceAll("_", " ");
 export const chip = (state) => span(`chip ${state}`, words(state));
+export const unit = (text) => html("small", {}, ` ${text}`);
+
+export function tile(where, title, figure, ...rest) {
+  fill($(where), html("h2", {}, title), html("p", { class: "figure" }, figure), rest);
+}
 
 // A header that ends in "#" marks a column of numbers.
 export function table(headers, rows) {
@@ -54,7 +62,16 @@ export function duration(seconds) {
   if (seconds == null) return "–";
   if (seconds < 0.9995) return `${Math.round(seconds * 1000)} ms`;
   if (seconds < 100) return `${seconds.toFixed(1)} s`;
-  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 6000) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86400).toFixed(1)} days`;
+}
+
+export const age = (seconds) => (seconds == null ? "–" : duration(Math.max(1, Math.ceil(seconds))).replace(".0 s", " s"));
+export const moment = (seconds) => (seconds == null ? "–" : new Date(seconds * 1000).toLocaleString());
+export const score = (number) => String(Number(number.toPrecision(3)));
+
+export function rewardIn(metadata) {
+  return ["number", "boolean"].includes(typeof metadata?.reward) ? score(Number(metadata.reward)) : null;
 }
 
 export function size(bytes) {

@@ -5,7 +5,10 @@ import { loadCheckpoints } from "./checkpoints.js";
 import { $, fill, place } from "./dom.js";
 import { showEngines } from "./engines.js";
 import { showOverview, showSilence, showVerdict } from "./overview.js";
+import { loadRewards } from "./rewards.js";
 import { showRollout } from "./rollout.js";
+import { showRollouts } from "./rollouts.js";
+import { showTranscript } from "./transcript.js";
 
 const POLL_MS = 1000;
 const CALL_ID = /^(chatcmpl-|cmpl-|resp_|msg_)[0-9a-f]{16}-/;
@@ -21,7 +24,9 @@ async function poll() {
     showVerdict(status);
     showOverview(status);
     showEngines(status);
-    if (!$("#overview").hidden) loadCheckpoints(status);
+    if ($("#overview").hidden) return;
+    loadCheckpoints(status);
+    loadRewards();
   } catch (error) {
     if (error.status === 401) refuse();
     else showSilence(error, answeredAt);
@@ -37,13 +42,16 @@ function refuse() {
 }
 
 function route() {
-  const { rollout, call } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const { rollout, call, transcript, prefix, only } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   $("#sign-in").hidden = signedIn();
   for (const part of ["main", "#search", "#sign-out"]) $(part).hidden = !signedIn();
-  $("#overview").hidden = Boolean(rollout || call);
-  $("#rollout").hidden = !$("#overview").hidden;
-  if (signedIn()) showRollout(rollout, call);
-  else $("#sign-in input").focus();
+  const wanted = { rollout: rollout || call, transcript, rollouts: prefix !== undefined, overview: true };
+  const view = Object.keys(wanted).find((name) => wanted[name]);
+  for (const name of Object.keys(wanted)) $(`#${name}`).hidden = name !== view;
+  if (!signedIn()) return $("#sign-in input").focus();
+  showRollout(rollout, call);
+  if (view === "transcript") showTranscript(transcript);
+  if (view === "rollouts") showRollouts(prefix, only);
   poll();
 }
 
@@ -61,7 +69,11 @@ onSubmit("#sign-in", (token) => {
   signIn(token);
   route();
 });
-onSubmit("#search", (id) => (location.hash = place(CALL_ID.test(id) ? { call: id } : { rollout: id })));
+onSubmit("#search", async (id) => {
+  if (CALL_ID.test(id)) return (location.hash = place({ call: id }));
+  const found = await get(`v1/rollouts/${encodeURIComponent(id)}/tree`).catch((error) => error);
+  location.hash = place(found.status === 404 ? { prefix: id } : { rollout: id });
+});
 $("#sign-out").addEventListener("click", () => {
   signOut();
   location.reload();

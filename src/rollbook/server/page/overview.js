@@ -1,18 +1,19 @@
 // The run at a glance.
 
-import { $, count, duration, fill, heading, html, link, note, rate, several, shortId, span, sum, svg, table } from "./dom.js";
+import { showCharts } from "./charts.js";
+import { $, age, count, duration, fill, heading, html, link, note, rate, several, shortId, span, sum, table, tile, unit } from "./dom.js";
 import { showHosts } from "./hosts.js";
 import { showRoll } from "./roll.js";
 
 const PROBLEMS_SHOWN = 6;
 const DOUBTS_SHOWN = 20;
-const HISTORY_S = 300;
 const PHASES = ["queued", "generating", "held", "sending"];
 
 export function showVerdict(status) {
   const { problems, warnings, workers, shards } = status;
   const troubles = [...problems, ...warnings];
-  const weights = status.weight_version !== null && ` · weights ${status.weight_version}`;
+  const versions = Object.entries(status.model_versions).map(([model, version]) => (model === "default" ? version : `${model}: ${version}`));
+  const weights = ` · weights ${versions.join(", ") || "not named"}`;
   fill($("#run"), `cluster ${status.cluster} · timeline ${status.timeline} · epoch ${status.epoch}`, weights);
   if (!troubles.length) {
     const all = `${several(workers.length, "worker")}, ${several(shards.length, "shard")} and ${several(status.engines.length, "model server")}`;
@@ -44,52 +45,38 @@ export function showOverview(status) {
   showRoll(status.roll);
   tile("#rate", "Delivered", [rate(traffic.delivered_per_s), unit("calls/s")],
     note(`${rate(traffic.undelivered_per_s)}/s ended undelivered`));
+  tile("#tokens", "Generated", [rate(traffic.tokens_per_s), unit("tokens/s")],
+    note(traffic.delivered_per_s ? `${count(traffic.tokens_per_s / traffic.delivered_per_s)} in a delivered reply` : "No reply in the last 10 s"));
+  showLive(status);
   tile("#latency", "Latency, last minute", [duration(p50), unit("median")],
     note(`p90 ${duration(p90)} · p99 ${duration(p99)}`));
   tile("#open-calls", "Open calls", count(sum(phases, ([, calls]) => calls)),
     note(phases.map(([phase, calls]) => [span("number", count(calls)), span(null, ` ${phase}`)])));
-  showChart(traffic.history);
+  showCharts(traffic.history);
   showDoubts(status.in_doubt.filter((doubt) => doubt.refuses));
   showLinks(status.unresolved);
   showHosts(status);
   const recent = status.recent_rollouts.map((rollout) => link({ rollout }, rollout));
-  fill($("#recent"), heading("Rollouts", span("soft", "a few with recent calls")),
+  fill($("#recent"), heading("Rollouts", span("soft", "a few with recent calls · ", html("a", { href: "#prefix=" }, "list all"))),
     recent.length ? html("div", { class: "flow" }, recent) : note("No call has come yet."));
 }
 
-const unit = (text) => html("small", {}, ` ${text}`);
-
-function tile(where, title, figure, ...rest) {
-  fill($(where), html("h2", {}, title), html("p", { class: "figure" }, figure), rest);
+function showLive({ shards }) {
+  const known = shards.filter((shard) => shard.live !== null);
+  const silent = shards.length - known.length;
+  tile("#live", "Live rollouts", known.length ? count(sum(known, (shard) => shard.live)) : "–",
+    note(silent ? `and those of ${several(silent, "shard")} with no leader` : html("a", { href: "#prefix=&only=live" }, "List them")));
 }
 
 function showGate({ pause, gate }) {
   $("#gate").classList.toggle("paused", Boolean(pause));
-  if (!pause) return tile("#gate", "Gate", span("good", "Open"), note(`for ${duration(gate.age_s && Math.ceil(gate.age_s)).replace(".0 s", " s")}`));
+  if (!pause) return tile("#gate", "Gate", span("good", "Open"), note(`for ${age(gate.age_s)}`));
   const title = `Gate: ${pause.name} is ${pause.state}`;
   if (gate.reopens_in_s === null) return tile("#gate", title, "Open", note("The checkpoint is being decided."));
   const left = Math.max(0, gate.reopens_in_s);
   tile("#gate", title, ["Closed", unit(`for ${Math.floor(gate.age_s)} s`)],
     note(`Refused in ${Math.ceil(left)} s, unless committed`),
     html("progress", { value: left, max: left + gate.age_s, "aria-label": "Time left in the pause" }));
-}
-
-function showChart({ delivered, undelivered }) {
-  const total = delivered.map((calls, age) => calls + undelivered[age]);
-  const most = Math.max(...total, 4);
-  const step = 10 ** Math.floor(Math.log10(most / 2));
-  const top = Math.ceil(most / 2 / step) * 2 * step;
-  const area = (kind, counts) =>
-    svg("path", { class: kind, d: `M${HISTORY_S} ${top}${counts.map((calls) => `V${top - calls}h-1`).join("")}V${top}Z` });
-  const plot = { viewBox: `0 0 ${HISTORY_S} ${top}`, preserveAspectRatio: "none", role: "img", "aria-label": "Calls a second" };
-  fill($("#chart"),
-    heading("Calls a second", span("legend", span("key delivered", "delivered"), span("key undelivered", "undelivered"))),
-    html("div", { class: "plot" },
-      html("div", { class: "y soft" }, [top, top / 2, 0].map((calls) => span(null, count(calls)))),
-      svg("svg", plot,
-        svg("path", { class: "grid", d: [0, top / 2, top].map((y) => `M0 ${y}h${HISTORY_S}`).join("") }),
-        area("undelivered", total), area("delivered", delivered)),
-      html("div", { class: "x soft" }, ["5 min ago", "4", "3", "2", "1", "now"].map((text) => span(null, text)))));
 }
 
 function showDoubts(doubts) {

@@ -1,14 +1,15 @@
 // A rollout's tree of calls, with the checkpoints cut across it.
 
 import { get } from "./api.js";
-import { showCall } from "./call.js";
-import { $, button, chip, count, fill, heading, html, note, place, several, shortId, span, svg, words } from "./dom.js";
+import { fate, showCall, training } from "./call.js";
+import { $, button, chip, count, duration, fill, heading, html, note, place, rewardIn, several, shortId, span, svg, words } from "./dom.js";
 import { layOut } from "./lanes.js";
 
 const ROW_PX = 30;
 const LANE_PX = 16;
 const LANES_PX = 160;
 const PAGE = 2000;
+const METADATA_SHOWN = 500;
 let tree = null;
 let visits = 0;
 
@@ -59,21 +60,27 @@ function draw(first) {
   const width = 20 + lanes * lanePx;
   const graph = svg("svg", { width, height: lines.length * ROW_PX, "aria-hidden": "true" },
     page.map((spot) => edge(spots[spot.from], spot, calls[spot.row])),
-    page.map(({ x, y, row }) => svg("circle", { cx: x, cy: y, r: 4.5, class: calls[row].fate })));
-  const head = html("div", { class: "line head" }, ["Depth", "Call", "Fate", "Worker", "First in", ""].map((name) => span(null, name)));
+    page.map(({ x, y, row }) => svg("circle", { cx: x, cy: y, r: 4.5, class: calls[row].trained ? "trained" : (calls[row].left_out ?? calls[row].fate) })));
+  const head = html("div", { class: "line head" }, ["Depth", "Call", "Fate", "Training", "Took", "Tokens", "First in", ""].map((name) => span(null, name)));
   const drawing = html("div", { class: "tree" }, head, graph, lines);
   drawing.style.setProperty("--lanes", `${width}px`);
   drawing.style.setProperty("--row", `${ROW_PX}px`);
 
   const fates = Object.entries(Object.groupBy(calls, (call) => call.fate));
+  const [reward, metadata] = [rewardIn(tree.metadata), JSON.stringify(tree.metadata)];
   const refresh = () => {
     tree = null;
     showRollout(rollout, $("#tree [aria-current]")?.id);
   };
   $("#tree").replaceChildren();
   fill($("#tree"),
-    heading([span("id", rollout), " ", chip(state)], button("Refresh", refresh)),
-    note(`${several(calls.length, "call")}: `, fates.map(([fate, all]) => `${count(all.length)} ${words(fate)}`).join(", "), ".",
+    heading([span("id", rollout), " ", chip(state), reward && ` reward ${reward}`],
+      span("flow", html("a", { href: place({ transcript: rollout }) }, "Transcript"),
+        html("a", { href: place({ prefix: rollout }) }, "Ids that start with it"), button("Refresh", refresh))),
+    tree.forked_from && note("Forked from ", html("a", { class: "id", href: place(tree.forked_from) }, tree.forked_from.rollout)),
+    metadata !== "{}" && html("p", { class: "id soft" }, metadata.slice(0, METADATA_SHOWN), metadata.length > METADATA_SHOWN && "…"),
+    note(`${several(calls.length, "call")}: `, fates.map(([fate, all]) => `${count(all.length)} ${words(fate)}`).join(", "),
+      `. ${count(calls.filter((call) => call.trained).length)} trained on${state === "live" ? " so far" : ""}.`,
       cuts.size > 0 && " The calls above a checkpoint's line arrived before its gate closed, or in a roll before the rollout was cut."),
     first > 0 && note(button(`${count(first)} earlier calls`, () => draw(first - PAGE))),
     html("div", { class: "scrolls" }, drawing),
@@ -93,11 +100,12 @@ function callLine(call, spot) {
   const remarks = [
     link === "unresolved" && span("warn", `unresolved: ${words(detail ?? reason)}`),
     link === "root" && spot.row > 0 && "a new root",
-    call.cause && words(call.cause),
+    call.failure ? span("bad", `${call.failure.status} ${call.failure.code}`) : call.cause && words(call.cause),
     call.replays > 0 && "replayed",
   ].filter(Boolean);
   return html("a", { class: "line", id: call.id, href: place({ rollout: tree.rollout, call: call.id }) },
-    span("soft", spot.depth), span("id", shortId(call.id)), span(null, chip(call.fate)), span("id", call.worker),
+    span("soft", spot.depth), span("id", shortId(call.id)), span(null, fate(call)), span(null, training(call)),
+    span("soft", duration(call.generated_s)), span("soft", call.usage ? count(call.usage.completion_tokens) : "–"),
     span("id", call.first_checkpoint ?? span("soft", "–"), call.kind === "held" && span("chip held", "held")),
     span("soft", remarks.map((remark, at) => [at > 0 && " · ", remark])));
 }
