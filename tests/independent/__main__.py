@@ -13,16 +13,20 @@ from pathlib import Path
 
 from rollbook.drill.matrix.disks import shim_environment
 from tests.independent.checks import judge
-from tests.independent.checks_lives import judge_lives
-from tests.independent.checks_long import judge_long
-from tests.independent.checks_mixed import judge_mixed
+from tests.independent.checks_forks import FORKS
+from tests.independent.checks_lives import LIVES
+from tests.independent.checks_long import LONG
+from tests.independent.checks_mixed import MIXED
+from tests.independent.checks_placement import PLACEMENT
 from tests.independent.checks_rolls import judge_rolls
+from tests.independent.checks_rows import FAILURES, ROWS
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
 from tests.independent.engine import Fleet
 from tests.independent.forgeries import try_forgeries
 from tests.independent.forgeries_rolls import try_forgeries_of_rolls
+from tests.independent.forks import Forks
 from tests.independent.habits import AnyModel
 from tests.independent.lives import Lives
 from tests.independent.long_rolls import LongRolls
@@ -84,13 +88,13 @@ def rolls(options, folder):
 def lives(options, folder):
     network = private_network() if options.cuts else contextlib.nullcontext()
     with network, port_block() as port, AnyModel(port + 999) as model, AnyModel(port + 998) as second:
-        size, mixed = (options.hosts, options.workers), options.only == "mixed"
-        cluster = Cluster(options.rollbook, folder, port, options.control, not mixed and model.url, *size)
+        size, kind = (options.hosts, options.workers), {"mixed": Mixed, "forks": Forks}.get(options.only)
+        cluster = Cluster(options.rollbook, folder, port, options.control, not kind and model.url, *size)
         (folder / "archive").mkdir()
         cluster.command += ["--archive", folder / "archive"]
         cluster.hurried, cluster.env = options.hurried, shim_environment(cluster.dir, segment_kib=128)
         common = cluster, options.seed, options.agents, options.cuts
-        run = Mixed(*common, model, second) if mixed else Lives(*common)
+        run = kind(*common, model, second) if kind else Lives(*common)
         try:
             cluster.start()
             run.play(options.duration, options.faults)
@@ -173,6 +177,7 @@ def describe_lives(record):
     spans = (span for e in record["endings"] for sample in e.get("samples") or () for span in sample["spans"])
     tallies = {
         "rewinds": (told["state"] for r in record["rewinds"] for told in r["answer"]["rollouts"]),
+        "forks": (state for fork in record.get("forks", ()) for state in fork["told"].values()),
         "proofs": (span["proof"] for span in spans if span["trained"]),
         "errors": (a["code"] for a in record["attempts"] if a["code"]),
     }
@@ -217,10 +222,11 @@ def main(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
         "--only",
-        choices=["faults", "api", "stories", "churn", "rolls", "long", "lives", "mixed"],
+        choices=["faults", "api", "stories", "churn", "rolls", "long", "lives", "mixed", "forks"],
         help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts; "
         "lives: amid rewinds, old agents and power cuts; long: rolls with safe points, long holds and saved "
-        "tokens; mixed: lives with a judge, budgets, ranks, racks and quarantine",
+        "tokens; mixed: lives with a judge, budgets, ranks, racks and quarantine; "
+        "forks: lives on two model servers, with children and deleted parents",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
     parser.add_argument("--rounds", type=int, default=9, help="checkpoints that the stories go through")
@@ -233,16 +239,19 @@ def main(arguments=None):
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
         verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
         verdicts |= stories(options, folder) if options.only in (None, "stories") else {}
-        play = {"rolls": rolls, "long": rolls, "lives": lives, "mixed": lives}.get(options.only, under_faults)
+        plays = {"rolls": rolls, "long": rolls, "lives": lives, "mixed": lives, "forks": lives}
+        play = plays.get(options.only, under_faults)
         record = play(options, folder) if options.only not in ("api", "stories") else None
     if record and "rewinds" in record:
         describe_lives(record)
-        verdicts = judge_lives(record) | (judge_mixed(record) if "starts" in record else {})
+        more = [MIXED] * ("starts" in record) + [FORKS, PLACEMENT, FAILURES] * ("forks" in record)
+        for checklist in (LIVES, ROWS, *more):
+            verdicts |= checklist.judge(record)
     elif record and "pieces" in record:
         describe_rolls(record)
         verdicts = judge_rolls(record)
         verdicts["the checker notices planted violations"] = try_forgeries_of_rolls(record, verdicts)
-        verdicts |= judge_long(record) if "save_every" in record else {}
+        verdicts |= ROWS.judge(record) | (LONG.judge(record) if "save_every" in record else {})
     elif record:
         describe(record)
         verdicts = judge(record) | verdicts

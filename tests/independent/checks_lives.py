@@ -10,19 +10,9 @@ from collections import Counter
 from tests.independent.checks import brief
 from tests.independent.checks_rolls import NEVER, grouped
 from tests.independent.engine import END, ids_of
-from tests.independent.forgeries import try_each
+from tests.independent.forgeries import Checklist
 
-CHECKS, FORGERIES = {}, []
 TOOL_ID = r"call_[0-9a-f]{10}_\d"
-
-
-def check(name):
-    return lambda function: CHECKS.setdefault(f"lives: {name}", function)
-
-
-def forgery(function):
-    """For the check above it."""
-    FORGERIES.append((list(CHECKS)[-1], function))
 
 
 def life_of(note):
@@ -49,7 +39,9 @@ class History:
         }
         self.receipts = [a for a in self.attempts if a["reply"]]
         self.got = grouped(self.receipts, lambda a: a["reply"]["id"])
-        self.asked = {a["tag"]: a for a in self.attempts}
+        self.asked = {(a["rollout"], a["tag"]): a for a in self.attempts}
+        self.branches = Counter((a["rollout"], a["parent"]) for a in self.asked.values())
+        self.refusals = {made["tag"]: made for made in self.generations.values() if made["refused"]}
         self.rewarded = [e for e in self.endings if e.get("samples") is not None]
         self.acts = [(r, told) for r in self.rewinds for told in r["answer"]["rollouts"] if told.get("key")]
         self.ends = {(r["timeline"], told["rollout"], told["life"] - 1): r for r, told in self.acts}
@@ -89,11 +81,29 @@ class History:
         """Whether rightly is for `checks_mixed`."""
         return a["code"] == "budget_spent" and a["rollout"] in self.starts
 
+    def rejected(self, a):
+        return a["status"] == 400 and a["tag"] in self.refusals
+
     def made(self, row):
         return self.generations.get(row["reply"]["content"], {})
 
+    def request_of(self, row):
+        return self.asked[row["rollout"], self.made(row)["tag"]]
+
+    def is_foreign(self, call, rollout):
+        """Another rollout got it, as a fork's parent did."""
+        return any(a["rollout"] != rollout for a in self.got[call])
+
+    def links_allowed(self, a):
+        second_branch = a["dialect"] == "ids" and self.branches[a["rollout"], a["parent"]] > 1
+        return [a["parent"]] + [None] * (a["shape"] != "appends" or second_branch)
+
     def kept(self, name):
         return {line["id"] for key in ("calls", "unconfirmed") for line in self.named[name][key]}
+
+
+LIVES = Checklist("lives", History)
+check, forgery = LIVES.check, LIVES.forgery
 
 
 @check("6 seen: nothing that the rewarded agent lacked is trained on")
@@ -342,6 +352,7 @@ def must_be_refused(h, a):
         a | ({"life": a["life"] + 1} if "old_keys" in end else {"timeline": end["number"], "life": 1})
     )
     shows = a["shape"] in ("appends", "edits, names its parent") and a["parent"] not in h.kept(end["from"])
+    shows = shows and not h.is_foreign(a["parent"], a["rollout"])
     shows = shows and any(b["ended"] < end["began"] for b in h.got[a["parent"]])
     return a["ended"] < after["began"] and (shows or end.get("old_keys") == "refuse")
 
@@ -350,7 +361,7 @@ def must_be_refused(h, a):
 def turned_away(h):
     for a in (a for a in h.attempts if a["status"]):
         if a["ended"] < h.end_of(a)["began"]:
-            yield a["status"] in (200, 503) or h.over_budget(a), a
+            yield a["status"] in (200, 503) or h.over_budget(a) or h.rejected(a), a
         elif must_be_refused(h, a):
             yield a["status"] in (410, 503), a
     for e in h.endings:
@@ -372,12 +383,9 @@ def refuse_a_present_agent(h):
 @check("3 and 4: a link names the call that its agent went on from, and a whole history's is verified")
 def links(h):
     for t in h.closed:
-        rows = [(row, h.asked[h.made(row)["tag"]]) for row in t["rows"] if row["reply"]]
-        children = Counter(a["parent"] for a in h.asked.values())
-        for row, a in rows:
-            forked = a["dialect"] == "ids" and children[a["parent"]] > 1
-            allowed = [a["parent"]] + [None] * (a["shape"] != "appends" or forked)
-            yield row["parent"]["id"] in allowed, (brief(row), a)
+        for row, a in ((row, h.request_of(row)) for row in t["rows"] if row["reply"]):
+            if not h.is_foreign(a["parent"], row["rollout"]):  # Those are for `checks_forks`.
+                yield row["parent"]["id"] in h.links_allowed(a), (brief(row), a)
 
 
 def relinking(parent):
@@ -416,7 +424,7 @@ def relayed(h):
     total = [f for f in h.faults if re.search("all|power|control", f["kind"])]
     for a in (a for own in tries.values() for a in own if a["stayed"] and a["ended"] < h.end_of(a)["began"]):
         outage = any(f["began"] < a["ended"] and a["began"] < f.get("mended", NEVER) for f in total)
-        yield a["reply"] or outage or h.over_budget(a), a
+        yield a["reply"] or outage or h.over_budget(a) or h.rejected(a), a
 
 
 @forgery
@@ -441,13 +449,3 @@ def waits(h):
 @forgery
 def wait_too_long(h):
     next(a for a in h.attempts if not a["relayed"])["began"] -= 30.5
-
-
-def judge_lives(record):
-    history, verdicts = History(record), {}
-    for name, function in CHECKS.items():
-        cases = list(function(history))
-        verdicts[name] = len(cases), [why for held, why in cases if not held]
-    return verdicts | {
-        "the checker notices forged lives": try_each(FORGERIES, CHECKS, History, record, verdicts)
-    }

@@ -1,20 +1,12 @@
 """What a record of `long` must show beyond `checks_rolls`, and a forgery for each of those checks."""
 
 from tests.independent.checks_rolls import History, grouped, times
-from tests.independent.forgeries import try_each
+from tests.independent.forgeries import Checklist
 
-CHECKS, FORGERIES = {}, []
+LONG = Checklist("long", History)
+check, forgery = LONG.check, LONG.forgery
 SAVE_S = 2
 """For a server to abort, and a shard to store what came back."""
-
-
-def check(name):
-    return lambda function: CHECKS.setdefault(f"long: {name}", function)
-
-
-def forgery(function):
-    """For the check above it."""
-    FORGERIES.append((list(CHECKS)[-1], function))
 
 
 def holds(h, *states):
@@ -25,12 +17,9 @@ def holds(h, *states):
             yield c, cut, [a for a in own if h.rollout(a) == cut["rollout"]]
 
 
-def seemed_open(h, a, cut):
-    """As far as a server can tell. A client that has gone silent or lost its worker is found out late."""
-    if a["id"]:
-        return a["began"] < cut["p1"] < a["at"]
-    unnoticed = 10 if a.get("snapshot") == "silent" or h.struck(a) else 1
-    return a["began"] < cut["p1"] and cut["p0"] < a["ended"] + unnoticed
+def was_open(a, cut):
+    """At some moment after the hold was asked for, and with no reply before it was answered."""
+    return a["began"] < cut["p1"] and (cut["p1"] < a["at"] if a["id"] else cut["p0"] < a["ended"])
 
 
 @check(
@@ -38,7 +27,7 @@ def seemed_open(h, a, cut):
 )
 def in_call(h):
     for c, cut, tries in holds(h, "cut"):
-        yield any(seemed_open(h, a, cut) for a in tries), (c["name"], cut["rollout"], times(cut), tries[-2:])
+        yield any(was_open(a, cut) for a in tries), (c["name"], cut["rollout"], times(cut), tries[-2:])
         yield cut["again"].get("token") == cut["token"], (c["name"], cut["token"], cut["again"])
 
 
@@ -51,6 +40,25 @@ def hold_a_working_agent(h):
 @forgery
 def hold_afresh_on_a_repeat(h):
     next(holds(h, "cut"))[1]["again"] = {"token": "another"}
+
+
+def beside_a_dead_connection(h):
+    """(hold, the try that its agent had just left in silence) where no other try was open."""
+    for _, cut, tries in holds(h, *{cut["state"] for cut in h.holds.values()}):
+        if not any(a["began"] < cut["p1"] and cut["p0"] < a["ended"] for a in tries):
+            yield from ((cut, a) for a in tries if a.get("silently") and 0 < cut["p0"] - a["ended"] < 10)
+
+
+@check("safe points: a connection that was dropped in silence is none")
+def silent(h):
+    for cut, a in beside_a_dead_connection(h):
+        yield not cut.get("token"), (cut, a)
+
+
+@forgery
+def believe_a_dead_connection(h):
+    cut, _ = next(beside_a_dead_connection(h))
+    cut["token"] = "held"
 
 
 @check("safe points: `working` comes after `wait_s`, and never while the model has the rollout's call")
@@ -182,13 +190,3 @@ def add_loss(name, losses):
 add_loss("a lost server", after_a_lost_server)
 add_loss("a timeout or a lost worker", after_a_lost_call)
 add_loss("a restore", after_a_restore)
-
-
-def judge_long(record):
-    history, verdicts = History(record), {}
-    for name, function in CHECKS.items():
-        cases = list(function(history))
-        verdicts[name] = len(cases), [why for held, why in cases if not held]
-    return verdicts | {
-        "the checker notices forged holds and saves": try_each(FORGERIES, CHECKS, History, record, verdicts)
-    }

@@ -7,19 +7,11 @@ from itertools import groupby, pairwise
 from tests.independent.checks import brief
 from tests.independent.checks_lives import History, life_of, trained
 from tests.independent.checks_rolls import NEVER, grouped
-from tests.independent.forgeries import try_each
+from tests.independent.forgeries import Checklist
 from tests.independent.mixed import REPLY_TOKENS
 
-CHECKS, FORGERIES = {}, []
-
-
-def check(name):
-    return lambda function: CHECKS.setdefault(f"mixed: {name}", function)
-
-
-def forgery(function):
-    """For the check above it."""
-    FORGERIES.append((list(CHECKS)[-1], function))
+MIXED = Checklist("mixed", History)
+check, forgery = MIXED.check, MIXED.forgery
 
 
 def present(h, attempts):
@@ -318,13 +310,3 @@ def refuse_with_no_advice(h):
 @forgery
 def break_a_stream(h):
     next(a for a in present(h, h.receipts) if a["relayed"] and a["stream"])["reply"] = None
-
-
-def judge_mixed(record):
-    history, verdicts = History(record), {}
-    for name, function in CHECKS.items():
-        cases = list(function(history))
-        verdicts[name] = len(cases), [why for held, why in cases if not held]
-    return verdicts | {
-        "the checker notices forged mixes": try_each(FORGERIES, CHECKS, History, record, verdicts)
-    }

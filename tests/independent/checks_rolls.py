@@ -110,6 +110,9 @@ class History:
         return saved and self.may_have(source["timeline"], rollout, piece)
 
     def longest_hold(self, a, start, end):
+        """Only a reply that is ready may wait for longer than a new call."""
+        if not any(p["finish"] in ("stop", "length") and p["end"] <= start for p in self.made[a["tag"]]):
+            return 30
         limits = (
             c["hold_limit_s"] + 2
             for c in self.checkpoints

@@ -17,6 +17,7 @@ ROLLS = ["--only", "rolls", "--duration", "150", "--agents", "32"]
 LIVES = ["--only", "lives", "--duration", "150", "--agents", "48"]
 LONG = ["--only", "long", "--duration", "300", "--agents", "32"]
 MIXED = ["--only", "mixed", "--duration", "240", "--agents", "32", "--hosts", "6", "--workers", "1"]
+FORKS = ["--only", "forks", "--duration", "150", "--agents", "48"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
     ("sqlite", 1, "engines|saved"),
@@ -42,6 +43,8 @@ PARTS = [
     [*LONG, "--control", "sqlite", "--workers", "1", "--hurried"],
     [*MIXED, "--control", "etcd", *["--cuts"] * (not why_not())],
     [*MIXED, "--control", "sqlite", "--hurried"],
+    [*FORKS, "--control", "etcd", *["--cuts"] * (not why_not())],
+    [*FORKS, "--control", "sqlite", "--workers", "1", "--hurried"],
     *(
         ["--only", "api", "--control", control, "--workers", str(workers), "--probes", f"^({names}):"]
         for control, workers, names in PROBES

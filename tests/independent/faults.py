@@ -43,7 +43,7 @@ class Fault(threading.Thread):
             url = draw.choice(host["workers"])
             return [cluster.health(url).json.get("pid") or cluster.members(host, "worker")[0]], [url]
         if self.what == "keeper":
-            return cluster.members(host, "keeper"), []
+            return cluster.members(host, "server.keeper"), []
         if self.what == "control":
             return cluster.control(), []
         if self.what == "node":

@@ -402,3 +402,25 @@ def try_each(forgeries, checks, history, record, verdicts, prefix=""):
             if not list(islice(found, len(violations), len(violations) + 1)):
                 unnoticed.append(forge.__name__)
     return tried, unnoticed
+
+
+class Checklist:
+    """Checks of one kind of record, each followed by forgeries that it must notice."""
+
+    def __init__(self, subject, history):
+        self.subject, self.history, self.checks, self.forgeries = subject, history, {}, []
+
+    def check(self, name):
+        return lambda function: self.checks.setdefault(f"{self.subject}: {name}", function)
+
+    def forgery(self, function):
+        """For the check above it."""
+        self.forgeries.append((list(self.checks)[-1], function))
+
+    def judge(self, record):
+        history, verdicts = self.history(record), {}
+        for name, function in self.checks.items():
+            cases = list(function(history))
+            verdicts[name] = len(cases), [why for held, why in cases if not held]
+        noticed = try_each(self.forgeries, self.checks, self.history, record, verdicts)
+        return verdicts | {f"{self.subject}: the checker notices forgeries": noticed}

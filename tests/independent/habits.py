@@ -12,6 +12,7 @@ from tests.independent.engine import ASSISTANT, END, USER, ids_of
 from tests.independent.model import Model, text_of
 from tests.independent.wire import PATHS
 
+RANKS = 2
 SCHEMA = {"type": "object", "properties": {}}
 TOOLS = {
     "chat": {"type": "function", "function": {"name": "run", "parameters": SCHEMA}},
@@ -90,7 +91,13 @@ def reply_in_stream(dialect, stream):
 
 
 class AnyModel(Model):
-    """A request ends in `tag seconds tools rare`: how many tools to call, and whether to be unlikely."""
+    """A request ends in `tag seconds tools rare`: how many tools to call, and whether to be unlikely.
+
+    One that goes on with `refuse` gets a 400.
+    """
+
+    def show_ranks(self):
+        self.pages["/server_info"] = {"internal_states": [{}] * RANKS}
 
     def generate(self, request, headers):
         messages, number = request.get("messages", ()), next(self.numbers)
@@ -106,8 +113,11 @@ class AnyModel(Model):
         made["tool_ids"] = [call["id"] for m in messages for call in m.get("tool_calls") or ()]
         made["tool_ids"] += [m["tool_call_id"] for m in messages if m["role"] == "tool"]
         made |= {"server": self.url, "model": request["model"], "temperature": request.get("temperature")}
-        self.generations[text] = made | {"seconds": float(seconds)}
+        made |= {"rank": headers.get("x-data-parallel-rank"), "session": headers.get("x-session-id")}
+        self.generations[text] = made | {"seconds": float(seconds), "refused": "refuse" in prompt}
         time.sleep(float(seconds))
+        if "refuse" in prompt:
+            return 400, {"error": {"message": f"the model says no ({tag})", "code": 400}}
         choice = {"index": 0, "finish_reason": "stop", "token_ids": tokens}
         usage = {"prompt_tokens": len(prompt), "completion_tokens": len(tokens)}
         answer = {"id": "upstream-id", "created": 1, "model": "m", "choices": [choice]}

@@ -67,6 +67,13 @@ class Lives(Run):
     def begin(self, number):
         self.start(f"r{number}", 1, Memory(self.cluster.new_head()))
 
+    def family(self, rollout):
+        """The rollout whose agent's habits it has."""
+        return rollout
+
+    def first_memory(self, rollout, head):
+        return Memory(head)
+
     def other_size(self):
         return 7 - self.cluster.size[0], 1
 
@@ -119,7 +126,7 @@ class Lives(Run):
     def round(self, kind, phase):
         print(f"{time.strftime('%T')} {kind} / {phase}", flush=True)
         self.fault = self.faults.get(kind, Fault)(self, kind, phase)
-        {"rewind": self.rewind, "commit": self.checkpoint, "resume": self.resume}[phase.split()[1]]()
+        getattr(self, phase.split()[1].replace("commit", "checkpoint"))()
         self.reach(phase)
         self.fault.join()
         self.cluster.await_health()
@@ -232,7 +239,9 @@ class Lives(Run):
             for told in (told for told in note["answer"]["rollouts"] if told.get("key")):
                 rollout, head = told["rollout"], told["key"].rpartition(".")[0]
                 rival = old_keys == "serve" and self.survived(rollout, note["began"])
-                memory = snapshots[rollout] if told["state"] == "rewound" else Memory(head)
+                memory = (
+                    snapshots[rollout] if told["state"] == "rewound" else self.first_memory(rollout, head)
+                )
                 head = head if old_keys == "refuse" or draw.random() < 0.3 else None
                 self.start(rollout, told["life"], self.copy(memory, head, rival), rival)
 

@@ -13,14 +13,18 @@ SAVE_EVERY_S, HOLD_LIMIT_S = 1, 36
 
 
 class Worker(Sandbox):
-    """It works between its calls, and may time out in a long reply."""
+    """It works between its calls, and may time out in a long reply or leave it in silence."""
 
-    conducts, durations = CONDUCT | {"times out": 25}, (0.05, 0.3, 1.2, 2.5, 7, 9)
+    conducts, durations = CONDUCT | {"times out": 25, "vanishes": 15}, (0.05, 0.3, 1.2, 2.5, 7, 9)
     works_until = 0
 
     def take(self, exchanges):
         super().take(exchanges)
         self.works_until = time.time() + self.random.choice([0, 0, 0.5, 2]) * (not self.tries)
+
+    def give_up(self, conduct):
+        self.drop(silently := conduct == "vanishes")
+        self.works_until = time.time() + 4 * silently
 
     def begin(self):
         if time.time() < self.works_until:

@@ -40,6 +40,7 @@ class Model(ThreadingHTTPServer):
 
     def __init__(self, port):
         super().__init__(("127.0.0.1", port), Handler)
+        self.pages = {"/v1/models": {"object": "list", "data": [{"id": "m", "object": "model"}]}}
         self.url = f"http://127.0.0.1:{port}/v1"
         self.generations, self.requests, self.connections = {}, {}, set()
         self.released = collections.defaultdict(threading.Event)
@@ -129,10 +130,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         self.server.answering.wait()
-        found = self.path == "/v1/models"
-        self.answer(
-            *((200, {"object": "list", "data": [{"id": "m", "object": "model"}]}) if found else (404, {}))
-        )
+        page = self.server.pages.get(self.path)
+        self.answer(200 if page else 404, page or {})
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

@@ -41,7 +41,7 @@ class Mortal(threading.Thread):
         self.who = {"rollout": rollout, "timeline": run.timeline, "life": life}
         self.random, self.halt = random.Random(f"{run.seed}/{self.who}"), threading.Event()
         self.memory, self.earlier, self.rival = memory, memory, rival
-        habits = random.Random(f"{run.seed}/{rollout}")
+        habits = random.Random(f"{run.seed}/{run.family(rollout)}")
         self.dialect = habits.choice(["chat", "responses", "messages", "ids"])
         self.shape, self.relayed = habits.choice(SHAPES), habits.random() < 0.3
         self.calls_tools, self.relay = self.dialect != "ids" and habits.random() < 0.7, None
@@ -160,7 +160,7 @@ class Mortal(threading.Thread):
             return True
         shown = (
             [(reply["id"], m.history[-1][1]["id"], m.head)]
-            if m.history and self.proves_its_parent(m.history)
+            if m.history and m.used and self.proves_its_parent(m.history)
             else []
         )
         m = replace(m, history=(*m.history, (asking, reply)), used=(*m.used, reply["id"]), asking=None)

@@ -154,7 +154,7 @@ def large_first_calls(b):
 @contextlib.contextmanager
 def slow_keepers(b):
     """They run for 5 ms in every 150, which is too short a silence to be taken for dead."""
-    pids = [pid for host in b.cluster.hosts for pid in b.cluster.members(host, "keeper")]
+    pids = [pid for host in b.cluster.hosts for pid in b.cluster.members(host, "server.keeper")]
     over = threading.Event()
 
     def throttle():

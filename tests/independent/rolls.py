@@ -23,7 +23,7 @@ LAPSE_S = 28
 
 class OneKeeper(Fault):
     def choose(self, draw):
-        return [draw.choice(self.cluster.members(self.host, "keeper"))], []
+        return [draw.choice(self.cluster.members(self.host, "server.keeper"))], []
 
 
 class CutOff(Fault):

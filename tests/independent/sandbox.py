@@ -100,11 +100,14 @@ class Sandbox(threading.Thread):
         for exchange in self.open:
             while not (exchange.over or exchange.go_silent()):
                 exchange.wait(0.05)
-            self.unread |= bool(self.write_down(exchange, dropped=True, **more))
+            self.unread |= bool(self.write_down(exchange, dropped=True, silently=silently, **more))
             self.lost += [exchange] if silently else []
             if not silently:
                 exchange.close(reset=True)
         self.open = []
+
+    def give_up(self, conduct):
+        self.drop()
 
     def take(self, exchanges):
         request, replies = self.disk["request"], [reply for x in exchanges if (reply := self.write_down(x))]
@@ -149,7 +152,7 @@ class Sandbox(threading.Thread):
                 elif conduct == "overtake" and time.time() > moment:
                     conduct = self.send() or "stay"
                 elif (conduct != "stay" and time.time() > moment) or time.time() > self.open[0].sent + 70:
-                    self.drop()
+                    self.give_up(conduct)
         with self.running:
             self.drop()
         for exchange in self.lost:

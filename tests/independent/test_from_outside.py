@@ -47,6 +47,14 @@ def test_a_judge_budgets_and_ranks_keep_their_promises_through_a_quarantine_and_
         assert any(line.startswith("kept") and f"mixed: {promise}" in line for line in output.splitlines())
 
 
+def test_children_placements_and_rows_last_through_a_power_cut_rewinds_and_a_resumption(capsys):
+    status = main(["--only", "forks", "--duration", "0", "--workers", "1", "--agents", "24"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    for subject in ("forks", "placement", "rows"):
+        assert any(line.startswith("kept") and f" {subject}: " in line for line in output.splitlines())
+
+
 def test_a_roll_with_safe_points_and_saved_tokens_is_restored_exactly(capsys):
     status = main(["--only", "long", "--duration", "0", "--workers", "1", "--agents", "16"])
     output = capsys.readouterr().out
