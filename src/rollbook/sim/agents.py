@@ -4,14 +4,16 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
+from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import Sender
-from rollbook.sim import starts
+from rollbook.sim import forks, starts
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
-from rollbook.sim.history import NEVER, Birth, Exchange, Image, Prompt
+from rollbook.sim.history import NEVER, Birth, Exchange, Family, Image, Prompt
+from rollbook.sim.models import settings_of
 from rollbook.sim.prompts import Prompter
 from rollbook.sim.sandbox import Agent, Sandbox
-from rollbook.sim.world import World
+from rollbook.sim.world import World, digest
 
 _STEPS = ("sent", "admitted", "ready", "ready", "released", "released", "written")
 _FINAL_ERRORS = ("rollout_ended", "discarded_history", "timeline_ended", "agent_replaced")
@@ -216,7 +218,8 @@ class Fleet(Prompter):
     async def _live(self, agent: Agent) -> None:
         world, sandbox = self._world, agent.sandbox
         await starts.start(world, self._cluster, agent, sandbox.timeline)
-        while True:
+        may_run = await forks.fork(world, self._cluster, agent, sandbox.timeline)
+        while may_run:
             await asyncio.sleep(world.about(world.shape.think_s))
             if world.tends("side_calls", 0.08):  # As for a title, which it never sends back.
                 if not (side := await self._ask(agent, self.first_prompt(sandbox.rollout), None)):
@@ -242,8 +245,22 @@ class Fleet(Prompter):
             has_room = agent in self.agents and len(self.agents) < 2 * world.shape.agents
             if has_room and world.tends("forks", 0.06):
                 self._launch(sandbox, (self.again if world.chance(0.6) else self.rerun)(agent.prompt))
+            if has_room and world.tends("tree_search", 0.15):
+                self._branch_out(sandbox.rollout, world.random.choice(sandbox.used[-3:]))
         sandbox.clean = False
         self._retire(agent, None)
+
+    def _branch_out(self, parent: str, at: str) -> None:
+        """The oracle tells settings by a rollout's id, and equal replies only within one rollout."""
+        world = self._world
+        if settings_of(parent) or digest(b"") in world.history.calls[at].mark.whole:
+            return
+        stem = "rmf" if parent.startswith("rm") else "rf"
+        family = Family(ForkedFrom(parent, at), [self.name(stem) for _ in range(world.random.randint(1, 3))])
+        for child in family.children:
+            world.history.families[child] = family
+            task = self.first_prompt(child)._replace(prefix=at)
+            self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
 
     def _retire(self, agent: Agent, how: str | None) -> None:
         known = agent in self.agents

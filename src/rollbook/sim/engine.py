@@ -1,6 +1,7 @@
 """The model. It gives equal requests different replies, unless the seed makes some of them equal."""
 
 import struct
+from collections.abc import Sequence
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -58,13 +59,26 @@ def rename(source: Generated, exchange: Exchange, call: str) -> Generated:
     )
 
 
+def flatten(line: Sequence[bytes]) -> bytes:
+    """The last of these rows, with the tokens that it shares with the others."""
+    tokens = b""
+    for delta in map(delta_of, line):
+        tokens = tokens[: delta.shared * TOKEN_BYTES] + delta.prompt + delta.reply
+    sizes = _SIZES.pack(0, len(tokens) - len(delta.reply), len(delta.reply))
+    return b"<%b>" % call_of(line[-1]).encode() + sizes + tokens
+
+
+def quote_of(prompt: Prompt, calls: dict[str, Generated]) -> Mark | None:
+    return replace(calls[prompt.prefix].mark, whole=(), telling=False) if prompt.prefix else prompt.quote
+
+
 def _ids(prompt: Prompt, name: bytes) -> bytes:
     return digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
 
 
 def _render(prompt: Prompt, calls: dict[str, Generated]) -> bytes:
     """One prompt in eight rewrites the end of the reply that it quotes, as some templates do."""
-    parent = calls.get(prompt.parent or "")
+    parent = calls.get(prompt.parent or prompt.prefix or "")
     before = parent.prompt + parent.reply if parent else b""
     return (before if prompt.digest[2] % 8 else before[:-TOKEN_BYTES]) + prompt.digest[:TOKEN_BYTES]
 

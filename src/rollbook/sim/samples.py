@@ -14,7 +14,7 @@ async def build(
 ) -> dict[str, Yield]:
     built = {}
     async for page in outlines:
-        sifted = [(outline, *sift(outline.steps)) for outline in page]
+        sifted = [(outline, *sift(outline.steps, outline.prefix)) for outline in page]
         rows = harvest.rows(scope, [(each.rollout, step) for each, steps, _ in sifted for step in steps])
         for outline, included, left_out in sifted:
             builder, samples = Builder(included), []
@@ -22,5 +22,7 @@ async def build(
                 samples += builder.add(step, delta_of(await anext(rows)))
             if outline.steps:
                 parents = {step.id: step.parent.id for step in outline.steps if step.fate == "delivered"}
+                if prefix := outline.prefix:
+                    parents |= {call: None for call, parent in parents.items() if parent == prefix.id}
                 built[outline.rollout] = Yield(parents, samples, left_out)
     return built

@@ -158,6 +158,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "saves_tokens"))
         if Random(duration_s + 76).random() < 0.3:
             shape = replace(shape, habits=(*shape.habits, "several_servers"))
+        if Random(duration_s + 53).random() < 0.2:
+            shape = replace(shape, habits=(*shape.habits, "tree_search"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing, Prompt
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
+from rollbook.sim.oracle.forks import has_prefix
 
 
 def check_rows(evidence: Evidence) -> None:
@@ -31,7 +32,9 @@ def check_rows(evidence: Evidence) -> None:
 def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool) -> None:
     link, prompt = row.parent, exchange.prompt
     message = f"{exchange} continues {prompt.parent}, but its link is {link}."
-    if link.link == "root" or not prompt.quote:
+    if prompt.prefix:
+        right = link.id == prompt.prefix or (link.link == "unresolved" and not has_prefix(evidence, exchange))
+    elif link.link == "root" or not prompt.quote:
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
@@ -148,6 +151,8 @@ def _has_history(evidence: Evidence, exchange: Exchange, timeline: int) -> bool:
     named = [*prompt.by_id, *filter(None, [prompt.part])]
     shown = list(filter(None, (prompt.parent, *named)))
     owed = any(call in rows and rows[call].held for call in (shown if exchange.stale else named))
+    if prompt.prefix and not has_prefix(evidence, exchange):
+        return False
     return not owed and all(evidence.surely_has(call, timeline, NEVER) for call in shown)
 
 

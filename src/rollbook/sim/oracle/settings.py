@@ -20,7 +20,7 @@ def check_settings(evidence: Evidence, counts: Counter[str]) -> None:
     for each in history.exchanges:
         rollout = each.prompt.rollout
         settings = settings_of(rollout)
-        sure = settings and _is_started(evidence, each.timeline, rollout, each.sent_at)
+        sure = settings and is_started(evidence, each.timeline, rollout, each.sent_at)
         if sure and each.refusal == "already_started":
             raise Violation("settings", f"{rollout} has lost the settings that {each} repeats.")
         if each.generated or each.adopted_from:
@@ -36,7 +36,7 @@ def check_settings(evidence: Evidence, counts: Counter[str]) -> None:
     _check_rows(history)
 
 
-def _is_started(evidence: Evidence, timeline: int, rollout: str, by: float) -> bool:
+def is_started(evidence: Evidence, timeline: int, rollout: str, by: float) -> bool:
     """Surely. A life that a rewind began has its settings from the life before."""
     history = evidence.history
     if any(each.started_at < by for each in evidence.by_rollout[timeline, rollout]):
@@ -44,8 +44,8 @@ def _is_started(evidence: Evidence, timeline: int, rollout: str, by: float) -> b
     if not (start := history.starts.get(timeline)):
         return False
     if evidence.began_with_a_rewind(timeline, rollout):
-        return _is_started(evidence, timeline - 1, rollout, by)
-    return _is_started(evidence, start.base.timeline, rollout, start.base.began_at)
+        return is_started(evidence, timeline - 1, rollout, by)
+    return is_started(evidence, start.base.timeline, rollout, start.base.began_at)
 
 
 def _is_spent(history: History, settings: Settings, calls: set[str]) -> bool:

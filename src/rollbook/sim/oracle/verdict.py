@@ -1,6 +1,7 @@
 """Every check of a finished history."""
 
 from collections import Counter
+from functools import partial
 
 from rollbook.sim.oracle import (
     adoption,
@@ -8,6 +9,7 @@ from rollbook.sim.oracle import (
     checkpoints,
     deletions,
     efforts,
+    forks,
     lives,
     rewinds,
     rolls,
@@ -25,10 +27,15 @@ def judge(world: World, *, count_known_bugs: bool = False) -> None:
     try:
         lives.place(history, world.logs)
         rewinds.check_rewinds(history)
+        weigh = partial(
+            Evidence, clock_skew=shape.clock_skew, calm=shape.weather == "calm", shards=shape.shards
+        )
+        if history.families:
+            forks.check_answers(weigh(history))
         for pause in history.pauses.values():
             checkpoints.check_totals(pause)
         for view in lives.views(history):
-            evidence = Evidence(view, shape.clock_skew, calm=shape.weather == "calm", shards=shape.shards)
+            evidence = weigh(view)
             _check(evidence, world.counts)
             known_bugs += evidence.known_bugs
         for bug in known_bugs:
@@ -64,5 +71,6 @@ def _check(evidence: Evidence, counts: Counter[str]) -> None:
     deletions.check_endings(evidence)
     rewinds.check_endings(evidence)
     settings.check_settings(evidence, counts)
+    forks.check_listed(evidence)
     samples.check_samples(evidence, counts)
     efforts.check_efforts(evidence, counts)
