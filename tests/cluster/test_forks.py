@@ -13,6 +13,7 @@ from rollbook import AsyncRollbook, RequestRejected, Rollbook
 from rollbook.cli.main import app
 from rollbook.client import ForkedFrom
 from rollbook.client.export import read
+from tests.cluster.token_loop import Loop, either_route
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.dialects import DIALECTS
 from tests.support.http import bearer, fetch
@@ -116,6 +117,17 @@ def test_a_child_names_the_parents_reply_as_its_previous_response(scene, book):
     assert ours == theirs
     with pytest.raises(openai.BadRequestError, match="names no reply that was sent"):
         ask(child.rollout, "Two.", first)
+
+
+@either_route
+def test_a_loop_of_token_ids_goes_on_in_a_child(scene, book, route):
+    loop = Loop(scene, route)
+    loop.turn()
+    origin = ForkedFrom(loop.rollout, at := loop.turn())
+    prefix, loop.rollout = tokens(loop, at), children(book, loop, at)[0].rollout
+    calls = [loop.turn(), loop.turn()]
+    book.finish(loop.rollout, last_call=calls[-1])
+    check_sample(*book.samples(loop.rollout), origin, prefix, calls)
 
 
 def test_a_childs_sample_has_the_images_of_its_prefix(scene, book):
@@ -252,3 +264,10 @@ def test_children_outlive_a_host_their_parent_and_their_cluster(own_scene, upstr
         for rollout, call in calls.items():
             check_sample(*ended[rollout].samples, origin, prefix, [call])
         scene.hang_up()
+
+
+def test_the_drill_forks_under_faults():
+    options = "--rollouts 40 --play 1.5 --hold 0.5 --processes 1 --workers 1"
+    command = [ROLLBOOK, "drill", "run", "tree-search", *options.split()]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
