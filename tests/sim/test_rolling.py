@@ -139,6 +139,7 @@ async def a_sandbox_answers_no_probe_during_its_snapshot(stage):
     async def generate_until_frozen(*args):
         draft = await generate(*args)
         await stage.until(lambda: exchange.silent_at < NEVER)
+        connection._note_reply()
         return draft
 
     connection.generate = generate_until_frozen
