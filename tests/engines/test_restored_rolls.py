@@ -127,5 +127,5 @@ class Asked(NamedTuple):
 @in_virtual_time
 async def test_a_silent_server_may_have_any_version_unless_the_others_name_none(answers, versions):
     probes = {at: EngineProbe(Asked(each), token_in=False) for at, each in enumerate(answers)}
-    lookout = SimpleNamespace(_servers=SimpleNamespace(probes=lambda: probes))
+    lookout = SimpleNamespace(servers=SimpleNamespace(probes=lambda: probes))
     assert await Lookout.weight_versions(lookout) == versions
