@@ -18,6 +18,10 @@ Only the chosen ones were built, so the others have no numbers.
 | A request for many children | Atomic, or **one entry for each** | A repeat finishes the rest, and needs no transaction |
 | A child's model server | The parent's, or **the least loaded** | The parent's may have the prefix cached, but a whole tree would then run on one server |
 
+## The cost
+
+Forking a history of 33 turns, 450 KB and 117,000 tokens took 44 ms for one child, 61 ms for 8 and 128 ms for 64. Those are medians of five, with 3 hosts on one shared machine.
+
 ## What had to know of it
 
 - A restore frees a child's id, and its prefix then counts as a discarded reply. The id may be forked again at a later call, whose history has the first one's mark. So a prefix's mark never refuses a request.
