@@ -56,7 +56,7 @@ The header that moves clients was measured by itself, with quarantine off and on
 
 ## Not covered
 
-- A slow keeper beside sound workers keeps its leads, unless its disk lags.
+- A slow keeper beside sound workers is not quarantined. It [gives up its leads](starved-hosts.md) by itself.
 - A steady delay of under 0.1 s is taken for distance. This machine's kernel cannot add delay, so slow links ran only in the simulator.
 - Agents that pick workers at random, with no health check, still wait for a slow one's 503. They made 43 calls a second, against 50.
 

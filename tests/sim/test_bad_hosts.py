@@ -195,13 +195,13 @@ def terms(stage):
 
 def starve(stage, *hosts):
     """Only their keepers, so that no worker is quarantined."""
-    return [stage.faults._pulse(partial(stage.faults.freeze, f"{host}/k"), 0.07, 0.013) for host in hosts]
+    return [stage.faults._pulse(partial(stage.faults.freeze, f"{host}/k"), 0.17, 0.013) for host in hosts]
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_starved_keeper_gives_up_its_leads_and_for_longer_the_next_time(seed):
     async def script(stage):
-        for rest_s in 30, 60:
+        for rest_s in 40, 80:
             await stage.until(lambda: "h1" in leaders(stage))
             (end,), began = starve(stage, "h1"), stage.world.now
             while "h1" in leaders(stage):
@@ -214,7 +214,7 @@ def test_a_starved_keeper_gives_up_its_leads_and_for_longer_the_next_time(seed):
             await asyncio.sleep(15)
             assert "h1" in leaders(stage) and not run_of(stage).conduct
 
-    assert play(script, seed, keepers=1) is None
+    assert play(script, seed, keepers=1, quarantine_s=10) is None
 
 
 @pytest.mark.parametrize("why", ["all are starved", "it is busy"])
@@ -233,18 +233,34 @@ def test_a_late_keeper_keeps_its_leads_if_another_would_do_no_better(why):
     assert play(script, keepers=1) is None
 
 
-def test_a_starved_keeper_leads_once_no_other_can():
+@pytest.mark.parametrize("other", ["dead", "starved"])
+def test_a_starved_keeper_keeps_the_lead_of_a_shard_that_needs_its_copy(other):
     async def script(stage):
         await asyncio.sleep(15)
-        ends = starve(stage, "h0", "h1")
-        await stage.until(lambda: leaders(stage) == {"h2"})
-        ends.append(stage.faults.crash("h2/k"))
-        await asyncio.sleep(5)
-        assert "h2" not in leaders(stage)
-        await stage.call("h0/w0")
-        for shard, placement in stage.cluster.store.placements.items():
-            assert not stage.program(f"{placement.leader}/k").replicas[shard].leading.yields
+        ends = [stage.faults.crash("h2/k")] if other == "dead" else starve(stage, "h2")
+        await asyncio.sleep(10)
+        before = terms(stage)
+        ends += starve(stage, "h1")
+        await asyncio.sleep(20)
+        assert "h1" in leaders(stage) and terms(stage) == before
         for end in ends:
             end()
 
     assert play(script, hosts=3, keepers=1) is None
+
+
+def test_a_rested_keeper_takes_back_no_lead_until_its_shard_has_three_copies():
+    async def script(stage):
+        await asyncio.sleep(15)
+        (end,) = starve(stage, "h1")
+        await stage.until(lambda: "h1" not in leaders(stage))
+        await asyncio.sleep(2)
+        end()
+        end = stage.faults.crash("h2/k")
+        await asyncio.sleep(60)
+        assert leaders(stage) == {"h0"}
+        await stage.call("h0/w0")
+        end()
+        await stage.until(lambda: "h1" in leaders(stage))
+
+    assert play(script, hosts=3, keepers=1, quarantine_s=10) is None

@@ -1,7 +1,7 @@
 """A keeper that is starved of CPU leaves its leads to keepers that are not. See journal/starved-hosts.md.
 
 Every worker's calls wait for a slow leader, and so does each round of a checkpoint. Nothing waits for a slow
-follower. A change of leader fails no call, so this needs far less evidence than a quarantine.
+follower, if two other voters are prompt. Without those, a change of leader would only add an outage.
 """
 
 import asyncio
@@ -9,9 +9,10 @@ import logging
 import math
 from collections import deque
 from collections.abc import Mapping
+from itertools import compress
 from statistics import median
 
-from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.placement import COPIES, keeper_name
 from rollbook.core.shard.storage.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.replica import Replica
@@ -23,12 +24,14 @@ logger = logging.getLogger(__name__)
 
 _SECONDS = 3
 """So many in a row must be late. The burst at a reopening is shorter."""
-_TIMES_OTHER = 5
-_RESTING = 1 / 4
-"""With no leads, this share of the lateness shows that it is still starved."""
+_TIMES_OTHERS = 5
+_STARVED_S = timing.LATE / 2
+"""Keepers on shared cores are often 20 to 40 ms late for a few seconds."""
+_STILL_STARVED_S = timing.HALTING / 4
+"""For one that has given up its leads."""
 _WORKING = 0.75
 """A late keeper that runs for this share of the time has too much to do, which would only move to another."""
-_LONGEST = 32
+_FIRST, _LONGEST = 4, 32
 """Times `quarantine_s`, that it must be prompt for before it leads again."""
 
 
@@ -49,18 +52,26 @@ class Starvation:
         while process.quarantine_s:
             await self._time_a_second()
             resting = now() < self._rests_until
-            late = min(self._late_s) > timing.HALTING * (_RESTING if resting else 1)
+            if resting:
+                late = min(self._late_s) > _STILL_STARVED_S
+            else:
+                late = min(self._late_s) > timing.HALTING and self.late_s > _STARVED_S
             starved = late and median(self._working) < _WORKING
-            if not (starved or resting):
-                process.starved_for = set()
-                continue
-            shards = list(self._replicas)
-            others = dict(zip(shards, await every(map(self._promptest_other_s, shards)), strict=True))
-            due = {each for each in shards if starved and self.late_s > _TIMES_OTHER * others[each]}
-            if due:
-                self._rest()
-            spared = due | process.starved_for if now() < self._rests_until else set()
-            process.starved_for = {each for each in shards if each in spared and others[each] < math.inf}
+            if starved or process.starved_for:
+                shards = list(self._replicas)
+                left = await every(self._leaves(shard, starved=starved) for shard in shards)
+                process.starved_for = set(compress(shards, left))
+
+    async def _leaves(self, shard: int, *, starved: bool) -> bool:
+        """Whether another should lead it. While it lacks a copy, the lead stays wherever it is."""
+        others = await self._others_late_s(shard)
+        process, placement = self._process, self._process.view.placements[shard]
+        sound = len(others) == COPIES - 1 and not placement.learner
+        if starved and sound and self.late_s > _TIMES_OTHERS * max(others):
+            self._rest()
+            return True
+        has_left = shard in process.starved_for and placement.leader != process.host
+        return has_left and bool(others) and (now() < self._rests_until or not sound)
 
     async def _time_a_second(self) -> None:
         began, ran_s, delays = now(), self._process.all_cpu_s(), []
@@ -71,7 +82,7 @@ class Starvation:
         self._late_s.append(median(delays))
         self._working.append((self._process.all_cpu_s() - ran_s) / (now() - began))
 
-    async def _promptest_other_s(self, shard: int) -> float:
+    async def _others_late_s(self, shard: int) -> list[float]:
         """Of the voters that could lead it."""
         process = self._process
         keepers = [
@@ -79,13 +90,13 @@ class Starvation:
         ]
         replies = await every(ask(process.network, each, Survey(shard), timing.PEER) for each in keepers)
         fit = (each for each in replies if isinstance(each, Standing) and each.willing and each.current)
-        return min((each.late_s for each in fit), default=math.inf)
+        return [each.late_s for each in fit]
 
     def _rest(self) -> None:
         """With no leads it may be prompt, and starve as soon as it has them back. So each rest is doubled."""
         usual_s = self._process.quarantine_s
         if now() > self._rests_until:
             again = now() < self._rests_until + _LONGEST * usual_s
-            self._rest_s = min(2 * self._rest_s, _LONGEST * usual_s) if again else usual_s
+            self._rest_s = min(2 * self._rest_s, _LONGEST * usual_s) if again else _FIRST * usual_s
             logger.warning("This keeper is starved of CPU, and %.2f s late. Others will lead.", self.late_s)
         self._rests_until = now() + self._rest_s
