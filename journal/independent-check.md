@@ -503,3 +503,32 @@ The stories still excuse [what nothing tells](bugs/unread-reply-that-nothing-tel
 Several probes, the stories' model and two checks had not followed changes to the rules, since only the whole check runs them. Each now wants the new answer exactly,
 with three exceptions. A client that vanishes just before a commit is either unconfirmed or never sent its reply. A keyed request after a lost replay may get that reply or a new one.
 And a restored agent whose keyed try was unanswered need not be replayed the reply to an unmarked one.
+
+## Forks, placement, rows and silent drops
+
+    python -m tests.independent --only forks --duration 150 --agents 48 --control etcd --cuts
+
+This is the record of `lives`, on two model servers with two ranks each. About half of the rollouts are children. Most go on from their fork, and others repeat its request with the
+same key or have more of the parent's history. Many wait through checkpoints with no call. Parents are rewound, and deleted once they end. An id that a restore frees is forked again.
+The checks were written from the manual. The source was read only to learn what a server must say for its ranks to be counted, and to report a failure. Each check has a forgery that it must notice.
+
+Every record of lives or rolls now compares a row's times, server and usage with what its client and server saw. In `long`, agents also leave a call in silence and go to work.
+An `in_call` hold had been allowed for 10 s after that, and now never is.
+
+| Found | Outcome |
+| --- | --- |
+| An archive with children was saved, and then refused as damaged | Fixed before forks were merged |
+| After a load, a checkpoint with children answered `calls_lost` for its samples. The archive was sound | Fixed in `b738fe5f` |
+| For about 2 s after a worker started, its calls named no rank | It now names one that the rollout already has. The manual lists the rest |
+| A call that takes over saved tokens is timed from its own start, while its usage counts them all | The check allows that only for saved tokens |
+
+The check had faults of its own.
+
+| Fault | Now |
+| --- | --- |
+| It found keepers by the word `keeper`, which a worker's arguments had come to have too. So a keeper's fault struck its host's workers as well | It strikes keepers alone |
+| A long hold excused any wait of that rollout, even a new call's | It excuses only a reply that is ready |
+| A forgery masked a quoted reply that was not promised, and went unnoticed | It picks a promised one |
+| It expected `taken` for a child of the same call, no link for ids that run past the fork, and `arrived_at` to the millisecond | It follows the manual for the first two. An arrival may be early by 10 ms, since we saw about 4, which fits a kernel's tick |
+
+Not checked from outside: that the chosen server is the least loaded, a rollout whose server is unwell, a child's inherited settings, a prefix that is too large, failures other than a server's 400, and the list and transcript of rollouts.

@@ -182,7 +182,8 @@ def describe_lives(record):
         "errors": (a["code"] for a in record["attempts"] if a["code"]),
     }
     for name, words in tallies.items():
-        print(f"{name}: {dict(collections.Counter(words))}")
+        if counts := dict(collections.Counter(words)):
+            print(f"{name}: {counts}")
     print(f"bytes lost in each power cut: {[f['lost_bytes'] for f in record['faults'] if 'lost_bytes' in f]}")
 
 

@@ -153,7 +153,8 @@ def nothing_lost(h):
 
 def masking(proof):
     def mask(h):
-        e = next(e for e in h.rewarded if e["word"]["one_agent"] and f"'{proof}'" in str(e["samples"]))
+        spans = ((e, span) for e in h.rewarded for sample in e["samples"] for span in sample["spans"])
+        e = next(e for e, span in spans if span["proof"] == proof and span["call"] in proven(h, e))
         e["samples"] = [s | {"spans": [x for x in s["spans"] if x["proof"] != proof]} for s in e["samples"]]
 
     mask.__name__ = f"mask_what_is_{proof}"
