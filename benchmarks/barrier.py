@@ -164,6 +164,16 @@ async def checkpoints(books, args):
     return name, {"prepare_ms": spread(prepares), "commit_ms": spread(commits), "both_ms": spread(both)}
 
 
+async def statuses(books):
+    """Each worker's first, and its second."""
+    for book in books:
+        for which in ("first", "second"):
+            status, ms = await timed(book.status())
+            reporting = sum(each.state != "missing" for each in status.workers)
+            sound = sum(not each.problem for each in status.shards)
+            print(json.dumps({"status": which, "ms": round(ms), "reporting": reporting, "sound": sound}))
+
+
 async def measure(args):
     async with AsyncExitStack() as stack:
         began = time.monotonic()
@@ -179,6 +189,9 @@ async def measure(args):
         await asyncio.sleep(IDLE_S)
         figures["idle_cores"] = {role: round(s / IDLE_S, 2) for role, s in (cpu_s() - before).items()}
         figures["load"] = round(os.getloadavg()[0], 1)
+        if args.status:
+            await statuses(books)
+            return
         name, times = await checkpoints(books, args)
         timeline, restores = (await books[-1].get_checkpoint(name)).timeline, []
         for _ in range(3):
@@ -213,6 +226,7 @@ def main():
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
     parser.add_argument("--cold", action="store_true", help="Ask workers that have no connections yet.")
+    parser.add_argument("--status", action="store_true", help="Time statuses in place of checkpoints.")
     parser.add_argument("--patience", type=float, default=300, help="Seconds for every worker to join.")
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="For the packed cluster's log.")
     parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)

@@ -114,3 +114,12 @@ the call.
 - A call that the present timeline lacks has the fate `discarded`, `deleted` or `archived`, and no messages. Once
   [retention](../docs/reference/retention.md) has freed it, it is unknown.
 - The ledger keeps only the first four and the last four lines of what the workers saw. An archive keeps none of them.
+
+## A worker's first status
+
+With 32 hosts of four workers, it said "1 of 128 reporting". It opens about 350 TLS connections, whose handshakes share one loop and so all ended after the limit of 1 s.
+The limit is now on silence: 1 s since the last answer from anyone, counted in ten ticks so that a long turn of the asker's loop is only one, and 8 s in all.
+A request that fails late is sent again, since a busy asker can overrun its own limit on connecting. Dead hosts still cost about 1 s.
+
+In `benchmarks/barrier.py --hosts 32 --status --checkpoints 5 --control sqlite`, five first statuses had 1 or 2 workers and no sound shard, in 1.7 to 2.3 s.
+Now all have 128 workers and 64 shards, in 1.8 to 2.7 s. Opening a few connections at a time was only argued: it would slow every later status too.

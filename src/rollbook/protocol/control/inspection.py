@@ -1,5 +1,7 @@
 """Asking a host's keepers how they and their copies are."""
 
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 from rollbook.core.cluster.placement import keeper_name
@@ -18,10 +20,16 @@ class HostState(NamedTuple):
 
 
 async def inspect(process: Process, host: str, seconds: float) -> HostState | None:
+    return await inspect_by(partial(ask, process.network, seconds=seconds), process, host)
+
+
+async def inspect_by(
+    asking: Callable[[str, Inspect], Awaitable[object]], process: Process, host: str
+) -> HostState | None:
     """None if no keeper answers. Each copy is asked for itself, since only the host knows who has it."""
     shards = [shard for shard, placement in enumerate(process.view.placements) if host in placement.needed]
     asked = [Inspect(), *map(Inspect, shards)]
-    replies = await every(ask(process.network, keeper_name(host), each, seconds) for each in asked)
+    replies = await every(asking(keeper_name(host), each) for each in asked)
     if not (states := [reply for reply in replies if isinstance(reply, KeeperState)]):
         return None
     copies = [
