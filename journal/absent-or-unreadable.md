@@ -55,7 +55,7 @@ suspended for any length of time cannot delete a file of a checkpoint that was s
 failed or was killed stays, since nothing shows that its process will not wake. So does one of files whose deletion took several tries. You may delete it once you know that.
 If a list is damaged, the next save reuses no file that is there, so it needs room for a whole checkpoint.
 
-A save reads every file that it reuses, and writes a damaged or unreadable one again. So to repair one that `verify` names, save the affected checkpoints again
+A [repeated save](what-a-save-reads.md) reads every file that it reuses, and writes a damaged or unreadable one again. So to repair one that `verify` names, save the affected checkpoints again
 from a cluster that has them.
 
 ## Deleting rollouts that no copy has

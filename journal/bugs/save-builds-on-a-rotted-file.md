@@ -13,6 +13,7 @@ from the ledger. The rows of a damaged pack stay together, so the pack usually g
 
 **Cost.** Each save, a repeat included, reads the whole checkpoint from the archive. So does a prune that drops any.
 With 263 MB and nothing new, a save took 0.3 s from a local directory in the page cache (`python -m tests.archives.measure`, four cores).
+That was too much at 30 GB, so [a save now reads 1 GiB in turn](../what-a-save-reads.md).
 
 **Test.** `tests/archives/test_done.py`, `test_a_save_mends_a_rotted_file_that_it_would_reuse` and
 `test_a_prune_drops_nothing_for_the_sake_of_a_rotted_checkpoint`.

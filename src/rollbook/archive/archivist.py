@@ -18,6 +18,7 @@ from rollbook.archive.files import DAMAGE, Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import CheckPart, Moved, SaveGraves, SavePart, SaveWhole
 from rollbook.archive.readback import noting_damage
 from rollbook.archive.stores import unusable
+from rollbook.archive.trust import Trust, trust_in
 from rollbook.archive.turns import turn
 from rollbook.core import commands
 from rollbook.core.cluster.metadata import slim
@@ -37,14 +38,16 @@ class Archivist:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
 
-    async def save(self, checkpoint: Checkpoint, location: str) -> Moved:
-        job, here = SaveWhole(location, (), slim(checkpoint)), partial(self.save_here, checkpoint, location)
+    async def save(self, checkpoint: Checkpoint, location: str, *, recheck: bool = False) -> Moved:
+        """With `recheck`, a checkpoint that the archive has already is read whole, however large."""
+        job = SaveWhole(location, (), slim(checkpoint), recheck)
+        here = partial(self.save_here, checkpoint, location, recheck=recheck)
         return await Errands(self._worker).here_or_elsewhere(checkpoint.name, job, here)
 
-    async def save_here(self, checkpoint: Checkpoint, location: str) -> Moved:
+    async def save_here(self, checkpoint: Checkpoint, location: str, *, recheck: bool = False) -> Moved:
         archive = Archive(location)
         async with turn(archive.store, "save", self._worker.process.new_id()) as marker:
-            return await Save(self._worker, archive, marker, slim(checkpoint)).run()
+            return await Save(self._worker, archive, marker, slim(checkpoint)).run(recheck=recheck)
 
 
 class Save:
@@ -52,10 +55,12 @@ class Save:
         self._worker, self._view, self._errands = worker, worker.process.view, Errands(worker)
         self._archive, self._marker, self._checkpoint = archive, marker, checkpoint
         self._sound: dict[str, bool] = {}
-        """By its index, each part that this save has written or read back."""
+        """By its index, each part that this save has written, read back or taken on trust."""
+        self._wary = False
+        """It takes nothing on trust. Damage seldom comes alone, so finding any sets this."""
         self._written = 0
 
-    async def run(self) -> Moved:
+    async def run(self, *, recheck: bool = False) -> Moved:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
         archive, name = self._archive, self._checkpoint.name
         await self._errands.require_shared(archive.location, self._marker)
@@ -67,6 +72,7 @@ class Save:
                 if not await self._manifest_has_rotted():
                     continue
                 present, repairing = None, True
+            self._wary |= recheck and repairing and not self._sound
             doomed = await doomed_files(archive)
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
             if present and present.files.items() <= sizes.items() and await self._is_sound(present):
@@ -74,11 +80,19 @@ class Save:
                     await archive.store.flush(folder)
                 await self._errands.require_shared(archive.location, self._marker, files.manifest_file(name))
                 return Moved(written=self._written, total=sum(present.files.values()))
-            parts = await self._save_parts(sizes, doomed)
+            if repairing:
+                self._distrust()
+            parts, trust = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
             manifest = Manifest(
-                self._checkpoint, self._view.run.cluster, saved_at, parts, metadata, placed=True
+                self._checkpoint,
+                self._view.run.cluster,
+                saved_at,
+                parts,
+                metadata,
+                placed=True,
+                patrolled_to=trust.patrolled_to,
             )
             await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
@@ -104,10 +118,23 @@ class Save:
                 await self._archive.checkpoint(manifest)
         except DAMAGE:
             return False
-        return await self._sound_among(manifest.parts) == manifest.parts
+        known = all(part.index in self._sound for part in manifest.parts)
+        trust = Trust() if known else await self._trust_in(manifest)
+        return await self._sound_among(manifest.parts, trust) == manifest.parts
 
-    async def _sound_among(self, parts: list[Part]) -> list[Part]:
+    async def _trust_in(self, manifest: Manifest | None) -> Trust:
+        return await trust_in(self._archive, manifest) if manifest and not self._wary else Trust()
+
+    def _distrust(self) -> None:
+        if not self._wary:
+            self._wary, self._sound = (
+                True,
+                {index: False for index, sound in self._sound.items() if not sound},
+            )
+
+    async def _sound_among(self, parts: list[Part], trust: Trust) -> list[Part]:
         """A file of the right size may have rotted, so it is read."""
+        self._sound = {part.index: True for part in parts if part.index in trust.indexes} | self._sound
         unread = [part for part in parts if part.index not in self._sound]
         jobs = [CheckPart(self._archive.location, (self._marker,), part) for part in unread]
         found = {part.index for moved in await self._errands.share(jobs) for part in moved.parts}
@@ -122,9 +149,14 @@ class Save:
         entries = await self._archive.store.entries(files.DATA)
         return max((entries[file].modified for file in packs & entries.keys()), default=time.time())
 
-    async def _save_parts(self, sizes: dict[str, int], doomed: frozenset[str]) -> list[Part]:
-        kept, jobs = await self._plan(sizes, doomed)
+    async def _save_parts(self, sizes: dict[str, int], doomed: frozenset[str]) -> tuple[list[Part], Trust]:
+        trust = await self._trust_in(base := await self._base())
+        kept, jobs = await self._plan(base, trust, sizes, doomed)
         moved = await self._errands.share(jobs)
+        if trust.indexes and (any(each.mended for each in moved) or not all(self._sound.values())):
+            self._written += sum(each.written for each in moved)
+            self._distrust()
+            return await self._save_parts(sizes, doomed)
         # After the blocks, since a rollout may leave its block for a grave meanwhile. A grave stays.
         where, shards = (self._archive.location, (self._marker,)), range(self._view.run.shards)
         moved += await self._errands.share(
@@ -133,7 +165,7 @@ class Save:
         self._written += sum(each.written for each in moved)
         new = [part for each in moved for part in each.parts]
         self._sound |= {part.index: True for part in new}
-        return sorted(kept + new, key=lambda part: (part.block, part.shard))
+        return sorted(kept + new, key=lambda part: part.position), trust
 
     async def _save_metadata(self, doomed: frozenset[str]) -> tuple[str, int] | None:
         archive, checkpoint = self._archive, self._checkpoint
@@ -162,9 +194,11 @@ class Save:
             )
         return present
 
-    async def _plan(self, sizes: dict[str, int], doomed: frozenset[str]) -> tuple[list[Part], list[SavePart]]:
+    async def _plan(
+        self, base: Manifest | None, trust: Trust, sizes: dict[str, int], doomed: frozenset[str]
+    ) -> tuple[list[Part], list[SavePart]]:
         """The parts that an earlier save has written, and the jobs for the rest."""
-        base, checkpoint = await self._base(), self._checkpoint
+        checkpoint, where = self._checkpoint, (self._archive.location, (self._marker,))
         earlier = {(part.shard, part.block): part for part in base.parts} if base else {}
         since = (
             base.checkpoint.epoch if base and base.placed and _precedes(base.checkpoint, checkpoint) else None
@@ -179,11 +213,10 @@ class Save:
                 part = earlier.get((shard, block))
                 if part and follows and not changed and part.files.items() <= sizes.items():
                     unchanged.append(part)
-                jobs[block, shard] = SavePart(
-                    self._archive.location, (self._marker,), checkpoint.scope, shard, block, part, doomed
-                )
-        for part in (kept := await self._sound_among(unchanged)):
-            del jobs[part.block, part.shard]
+                trusted = bool(part and part.index in trust.indexes)
+                jobs[block, shard] = SavePart(*where, checkpoint.scope, shard, block, part, doomed, trusted)
+        for part in (kept := await self._sound_among(unchanged, trust)):
+            del jobs[part.position]
         return kept, [jobs[key] for key in sorted(jobs)]  # So that all shards are read at once.
 
     async def _still_has(self, shard: int, earlier: Checkpoint) -> bool:

@@ -55,6 +55,10 @@ class Part(Struct, frozen=True):
     shares: bytes | None = None
     """Each one's part of `tally`, in that order, so that a cluster of any size knows what is to come."""
 
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.block, self.shard
+
 
 class Manifest(Struct, frozen=True):
     checkpoint: Checkpoint
@@ -67,6 +71,8 @@ class Manifest(Struct, frozen=True):
     """The file that has what is attached to the checkpoint, and its size."""
     placed: bool = False
     """Its parts say where each ending was. No later save goes on using parts that do not."""
+    patrolled_to: tuple[int, int] | None = None
+    """The position of the last shared part that its save read in turn, unless that read them all."""
 
     @property
     def origin(self) -> str:

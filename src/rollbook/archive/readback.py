@@ -138,6 +138,12 @@ async def _marks(archive: Archive, manifest: Manifest) -> dict[str, Entry]:
     return {mark: found[mark] for mark in found.keys() & map(_mark, manifest.files)}
 
 
+async def marked_files(archive: Archive, manifest: Manifest) -> set[str]:
+    """Those among which any reading has ever met damage."""
+    marks = await _marks(archive, manifest)
+    return {file for file in manifest.files if _mark(file) in marks}
+
+
 def damage_met(location: str) -> dict[str, float]:
     """By file, how many seconds ago. It is kept until no reading from before it can be."""
     reader = _reader(location)
