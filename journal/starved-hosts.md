@@ -28,17 +28,17 @@ The last held reply does come later, at 454 against 127. In one of the paced run
 A keeper measures how late its timers are, which needs no account of stolen time from the kernel. It gives up a shard once it has been 15 ms late for three seconds in a row, and 50 ms in two of them,
 if it runs for under 75% of the time and is five times as late as both other voters. It leads again after four times `quarantine_s` of promptness, which doubles each time.
 
-The first version, described below, in three runs each in turn, with the keeper starved at 0.85:
+With the keeper starved at 0.85, each pair of columns is from three runs each, in turn:
 
-| | Before | After |
-| --- | --- | --- |
-| Stall | 810, 1,055 | 564, 639 |
-| Prepare | 165, 243 | 65, 84 |
-| Steady p99 | 1,063, 6,750 | 94, 141 |
-| `ledger_busy`, in all | None | 427 |
+| | Before | **As chosen** | Before | The first version |
+| --- | --- | --- | --- | --- |
+| Stall | 1,044, 2,168 | **537, 586** | 810, 1,055 | 564, 639 |
+| Prepare | 256, 1,658 | **69, 74** | 165, 243 | 65, 84 |
+| Steady p99 | 9,313, 12,455 | **109, 110** | 1,063, 6,750 | 94, 141 |
+| `ledger_busy`, in all | 4,593 | **None** | None | 427 |
 
-The refusals began 5 s after the load, before the keeper gave anything up, and ended within about a second of the takeovers. So **the first seconds of a jam still cost 503s.**
-We do not know why the three runs before had none, when the first table's had 2,765. The core's speed varies.
+The leads moved 6.5 to 7.7 s after the load began. The first version's refusals began at 5 s, before it gave anything up, and ended within about a second of the takeovers.
+The chosen one is no quicker, so **the first seconds of a jam can still cost 503s.** Whether they do varied from run to run.
 
 ### What we had wrong
 
@@ -48,6 +48,11 @@ The first version needed only 15 ms and one prompt voter, and rested for 30 s.
 - On 32 hosts with 100,000 rollouts and a rack cut off, keepers gave up leads 23 times in three minutes, at 20 to 50 ms. Shards with two voters went back and forth, and one prepare took 12.7 s.
   Such a shard needs the starved copy for every entry, so a hand-over gains nothing. It also interrupts the filling of the third copy, and the old leader may have to fold its book afresh before anything is confirmed.
   We did not prove that this made that prepare slow: one of the four shards that readers then missed had not just changed its leader.
+
+### A starved worker
+
+Plain clients ignore `Rollbook-Behind`, so a worker that is starved, but runs too much to be quarantined, keeps its load. We tried [closing the connections](patches/close-when-behind.patch) that get that header, so that they choose again.
+With 2,700 rollouts and the host starved at 0.4, three runs each stalled for 1,271 and 1,608 with that, and 1,374 and 1,792 without. That is within the noise, and only the runs with it had errors. **This case is open.**
 
 ## What is left of the stall
 
