@@ -100,6 +100,7 @@ All but an echo also make a row of a reply that was in doubt. A request's proofs
 2. So do the requests that the same agent made before that call was delivered, and all of them in the life in which the rollout ended. This keeps sub-agents and the threads before a compaction.
    A reply that was replayed to another agent speaks for neither.
 3. With no `last_call`, the requests of the last life that made any count, if it had just one agent.
+   They do not if an ack leads to a reply that only an old key got in that life. At first one that both had got was enough, so a true ack masked the new agent's later replies.
 
 Each restore or rewind begins a *life*. Requests are known to be one agent's if their key was made for that life, or their URL names the timeline and the rollout has not been rewound.
 After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.

@@ -229,6 +229,19 @@ def test_a_url_that_names_the_timeline_tells_the_copy_from_the_old_agent(run):
     assert run.trained() == {"new1"}
 
 
+@pytest.mark.parametrize("got_it", ["old", "new", "old new", "new old"])
+def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_reply(run, got_it):
+    run.call("first")
+    run.round_trip()
+    agents = {"old": {}, "new": {"timeline": run.run.timeline}}
+    for id, agent in zip(("x", "replay"), got_it.split(), strict=False):
+        run.call(id, "q", key=b"key", **agents[agent])
+    for name, request in agents.items():
+        thread(run, name, **request)
+    run.declare(ack="x")
+    assert run.trained() == ({"x"} if got_it == "old" else {"x", "new1"})
+
+
 @pytest.mark.parametrize("names_them_by", ["used", "parent"])
 @pytest.mark.parametrize("held", [False, True], ids=["unread", "held"])
 def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(run, held, names_them_by):
