@@ -49,6 +49,8 @@ The first version needed only 15 ms and one prompt voter, and rested for 30 s.
   Such a shard needs the starved copy for every entry, so a hand-over gains nothing. It also interrupts the filling of the third copy, and the old leader may have to fold its book afresh before anything is confirmed.
   We did not prove that this made that prepare slow: one of the four shards that readers then missed had not just changed its leader.
 
+The second version took back no lead while its shard had a learner. A drain of the new leader then never ended, since each waited for the other. A keeper now relieves a leader whose copy is leaving, and hands over again if it is still starved.
+
 ### A starved worker
 
 Plain clients ignore `Rollbook-Behind`, so a worker that is starved, but runs too much to be quarantined, keeps its load. We tried [closing the connections](patches/close-when-behind.patch) that get that header, so that they choose again.

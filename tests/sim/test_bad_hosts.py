@@ -264,3 +264,26 @@ def test_a_rested_keeper_takes_back_no_lead_until_its_shard_has_three_copies():
         await stage.until(lambda: "h1" in leaders(stage))
 
     assert play(script, hosts=3, keepers=1, quarantine_s=10) is None
+
+
+@pytest.mark.parametrize("keeper", ["resting", "still starved"])
+def test_a_host_that_took_a_starved_keepers_lead_can_be_drained(keeper):
+    async def script(stage):
+        await asyncio.sleep(15)
+        placements = stage.cluster.store.placements
+        shard = next(shard for shard, each in placements.items() if each.leader == "h1")
+        ends = starve(stage, "h1")
+        await stage.until(lambda: "h1" not in leaders(stage))
+        await asyncio.sleep(2)
+        if keeper == "resting":
+            ends.pop()()
+        heir = placements[shard].leader
+        await stage.start("h0/w0", hosts.drain(stage.program("h0/w0").process.view, heir))
+        await asyncio.sleep(60)
+        assert not any(heir in each.members for each in placements.values())
+        for end in ends:
+            assert "h1" not in leaders(stage)
+            end()
+        await stage.health()
+
+    assert play(script, keepers=1, move_bytes_per_s=1e9) is None

@@ -70,7 +70,8 @@ class Starvation:
         if starved and sound and self.late_s > _TIMES_OTHERS * max(others):
             self._rest()
             return True
-        has_left = shard in process.starved_for and placement.leader != process.host
+        # A leader whose copy is leaving waits for the shard's home to take over.
+        has_left = shard in process.starved_for and placement.leader not in (process.host, placement.leaving)
         return has_left and bool(others) and (now() < self._rests_until or not sound)
 
     async def _time_a_second(self) -> None:
