@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from rollbook.wire import rows
 from rollbook.wire.chat import IN_HISTORY, messages_in
-from rollbook.wire.origins import AFTER_TURN, QUOTED, is_chat
+from rollbook.wire.origins import AFTER_TURN, QUOTED, REPLIES, is_chat
 from rollbook.wire.parsing.bounds import load_stored
 from rollbook.wire.parsing.jsontext import dumps
 
@@ -18,5 +18,17 @@ def flatten(line: Sequence[bytes]) -> bytes:
     first = load_stored(rows.request_of(line[0]))
     tools = {key: first[key] for key in IN_HISTORY if key in first}
     settings = {key: value for key, value in last.items() if key not in (AFTER_TURN, QUOTED)}
-    messages, _ = messages_in(line, "The history to fork")
-    return rows.as_root(line, dumps(settings | tools | {"messages": messages[:-1]}))
+    messages, _, places = messages_in(line, "The history to fork")
+    places.popitem()
+    return rows.as_root(line, dumps({REPLIES: places} | settings | tools | {"messages": messages[:-1]}))
+
+
+def earlier_completions(row: bytes) -> dict[str, bytes]:
+    """By call, the replies that were flattened into this row. Each has only its id and its message."""
+    if not (text := rows.request_of(row)).startswith(b'{"%b":' % REPLIES.encode()):
+        return {}
+    request = load_stored(text)
+    return {
+        call: dumps({"id": call, "choices": [{"message": request["messages"][place]}]})
+        for call, place in request[REPLIES].items()
+    }

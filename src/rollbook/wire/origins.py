@@ -16,7 +16,9 @@ AFTER_TURN = "rollbook_after_turn"
 """See `Origin.after`."""
 QUOTED = "rollbook_quoted_bytes"
 """After a parent that ended at a stop string, the length of its text as quoted, which may have that."""
-OWN_KEYS = INSTRUCTED, AFTER_TURN, QUOTED
+REPLIES = "rollbook_replies"
+"""In a fork's prefix, the place of each earlier call's reply among the messages."""
+OWN_KEYS = INSTRUCTED, AFTER_TURN, QUOTED, REPLIES
 """Of the stored request only."""
 _NOT_SAMPLING = {
     *("model", "messages", "tools", "functions", "documents", "chat_template", "input_ids", "prediction"),

@@ -9,6 +9,7 @@ from rollbook.protocol.workers.scheduler import Parsing
 from rollbook.server.http.intake import Seat
 from rollbook.wire import rows
 from rollbook.wire.dialects.item_references import not_found
+from rollbook.wire.flattening import earlier_completions
 from rollbook.wire.long_logprobs import set_aside
 from rollbook.wire.parsing.jsontext import loads
 
@@ -35,6 +36,9 @@ async def completions_of(
                 read |= {loads(text)["id"]: text for text in texts}
         ensure(call in read, "A call that a client may have received has no row")
         found |= read
+        if any(each not in found for each in calls):
+            async with parsing:
+                found |= earlier_completions(line[0])
         seat.grow(sum(map(len, found.values())))
     return found
 
