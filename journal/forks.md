@@ -16,7 +16,7 @@ Only the chosen ones were built, so the others have no numbers.
 | Its id | One of its own everywhere, or **the call's, with another name only in archives** | Links, marks, `Rollbook-Parent` and `previous_response_id` then work with no translation. Only an archive finds rows by id alone |
 | Its state | Delivered with a flag, or **a final state, `FORKED`** | Tallies, listings, proofs and budgets all ask for `DELIVERED`, so they skip it unchanged |
 | A request for many children | Atomic, or **one entry for each** | A repeat finishes the rest, and needs no transaction |
-| A child's model server | The parent's, or **the least loaded** | The parent's may have the prefix cached, but a whole tree would then run on one server |
+| A child's model server | The parent's, the least loaded, or **the parent's while it has room** | It may have the prefix cached, but a whole tree must not run on one server |
 
 ## The cost
 
@@ -29,3 +29,12 @@ Forking a history of 33 turns, 450 KB and 117,000 tokens took 44 ms for one chil
 - Listings drop a row whose parent they have not seen, and rebuild tokens from earlier rows. So a row says when its parent is the prefix, which is read only then.
 - An archive's reader checks that parents come first. It took the prefix's other name for a missing parent, and called sound archives damaged. `tests/archives/test_stories.py` found that on its first run.
 - A load filed the prefix under that name too. A restore files calls afresh, which hid it, but the loaded checkpoint's own samples got `calls_lost`. The black-box harness found that, and the stories now read each checkpoint once loaded as well.
+
+## The same agent, with and without forks
+
+Scripted agents of 8 turns ran once in one rollout, and once moving to a child at random turns. They used every dialect, token ids, tool calls, images, prefills, stop strings, pruning and a judge.
+In chat mode, 1,107 calls and 327 forks showed no difference in tokens, masks, logprobs, weight versions or experts. Two other things were wrong.
+
+- A fork at a call that continued a cut reply has no steps, so the child blamed any changed history on its tools. Such a link now has no `detail`.
+- An agent that sends its history as item references got 400 in any child forked after its first turn. The prefix now has the place of each earlier reply among its messages. Copying the replies would have doubled their text.
+  Replies before an unresolved link are still not found: a row does not say which references it was made from.
