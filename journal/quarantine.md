@@ -48,6 +48,7 @@ The header that moves clients was measured by itself, with quarantine off and on
 
 - **That a mean delay under 0.1 s was harmless.** A host just at that bar made checkpoints take 1 to 4 s, because each has many rounds. A CPU quota with the usual period of 100 ms stays well under it.
   A lower bar on the mean would catch a host in another region, or one with a rare long request. So the second test is the median less the minimum, which neither adds to.
+  We then compared that with five times the others' whole delay, distance included. With a round trip of 6 ms, a quota went unnoticed for over 30 s in 5 simulated runs of 70. With their distance left out too, it did in one.
 - **That any second loss is a flap.** After a power cut, keepers start first and evict everybody. So a keeper blames only a worker that it has seen alive, and deaths need a third.
 - **That agents with one URL lose only what a dead host would cost them.** They used to outlive a flap. With a host frozen twice for 6 s, all 11 stock SDKs there spent their retries in 2 s and died, against none with quarantine off.
   Now `Retry-After` is up to 59 s for an SDK that came by the worker's own address, and a first quarantine is at most 90 s, so two retries span it. The price: a host that drops out every five minutes is let back in once more.

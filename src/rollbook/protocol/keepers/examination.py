@@ -64,10 +64,13 @@ class Findings:
     """The delay of the others' middle one."""
     load: float
     """The share of a core that the others want, on average."""
+    distance_s: float = 0.0
+    """How much of `usual_s` even their quickest answers take."""
 
     def is_late(self, worker: str) -> bool:
-        chart, least_s = self.charts[worker], _TIMES_USUAL * self.usual_s
-        return chart.delay_s > max(timing.LATE, least_s) or chart.halting_s > max(timing.HALTING, least_s)
+        chart = self.charts[worker]
+        halts = chart.halting_s > max(timing.HALTING, _TIMES_USUAL * (self.usual_s - self.distance_s))
+        return halts or chart.delay_s > max(timing.LATE, _TIMES_USUAL * self.usual_s)
 
     def is_slow(self, worker: str) -> bool:
         chart = self.charts[worker]
@@ -108,4 +111,5 @@ async def examine(process: Process, suspects: Sequence[str]) -> Findings:
     await every(feel(worker, after_s) for after_s in times for worker in charts)
     heard = [charts[worker] for worker in others if charts[worker].efforts]
     usual_s = median_high([chart.delay_s for chart in heard] or [math.inf])
-    return Findings(charts, usual_s, fmean([sum(chart.shares()) for chart in heard] or [0]))
+    distance_s = median([min(chart.delays) for chart in heard] or [0])
+    return Findings(charts, usual_s, fmean([sum(chart.shares()) for chart in heard] or [0]), distance_s)
