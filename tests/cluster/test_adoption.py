@@ -64,6 +64,8 @@ def test_the_retry_is_a_new_call_of_the_next_epoch_with_the_same_tokens(scene, f
     assert checkpoint.kinds() == {first: "delivered"}
     [sample] = Rollbook.from_dir(scene.cluster.dir).samples(agent.rollout)
     assert sample.calls == [first, new, last]
+    listed = scene.cluster.get(f"/v1/rollouts?prefix={agent.rollout}").ok()["rollouts"][-1]
+    assert listed["usage"]["completion_tokens"] == sample.loss_mask.sum()
     assert new in told(scene, old)["orphaned"] and old in told(scene, new)["adopted"]
     assert adoptions(scene, "adopted") == adopted + 1
 

@@ -105,6 +105,19 @@ def test_an_outage_stores_no_credential_and_a_cancelled_call_names_its_server(ru
     assert b"hunter2" not in stored
 
 
+def test_a_child_names_its_parent_and_an_unproven_reply_has_no_proof(run):
+    reply = ask(run, "parent", tool_calls=0)
+    run.book.fork("parent", at=reply.id, into=["child"])
+    own = ask(run, "child", [*TASK, reply.choices[0].message.to_dict(), *TASK])
+    until(lambda: run.book.explain(own.id).fate == "delivered", "the delivery")
+    transcript = run.book.transcript("child")
+    for call in *transcript.turns, *run.book.tree("child").calls, run.book.explain(own.id):
+        assert (call.trained, call.proof, call.left_out) == (False, None, "unproven")
+    assert transcript.as_json()["forked_from"] == {"rollout": "parent", "call": reply.id}
+    for name in "transcript", "show":
+        assert f"forked from parent at {reply.id}" in command(run, "rollout", name, "child")
+
+
 def test_rollouts_are_found_newest_first(run):
     for number in range(6):
         ask(run, f"s-{number}", latency_s=0.01)

@@ -2,16 +2,17 @@
 
 import re
 import shutil
+import subprocess
 
 import pytest
 from playwright.async_api import async_playwright, expect
 
 from rollbook import Rollbook
-from tests.support.cluster import running_cluster
+from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.scene import Scene
 from tests.support.tools import missing
-from tests.support.waiting import PATIENCE_S
+from tests.support.waiting import PATIENCE_S, until
 
 HOSTILE = (
     '<img src=x onerror="window.hacked=1"><script>window.hacked=1</script><svg onload="window.hacked=1">'
@@ -233,6 +234,22 @@ async def test_a_prefix_finds_rollouts_a_page_at_a_time(page, scene):
     await expect(rows).to_contain_text(f"{prefix}.7finished-1.5")
 
 
+async def test_a_childs_transcript_with_numbers_that_json_lacks(page, scene):
+    book, call = Rollbook.from_dir(scene.cluster.dir), (parent := scene.agent()).turn()
+    book.fork(parent.rollout, at=call, into=[child := f"{parent.rollout}.a"])
+    message = rb'{"role":"user","content":"a \\\"NaN","range":[NaN,-Infinity]}'
+    body = b'{"model":"m","stub":{"status":400},"messages":[%b]}' % message
+    assert (
+        fetch("POST", f"{book.base_url(child)}/chat/completions", body, bearer(book.key(child))).status == 400
+    )
+    [failed] = until(lambda: [each for each in book.calls(child) if each.failure], "the failure")
+    await visit(page, scene, f"#transcript={child}")
+    for text in f"Forked from {parent.rollout}", r"a \"NaN", "-Infinity":
+        await expect(page.locator("#transcript")).to_contain_text(text)
+    await page.goto(f"{scene.cluster.workers[0]}/#call={failed.id}")
+    await expect(page.locator("#call")).to_contain_text("-Infinity")
+
+
 async def test_it_follows_saves_tokens_and_rewards_through_a_restore(page, upstream, tmp_path):
     archive = tmp_path / "archive"
     options = {"hosts": 1, "upstreams": [upstream.url], "options": ["--archive", archive]}
@@ -253,18 +270,26 @@ async def test_it_follows_saves_tokens_and_rewards_through_a_restore(page, upstr
         await expect(page.locator("#reward")).to_have_text("Reward3 meanof 3 recent endings")
         await expect(page.locator("#rewards")).to_contain_text(f"Highest{undone.rollout} 8")
 
-        archive.rename(tmp_path / "aside")
-        archive.touch()
-        scene.checkpoint().take()
+        (data := archive / "data").rename(tmp_path / "data")
+        data.touch()
+        last = scene.checkpoint().take()
         states = page.locator("#checkpoints td:nth-child(4)")
         await expect(states).to_have_text(["failed", "saved"])
         await expect(page.locator("#last-checkpoint")).to_contain_text("failed The last saved is")
+        archive.rename(tmp_path / "aside")
+        archive.touch()
+        await expect(states).to_have_text(["failed", "unknown"])
         archive.unlink()
         (tmp_path / "aside").rename(archive)
+        data.unlink()
+        shutil.copytree(tmp_path / "data", data, dirs_exist_ok=True)
         saved.restore().ok()
         await expect(states).to_have_text(["saved", "saved"])
         await expect(page.locator("#live .figure")).to_have_text("2")
         await expect(page.locator("#reward")).to_have_text("Reward0.5 meanof 2 recent endings")
+        subprocess.run([ROLLBOOK, "archive", "prune", archive, "--drop", last.name], check=True)
+        await expect(states).to_have_text(["gone", "saved"])
+        await expect(page.locator("#last-checkpoint")).to_contain_text("gone The last saved is")
 
         async with page.expect_response("**/history.json?span_s=18000") as asked:
             await page.get_by_label("History").select_option("5 hours")

@@ -165,10 +165,10 @@ def test_a_tree_and_an_explanation_say_what_the_samples_train_on(scene):
     for shown in tree.calls, map(book.explain, calls):
         assert [(call.trained, call.proof, call.left_out) for call in shown] == [
             (False, None, "abandoned"),
-            (False, "socket", "superseded"),
+            (False, None, "superseded"),
             (True, "quoted", None),
             (True, "acked", None),
-            (False, "socket", "unproven"),
+            (False, None, "unproven"),
         ]
     [sample] = book.samples(agent.rollout)
     assert (sample.calls, sample.metadata) == (calls[2:4], tree.metadata)

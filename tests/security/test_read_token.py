@@ -28,7 +28,7 @@ READS = {
     *(f"GET /v1/{rest}" for rest in ("weights", "timeline", "engines", "status", "openapi.json")),
     "POST /v1/endings/repartition",
     "GET /metrics",
-    *(f"GET /page/{name}.json" for name in ("status", "checkpoints", "history", "rewards")),
+    *(f"GET /page/{name}.json" for name in ("status", "checkpoints", "history", "rewards", "losses")),
 }
 """Add a route only if it changes nothing, calls no model, and has no key in its answer."""
 

@@ -88,7 +88,10 @@ def show(
 def _print_tree(tree: "Tree") -> None:
     fates = Counter(call.fate for call in tree.calls)
     counts = "".join(f", {count:,} {fate}" for fate, count in fates.items())
-    print(f"{plain(tree.rollout)}: {tree.state} in timeline {tree.timeline}{counts}\n")
+    print(f"{plain(tree.rollout)}: {tree.state} in timeline {tree.timeline}{counts}")
+    if origin := tree.forked_from:
+        print(plain(f"forked from {origin.rollout} at {origin.call}"))
+    print()
     numbers = {call.id: number for number, call in enumerate(tree.calls, 1)}
     cuts = {cut.after: cut for cut in tree.cuts}
     rows: list[list[object]] = []
@@ -105,7 +108,7 @@ def _print_tree(tree: "Tree") -> None:
 
 
 def _trained(call: "TreeCall") -> str | None:
-    if call.fate != "delivered":
+    if call.fate != "delivered" or not (call.trained or call.left_out):
         return None
     return f"yes, {call.proof}" if call.trained else f"no, {call.left_out}"
 

@@ -8,9 +8,12 @@ import json
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from itertools import groupby
-from typing import Any
+from typing import Any, Self
 
-from rollbook.client.records import Call, Particulars, Record, RolloutState
+from msgspec import convert
+from msgspec.structs import replace
+
+from rollbook.client.records import Call, ForkedFrom, Particulars, Record, RolloutState
 from rollbook.text import plain
 
 CLIP = 2000
@@ -35,6 +38,12 @@ class Transcript(Record):
     turns: list[Turn]
     """One for each call, in order of arrival."""
     metadata: Any = None
+    forked_from: ForkedFrom | None = None
+    """The messages through that call are in that rollout's transcript."""
+
+    @classmethod
+    def of(cls, turns: list[Turn], last_line: dict[str, Any]) -> Self:
+        return replace(convert(last_line | {"turns": []}, cls), turns=turns)
 
     def __str__(self) -> str:
         return self.text()
@@ -46,6 +55,8 @@ class Transcript(Record):
     def _lines(self, clip: int | None) -> Iterator[str]:
         trained = f"{sum(turn.trained for turn in self.turns):,} of {len(self.turns):,} calls trained on"
         yield f"{self.rollout}: {self.state} in timeline {self.timeline}, {trained}"
+        if origin := self.forked_from:
+            yield f"forked from {origin.rollout} at {origin.call}"
         if self.metadata not in (None, {}):
             yield f"metadata: {_clipped(_text(self.metadata), clip)}"
         numbers = {turn.id: number for number, turn in enumerate(self.turns, 1)}
@@ -72,7 +83,8 @@ def in_words(call: Particulars) -> str:
 
 def _heading(turn: Turn, numbers: dict[str, int]) -> Iterator[str]:
     link = turn.parent
-    place = f"after #{numbers[link.id]}" if link.id in numbers else link.id or link.link
+    parent = f"#{numbers[link.id]}" if link.id in numbers else link.id
+    place = f"after {parent}" if parent else link.link
     fate = f"{turn.fate} ({turn.cause})" if turn.cause else turn.fate
     why = "" if turn.left_out == turn.fate else f" ({turn.left_out})"
     verdict = f"trained on (proof: {turn.proof})" if turn.trained else f"not trained on{why}"

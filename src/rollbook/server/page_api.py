@@ -10,10 +10,12 @@ from typing import Any
 from aiohttp import web
 from msgspec import Struct, to_builtins
 
+from rollbook.archive.files import Archive
 from rollbook.client.records import Status
 from rollbook.config import Config
 from rollbook.core.cluster.retention import awaits_saving
 from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
 from rollbook.core.worker.pulse import HISTORY_S, SPANS_S
 from rollbook.protocol.control.glance import history, latest_rewards
@@ -25,6 +27,7 @@ from rollbook.server.control_api.forms import checkpoint_json, parse_query
 from rollbook.server.control_api.routes import guarded
 
 FRESH_S, SLOW_FRESH_S = 0.9, 4.5
+ARCHIVE_PATIENCE_S = 10
 
 _TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 _POLICY = (
@@ -46,7 +49,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
             path = "/" if file.name == "index.html" else f"/page/{file.name}"
             app.router.add_get(path, partial(_file, file.read_bytes(), kind))
     feed = _Feed(worker, config)
-    for route in feed.status, feed.history, feed.rewards, feed.checkpoints:
+    for route in feed.status, feed.history, feed.rewards, feed.checkpoints, feed.losses:
         app.router.add_get(f"/page/{route.__name__}.json", guarded(route, config, only_reads=True))
 
 
@@ -85,6 +88,7 @@ class _Feed:
         self._status = _Shared(self._ask_status, FRESH_S)
         self._rewards = _Shared(partial(latest_rewards, worker), SLOW_FRESH_S)
         self._histories = {span: _Shared(partial(history, worker, span), SLOW_FRESH_S) for span in SPANS_S}
+        self._gone = _Shared(self._ask_archive, SLOW_FRESH_S)
 
     async def status(self, _: web.Request) -> dict[str, Any]:
         return await self._status.get()
@@ -102,6 +106,29 @@ class _Feed:
             checkpoint_json(each) | {"committed_at": each.committed_at, "saving": _saving(run, each, archive)}
             for each in attempts
         ]
+
+    async def losses(self, _: web.Request) -> dict[str, Any]:
+        """The saved checkpoints that the archive no longer shows, by epoch and name."""
+        try:
+            async with asyncio.timeout(ARCHIVE_PATIENCE_S):
+                return await asyncio.shield(self._gone.get())  # So a mount that hangs keeps only one thread.
+        except TimeoutError:
+            return dict.fromkeys(await self._saved(), "unknown")
+
+    async def _ask_archive(self) -> dict[str, Any]:
+        saved = await self._saved()  # First, or a save that ended meanwhile would seem lost.
+        if not (saved and self._config.archive):
+            return {}
+        try:
+            names = set(await Archive(self._config.archive).names())
+        except ApiError:
+            return dict.fromkeys(saved, "unknown")
+        return {key: "gone" for key, name in saved.items() if name not in names}
+
+    async def _saved(self) -> dict[str, str]:
+        attempts = await self._worker.catalogue.checkpoints()
+        run, archive = self._worker.process.view.run, self._config.archive
+        return {f"{c.epoch} {c.name}": c.name for c in attempts if _saving(run, c, archive) == "saved"}
 
     async def _ask_status(self) -> dict[str, Any]:
         process = self._worker.process

@@ -131,7 +131,7 @@ def training(step: commands.Step | None) -> dict[str, Any]:
     """Whether the present timeline's samples train on a call. One that it lacks has no step."""
     if not step:
         return {"trained": False, "proof": None, "left_out": None}
-    proof = step.proof if step.fate == "delivered" else None
+    proof = None if step.left_out and step.proof == "socket" else step.proof
     return {"trained": not step.left_out, "proof": proof, "left_out": step.left_out}
 
 

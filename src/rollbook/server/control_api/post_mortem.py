@@ -61,6 +61,7 @@ async def transcript(request: Request) -> web.StreamResponse:
     steps, ended = {step.id: step for step in outline.steps}, outline.ended
     end: dict[str, Any] = {"rollout": rollout, "state": ended.ending if ended else "live"}
     end |= {"timeline": shards.timeline, "metadata": Raw((ended and ended.metadata) or b"null")}
+    end["forked_from"] = outline.forked_from
 
     async def turns() -> AsyncIterator[list[dict[str, Any]]]:
         async for page in records.calls(shards, rollout, with_data=True):

@@ -9,14 +9,23 @@ export const signedIn = () => sessionStorage.getItem(KEY) !== null;
 export const signIn = (token) => sessionStorage.setItem(KEY, token);
 export const signOut = () => sessionStorage.removeItem(KEY);
 
-export const get = async (path) => (await ask(path)).json();
+export const get = async (path) => parse(await (await ask(path)).text());
 
-// A listing's rows. It fails unless the last line shows that they all came.
+// An agent in Python may send NaN or Infinity, which JSON lacks. They are shown as strings.
+function parse(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|(NaN|-?Infinity)/g, (all, word) => (word ? `"${word}"` : all)));
+  }
+}
+
+// A listing's rows, with its last line as `last`. It fails unless that shows that they all came.
 export async function lines(path) {
-  const rows = (await (await ask(path)).text()).trim().split("\n").map((line) => JSON.parse(line));
+  const rows = (await (await ask(path)).text()).trim().split("\n").map(parse);
   const last = rows.pop();
   if (last.count !== rows.length) throw new Error(last.error?.message ?? "The list broke off.");
-  return rows;
+  return Object.assign(rows, { last });
 }
 
 // For figures that change slowly. The function that it returns asks for a path at most once in `SLOW_MS`.

@@ -1,6 +1,6 @@
 // The checkpoints, newest first. The list is fetched again only when it may have changed.
 
-import { get } from "./api.js";
+import { get, slowly } from "./api.js";
 import { $, age, button, chip, count, duration, fill, html, link, moment, note, span, table, tile, unit } from "./dom.js";
 
 const PAGE = 10;
@@ -16,9 +16,15 @@ let version = null;
 let shown = PAGE;
 let now = 0; // By the worker's clock, since the browser's may be wrong.
 let loaded = false;
+let losses = {};
+const loadLosses = slowly((answer) => (losses = answer));
+
+// A prune needs no cluster, so only the archive can say what it still has.
+const savingOf = ({ name, epoch, saving }) => (saving === "saved" && losses[`${epoch} ${name}`]) || saving;
 
 export async function loadCheckpoints(status) {
   now = status.now;
+  if (checkpoints.some(({ saving }) => saving === "saved")) loadLosses("page/losses.json");
   if (version === status.checkpoints_version) return loaded && show();
   const afresh = version === null;
   version = status.checkpoints_version;
@@ -40,10 +46,10 @@ const ageOf = ({ committed_at: at }) => age(at && now - at);
 function showLast() {
   const last = checkpoints.find(({ state }) => state === "committed");
   if (!last) return tile("#last-checkpoint", "Last checkpoint", "None");
-  const saved = checkpoints.find(({ saving }) => saving === "saved");
-  const behind = saved ? ` The last saved is ${ageOf(saved)} old` : " None is saved";
+  const saved = checkpoints.find((each) => savingOf(each) === "saved");
+  const behind = saved ? ` The last saved is ${ageOf(saved)} old` : " None is known to be saved";
   tile("#last-checkpoint", `Last checkpoint: ${last.name}`, [ageOf(last), unit("ago")],
-    note(last.saving ? [chip(last.saving), saved !== last && behind] : "The cluster has no archive"));
+    note(last.saving ? [chip(savingOf(last)), saved !== last && behind] : "The cluster has no archive"));
 }
 
 function show() {
@@ -66,7 +72,7 @@ function rows(checkpoint) {
     const times = [rolling ? "rolled" : duration(stall.closed_s), duration(stall.prepare_s), duration(stall.commit_s)];
     const settled = [counts.held, counts.abandoned, counts.carried, counts.unconfirmed].map((calls) => (state === "committed" ? count(calls) : "–"));
     const when = html("span", { title: moment(checkpoint.committed_at) }, ageOf(checkpoint));
-    return [[...start, when, saving ? chip(saving) : "–", ...times, count(counts.delivered), ...settled]];
+    return [[...start, when, saving ? chip(savingOf(checkpoint)) : "–", ...times, count(counts.delivered), ...settled]];
   }
   const why = [
     reason && span("id bad", `${reason} `),

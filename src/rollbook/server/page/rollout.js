@@ -77,15 +77,17 @@ function draw(first) {
     heading([span("id", rollout), " ", chip(state), reward && ` reward ${reward}`],
       span("flow", html("a", { href: place({ transcript: rollout }) }, "Transcript"),
         html("a", { href: place({ prefix: rollout }) }, "Ids that start with it"), button("Refresh", refresh))),
-    tree.forked_from && note("Forked from ", html("a", { class: "id", href: place(tree.forked_from) }, tree.forked_from.rollout)),
+    origin(tree),
     metadata !== "{}" && html("p", { class: "id soft" }, metadata.slice(0, METADATA_SHOWN), metadata.length > METADATA_SHOWN && "…"),
-    note(`${several(calls.length, "call")}: `, fates.map(([fate, all]) => `${count(all.length)} ${words(fate)}`).join(", "),
+    note(several(calls.length, "call"), calls.length > 0 && ": ", fates.map(([fate, all]) => `${count(all.length)} ${words(fate)}`).join(", "),
       `. ${count(calls.filter((call) => call.trained).length)} trained on${state === "live" ? " so far" : ""}.`,
       cuts.size > 0 && " The calls above a checkpoint's line arrived before its gate closed, or in a roll before the rollout was cut."),
     first > 0 && note(button(`${count(first)} earlier calls`, () => draw(first - PAGE))),
     html("div", { class: "scrolls" }, drawing),
     first + PAGE < calls.length && note(button(`${count(calls.length - first - PAGE)} later calls`, () => draw(first + PAGE))));
 }
+
+export const origin = ({ forked_from: parent }) => parent && note("Forked from ", html("a", { class: "id", href: place(parent) }, parent.rollout));
 
 function edge(parent, { x, y }, call) {
   if (call.parent.link === "unresolved") return svg("path", { d: `M${x} ${y}v-${ROW_PX * 0.6}`, class: "unresolved" });

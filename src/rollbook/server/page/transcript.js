@@ -3,6 +3,7 @@
 import { lines } from "./api.js";
 import { conversation, facts, fate, message, training } from "./call.js";
 import { $, button, count, fill, heading, html, link, note, place, shortId, span } from "./dom.js";
+import { origin } from "./rollout.js";
 
 const PAGE = 200;
 let visits = 0;
@@ -14,7 +15,7 @@ export async function showTranscript(rollout) {
   show(note("Loading…"));
   try {
     const calls = await lines(`v1/rollouts/${encodeURIComponent(rollout)}/transcript`);
-    const draw = (shown) => show(calls.slice(0, shown).map((call, at) => turn(rollout, call, calls[at - 1])),
+    const draw = (shown) => show(origin(calls.last), calls.slice(0, shown).map((call, at) => turn(rollout, call, calls[at - 1])),
       calls.length > shown && note(button(`${count(calls.length - shown)} later calls`, () => draw(shown + PAGE))),
       !calls.length && note("It has no call in this timeline."));
     draw(PAGE);

@@ -72,7 +72,7 @@ def _overview(number: int, id: str, branch: Branch, search: Search) -> Overview 
 
 def _add_calls(line: Overview, branch: Branch) -> set[str]:
     """Returns their servers."""
-    engines, dates = set(), []
+    engines, dates, counted = set(), [], set()
     for call in branch.calls_in(None):
         line.calls += 1
         line.delivered += call.state is DELIVERED
@@ -86,7 +86,8 @@ def _add_calls(line: Overview, branch: Branch) -> set[str]:
             dates.append(effort.started_ms + effort.generated_ms)
             line.engine = effort.engine or line.engine
             engines.add(effort.engine)
-            if effort.usage:
+            if effort.usage and not (call.adoption and call.adoption.source and call.effort in counted):
+                counted.add(call.effort)  # Both calls of an adoption may have its one generation.
                 line.prompt_tokens += effort.usage[0]
                 line.completion_tokens += effort.usage[1]
     if dates:
