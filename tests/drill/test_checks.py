@@ -353,6 +353,26 @@ def records_another_reply(run):
     run.row(run.after_the_pause()).reply = records.digest("something else")
 
 
+def misstate(row, **fields):
+    row.effort = replace(row.effort, **fields)
+
+
+@lie("Durable", "wrong times")
+def generates_for_longer_than_its_client_waited(run):
+    attempt = run.after_the_pause()
+    misstate(run.row(attempt), generated_s=attempt.arrived - attempt.sent + 1)
+
+
+@lie("Durable", "wrong server, usage or failure")
+def miscounts_tokens(run):
+    misstate(next(row for row in run.listing("tokens", 1).rows if row.lengths), usage=(1, 1))
+
+
+@lie("Durable", "altered times or usage")
+def dates_a_call_anew_in_a_restore(run):
+    misstate(run.listing("restore", 2).rows[0], arrived_at=run.record.restores[0].ended)
+
+
 def audited_without_replies(run):
     """Returns the sample of rollouts that is read with them."""
     audit = run.listing("audit", 1)

@@ -10,6 +10,7 @@ from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
 from rollbook.drill.record import (
     JUDGE,
     Catalogue,
+    Effort,
     Endings,
     Link,
     Listing,
@@ -174,6 +175,10 @@ def _row(call: Call) -> Row:
     )
     if call.reply:
         row.reply = reply_digest(call.reply)
+        usage = (call.usage.prompt_tokens, call.usage.completion_tokens) if call.usage else None
+        failure = call.failure.code if call.failure else None
+        row.effort = Effort(call.arrived_at, call.started_at, call.generated_s, call.engine, usage, failure)
     if call.token_ids:
         row.tokens = tokens_digest(call.prompt_token_ids or [], call.token_ids, call.logprobs or [])
+        row.lengths = len(call.prompt_token_ids or []), len(call.token_ids)
     return row

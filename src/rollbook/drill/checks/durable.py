@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-from rollbook.drill.checks import samples, unconfirmed
+from rollbook.drill.checks import efforts, samples, unconfirmed
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
@@ -16,6 +16,7 @@ def check(history: History) -> Verdict:
         _check_sample_of_replies(history, timeline, verdict)
     _check_contents(history, verdict)
     _check_acks(history, verdict)
+    efforts.check(history, verdict)
     samples.check(history, verdict)
     return verdict
 
