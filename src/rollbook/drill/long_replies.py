@@ -14,7 +14,7 @@ from rollbook.drill.rolling import ROLLING, rolling_faults
 from rollbook.drill.scenarios import AWKWARD, RECOVERY_LIMIT_S, scenario
 from rollbook.drill.trainer import Trainer
 
-_PROFILE = replace(AWKWARD.profile, rollouts=100, latency_s=2)
+_PROFILE = replace(AWKWARD.profile, rollouts=100, latency_s=2, greedy=True)
 
 
 @scenario("long-replies", replace(AWKWARD, profile=_PROFILE, save_every_s=1))

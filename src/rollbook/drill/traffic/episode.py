@@ -192,9 +192,8 @@ class Script:
             steering["vary"] = True
         if episode.outline:
             steering["outline"] = _outline_of(episode)
-        rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.steered * (
-            b',"stub":' + _encode(steering)
-        )
+        rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.greedy * b',"temperature":0'
+        rest += profile.steered * (b',"stub":' + _encode(steering))
         messages, history = episode.transcript()
         judged = profile.judged and _first_draw(self._purpose(episode, "model")) < profile.judged
         model = JUDGE if judged else "stub"

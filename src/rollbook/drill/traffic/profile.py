@@ -50,6 +50,8 @@ class Profile(Struct, frozen=True):
     pinned: bool = False
     """Calls name their timeline in the URL."""
     token_sample: float = 0.01
+    greedy: bool = False
+    """Requests have a temperature of 0. Otherwise their seeds keep their tokens from being saved."""
     steered: bool = True
     """Requests tell the stub how long to take and what to say, in a field that other gateways may refuse."""
     outlined: float = 0
