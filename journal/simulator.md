@@ -149,7 +149,7 @@ Three broken [assumptions](../docs/assumptions.md) are detected. A sweep counts 
 | name | what is wrong |
 | --- | --- |
 | `anothers_retry` | A keyless retry replaces an abandoned try that was open beside its own, and so generates where it could adopt. |
-| `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. |
+| `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. If that reply left and was lost, an old agent's quote also makes it a row. |
 | `sent_twice` | A row is `held`, though its agent read it before the close. Neither that send nor its replay at the reopening was acknowledged. |
 
 ## The steps of one run

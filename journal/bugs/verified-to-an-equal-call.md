@@ -12,7 +12,7 @@ impossible, since the restored agent sends the same bytes.
 
 **Still open, with no fix possible.** If the restored agent does a turn again and gets the same reply, an old agent's quote of the discarded one is verified
 to the new call. The two agents send the same bytes, so only a URL that names the timeline stops the old one. Answering `ambiguous` to both would leave
-a deterministic model with no link for any turn that is done again. The oracle counts this as `equal_parent`.
+a deterministic model with no link for any turn that is done again. If the new reply was in doubt, that quote also makes it a row. The oracle counts both as `equal_parent`.
 
 **Cost.** A restored agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links now allows that.
 

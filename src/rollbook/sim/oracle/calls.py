@@ -82,6 +82,18 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
     )
 
 
+def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, violation: Violation) -> None:
+    """It is a known bug only if the reply left, and an old agent then quoted an equal one that it had."""
+    sends = evidence.by_call[timeline, row.id]
+    if not any(each.written_at < by and not each.never_left for each in sends) or not any(
+        _stands_in(evidence, row.id, quote.prompt.parent, quote)
+        for quote in evidence.by_rollout[timeline, row.rollout]
+        if quote.stale and quote.prompt.parent and quote.arrived_at < by
+    ):
+        raise violation
+    evidence.known_bugs.append(Violation("equal_parent", str(violation)))
+
+
 def check_final(evidence: Evidence) -> None:
     """Once all is quiet, the ledger has every reply that a client took, and knows which those are."""
     if not evidence.history.final:
@@ -104,8 +116,11 @@ def check_final(evidence: Evidence) -> None:
         restored |= row.id in evidence.unconfirmed(timeline)
         restored |= row.id in inherited and evidence.snapshot_had(timeline, row, NEVER)
         taken = restored or any(each.taken_at < NEVER for each in evidence.by_call[timeline, row.id])
-        if row.fate == "open" or (row.fate == "delivered" and not taken):
-            raise Violation("fate", f"{row.id} is {row.fate}, though no client has it or waits for it.")
+        if row.fate == "open":
+            raise Violation("fate", f"{row.id} is open, though no client waits for it.")
+        if row.fate == "delivered" and not taken:
+            violation = Violation("fate", f"{row.id} is delivered, though no client has it.")
+            report_untaken(evidence, timeline, row, NEVER, violation)
 
 
 def check_restores(evidence: Evidence) -> None:
