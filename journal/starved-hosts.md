@@ -91,3 +91,7 @@ Longer slices were not kept, since several readers on one worker would lengthen 
 A drill of 18,828 replies had two, and both were the same story. A client with no key ignored its reply, retried, and was replayed it. It then asked for a second sample, with a count of 0.
 That request equals a first try that comes after its retry was given another client's reply, so [it is turned away once](keyless-retries.md#a-try-that-comes-after-its-retrys-answer), and its retry is served.
 Neither load nor a pause has a part in it. The rate fits the 62 of 1,411,770 at 100,000 rollouts. The rule stays, since serving such a request can make a row that nobody saw. A key avoids it.
+
+## On separate machines
+
+**The question.** With the hand-over, what is the worst of 20 stalls at 4,000 and at 40,000 rollouts on 16 hosts? The stall of 35 s came only on VMs, and one machine cannot carry 40,000.
