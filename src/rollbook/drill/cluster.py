@@ -94,15 +94,23 @@ class LocalCluster:
 
     async def _models(self) -> list[str]:
         """The options for them. A judge is the same stub, so that the checks can foretell its tokens."""
-        settings, port = self._settings, self._port + STUB_OFFSET
-        stub = f"--processes {settings.process_count} --seed {settings.stub_seed}"
+        settings = self._settings
+        stub = "--ranks 2" if settings.servers > 1 else f"--processes {settings.process_count}"
+        stub += f" --seed {settings.stub_seed}"
         # A model goes on from saved tokens after a restart too.
         stub += f" --memory {shlex.quote(str(self.directory.with_name('stub-memory')))}"
-        if not settings.profile.judged:
+        if not settings.profile.judged and settings.servers == 1:
             engine = f"--tokenizer={settings.tokenizer}", f"--save-every={settings.save_every_s}"
             return [*engine, f"--stub-args={stub}"]
-        await self._spawn([sys.executable, "-m", "rollbook", "stub", f"--port={port}", *shlex.split(stub)])
-        servers = {"upstreams": [f"http://127.0.0.1:{port}/v1"], "save_every_s": settings.save_every_s}
+        ports = [self._port + STUB_OFFSET - number for number in range(settings.servers)]
+        for port in ports:
+            await self._spawn(
+                [sys.executable, "-m", "rollbook", "stub", f"--port={port}", *shlex.split(stub)]
+            )
+        servers = {
+            "upstreams": [f"http://127.0.0.1:{port}/v1" for port in ports],
+            "save_every_s": settings.save_every_s,
+        }
         tables = self.directory.with_name("models.toml")
         tables.write_bytes(
             msgspec.toml.encode({"models": {"stub": servers, JUDGE: servers | {"train": False}}})
