@@ -5,6 +5,7 @@ Workers hear nothing of one another's loads here, so their offers differ as much
 
 from random import Random
 
+from rollbook.core.cluster.placement import shard_of
 from rollbook.core.models import name_of
 from rollbook.core.spots import Spot
 from rollbook.core.worker.loads import Loads, Visit, spots_of
@@ -53,12 +54,13 @@ class Servers:
 
         And a takeover can lose an arrival, until a reply has synced it.
         """
-        history, since = self._world.history, min(earlier.sent_at, later.sent_at)
+        world, rollout, since = self._world, later.prompt.rollout, min(earlier.sent_at, later.sent_at)
+        history, shard = world.history, shard_of(rollout, world.shape.shards)
         return (
-            self._world.shape.weather == "disaster"
-            or any(word.rollout == later.prompt.rollout for word in history.deletions)
+            world.counts["fault.disaster"] > 0
+            or any(word.rollout == rollout and word.answered_at > since for word in history.deletions)
             or self._was_discarded(earlier)
-            or any(since < each.at < earlier.written_at for each in history.takeovers)
+            or any(since < each.at < earlier.written_at for each in history.takeovers if each.shard == shard)
         )
 
     def _was_discarded(self, exchange: Exchange) -> bool:
@@ -68,5 +70,5 @@ class Servers:
         return any(
             not any(each.written_at < base.began_at and each.timeline == base.timeline for each in own)
             for timeline, base in history.bases.items()
-            if timeline > exchange.timeline
+            if timeline > exchange.timeline and exchange.call not in (base.rows or ())
         )
