@@ -1,14 +1,18 @@
 """One server of each kind. CI runs these."""
 
 import asyncio
+import math
 
 import pytest
 
 from rollbook.config import Engine, Sampling
 from rollbook.core.errors import ApiError
+from rollbook.core.spots import Spot
 from rollbook.core.worker.drawing import Drawing
+from rollbook.core.worker.engines import Health
 from rollbook.doctor.engine import tokens
 from rollbook.engines.drawing import drawing_for
+from rollbook.engines.servers.pool import reaching_by
 from rollbook.engines.vetting import objection
 from rollbook.wire import rows
 from tests.engines.real.support import (
@@ -134,3 +138,14 @@ async def test_sglang_generates_nothing_for_a_client_that_left_in_a_pause(sglang
         sglang.resume()
         await ask(upstreams, STORY | {"max_tokens": 10})
     assert sglang.generated() - before < 13
+
+
+@pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
+async def test_a_server_that_has_fewer_ranks_than_were_counted_answers_for_each(server, token_in):
+    async with server.worker(token_in=token_in) as upstreams:
+        assert await upstreams.pool.probes()[server.url].count_ranks() == 1
+        upstreams.pool.obey([Health(server.url, "ok", ranks=4)])
+        for rank in 3, 0:
+            (visit := upstreams.pool.visit()).told(Spot(server.url, rank))
+            with reaching_by(math.inf, 0, visit):
+                assert len((await ask(upstreams, STORY | {"max_tokens": 2})).token_ids) == 2
