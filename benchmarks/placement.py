@@ -1,6 +1,7 @@
 """How long a step of rollouts takes on stubs that have ranks, few slots and a prefix cache.
 
 `burst` starts a whole step at once. `uneven` starts it while long generations fill most of one server.
+`steps` runs four beside such generations, each as soon as the last has ended.
 `steady` starts a rollout whenever one ends. Every call goes to a random worker.
 To compare with hashing, give `--python` an environment that has journal/patches/placement-by-hash.patch.
 """
@@ -22,7 +23,7 @@ import aiohttp
 from rollbook import AsyncRollbook
 
 FIRST_PORT = 18100
-LOADS = ("burst", "uneven", "steady")
+LOADS = ("burst", "uneven", "steps", "steady")
 
 
 class Step:
@@ -66,7 +67,6 @@ class Step:
                 tail.append(task)
             else:
                 task.cancel()
-        await asyncio.sleep(self.options.settle)
         return tail
 
     async def has_room(self) -> bool:
@@ -79,12 +79,12 @@ class Step:
 
     async def measure(self, load: str, name: str) -> tuple[float, float, float]:
         options = self.options
-        tail = await self.occupy_first_server(name) if load == "uneven" else []
+        tail = await self.occupy_first_server(name) if load in ("uneven", "steps") else []
         lanes, each = options.servers * options.ranks * options.slots, 4 if load == "steady" else 1
         before, began = await self.tokens(), time.monotonic()
-        took = await asyncio.gather(
-            *(self.lane(f"{name}-{n}", each) for n in range(int(options.fill * lanes)))
-        )
+        took, size = [], int(options.fill * lanes)
+        for step in range(4 if load == "steps" else 1):
+            took += await asyncio.gather(*(self.lane(f"{name}-{step * size + n}", each) for n in range(size)))
         seconds, after = time.monotonic() - began, await self.tokens()
         for task in tail:
             task.cancel()
@@ -130,7 +130,6 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=2)
     parser.add_argument("--slots", type=int, default=8)
     parser.add_argument("--fill", type=float, default=1.25, help="rollouts for each slot")
-    parser.add_argument("--settle", type=float, default=31, help="seconds from the tail to the step")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--python", default=sys.executable, help="runs the cluster")
     options = parser.parse_args()

@@ -16,7 +16,7 @@ ranks sent each turn to another rank, which lacked its history.
 A *spot* is a server and a rank. It is one fact for each rollout and model, kept outside the rollout's branches, so a restore and a rewind need no code for it. It never changes: while its
 server is away, the old hash picks a substitute that all workers agree on. So a server that returns has its rollouts back, and does not draw every new one.
 
-Loads ride on the reports that judge the servers' health. A model with one spot makes no offer, and the ruler stayed within 0.2% of its budget. The cost with several spots was not counted.
+Loads ride on the reports that judge the servers' health. A model with one spot makes no offer, and the ruler stayed within 0.2% of its budget.
 
 ## Bursts
 
@@ -38,21 +38,44 @@ Reports are a second old, and a step's rollouts start within that second. These 
 
 | Design | `burst` | `uneven` | `steady` | Prompt tokens cached |
 | --- | --- | --- | --- | --- |
-| [A hash, and the ranks take turns](patches/placement-by-hash.patch) | 8.4 (8.3 to 9.8) | 16.3 (15.1 to 21.5) | 25.4 (24.2 to 26.5) | 61% |
+| [A hash, and the ranks take turns](patches/placement-by-hash.patch) | 8.4 (8.3 to 9.8) | 17.1 (15.6 to 21.5) | 25.4 (24.2 to 26.5) | 61% |
 | [A hash for the rank too](patches/placement-by-hash-with-ranks.patch) | 8.3 (8.2 to 9.9) | 20.9 (19.7 to 25.5) | Not run | 79% |
 | [Each worker's own calls alone](patches/placement-by-own-calls.patch) | Not run | 12.0 (10.6 to 13.8) | Not run | 79% |
-| **The cluster's load** | 7.4 (7.3 to 7.6) | 9.4 (8.3 to 10.9) | 24.0 (23.4 to 24.5) | 79% |
+| **The cluster's load** | 7.3 (7.1 to 7.6) | 8.2 (7.9 to 9.3) | 23.6 (23.2 to 24.0) | 79% |
 
-Fixing the rank without knowing the load gains the cache and loses more in queues.
+Fixing the rank without knowing the load gains the cache and loses more in queues. The two middle rows are from when the benchmark waited before `uneven`.
 
-**The price of counting recent rollouts.** The first run of `uneven` showed no gain: 17.3 s (10.2 to 18.7). The benchmark makes its tail by starting rollouts and cancelling those that land
-elsewhere, and the step began 3 s later. Those still counted as a quarter of a call each, which hid the tail. With no such weight it took 8.7 s (7.4 to 9.0). The table's runs by load wait 31 s
-(`--settle`). So a server that is N calls ahead is spared only until each other has had 4N more new rollouts in 30 s. The weight stays, since without it a server can get every rollout that starts
-while the others are in their tools, and they never move. Its size and its 30 s were not tuned.
+## Rollouts that have ended
+
+A new rollout counts as a quarter of a call, or one server could get every rollout that starts while the others are in their tools. At first it counted for 30 s, even if it had ended.
+So the rollouts that had avoided a busy server hid its load from the next step. The benchmark showed this, and was wrongly made to wait 31 s before its step, which gave 9.4 s. It now waits for nothing.
+
+Clients need not declare an ending, so a worker cannot be told of each. It stops counting a rollout when a later call arrives for that spot or the first call is given up, and stops counting all
+once it has placed none for two reports.
+
+The first four columns are how many of 60 rollouts go to a server with 19 calls, beside three idle ones (`measure_bursts`). The last two are the benchmark's seconds. Its `steps` runs four in a row beside the long generations.
+
+| A rollout counts | Steps, 1 turn | Steps, 6 turns | No barrier, 1 turn | No barrier, 6 turns | `uneven` | `steps` |
+| --- | --- | --- | --- | --- | --- | --- |
+| For 30 s | 11 | 10 | 12 | 12 | 14.6 (14.5 to 17.9) | 54.6 (52.2 to 55.2) |
+| Until it is back | 11 | 6 | 12 | 5 | Not run | Not run |
+| Until a lull | 5 | 6 | 10 | 7 | Not run | Not run |
+| **Until either** | 5 | 6 | 10 | 5 | 8.2 (7.9 to 9.3) | 32.4 (31.9 to 34.1) |
+
+Rollouts of one turn that start with no lull still count for 30 s. The quarter, the 30 s and the two reports were not tuned.
+
+## The cost
+
+With its model listening on more ports, the ruler counted 12.01 million instructions for a chat call with one server, 12.07 with 2 and 13.02 with 200. That includes the work of each second, shared among 80 calls.
+
+At first each new rollout scored every spot again, which took 260 µs with 200 spots and 2,500 µs with 1,600. Doing that once for every eighth as many rollouts as spots takes 18 and 47 µs.
+Doing it only at each report kept the random parts too long: the fullest of four servers got 26 and not 22, where 20 is even.
+The watcher also made its list of loads afresh for each report, in 1,500 µs with 1,600 spots. Keeping it takes 10 µs. Each answer still carries the whole list.
 
 ## What the servers take
 
-These were read in each release. No real engine was run with several ranks.
+These were read in each release. Real vLLM and SGLang with one rank are counted as one, and answer calls that were placed on ranks 0 and 3, in chat and token-in modes.
+Neither started with two ranks on the CPU, so no real engine was run with several.
 
 | Release | Rank | Number of ranks | Session |
 | --- | --- | --- | --- |

@@ -168,5 +168,26 @@ class Fleet:
             await asyncio.sleep(over_s / rollouts)
         return [placed[spot] for spot in self.spots]
 
+    async def play(self, turns):
+        """One whole rollout, with each call at a random worker. Returns its spot."""
+        home = None
+        for _ in range(turns):
+            (visit := self.arrive()).told(home)
+            await asyncio.sleep(self.random.uniform(3, 5) / turns)
+            visit.end()
+            home = visit.home
+        return home
+
+    async def steps(self, count, rollouts, turns):
+        """Each starts as the one before ends. Returns how many of the last one's each server got."""
+        for _ in range(count):
+            homes = await asyncio.gather(*(self.play(turns) for _ in range(rollouts)))
+        return [*map(homes.count, self.spots)]
+
+    async def flow(self, count, rollouts, turns):
+        """The same with no barrier: each rollout starts as another ends."""
+        lanes = await asyncio.gather(*(self.steps(count, 1, turns) for _ in range(rollouts)))
+        return [*map(sum, zip(*lanes, strict=True))]
+
     def shown(self):
         return {load.spot.server: load.calls for load in self.lookouts["w1"].loads}

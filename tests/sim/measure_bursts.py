@@ -1,5 +1,6 @@
 """How many the fullest server ends with, in virtual time. `python -m tests.sim.measure_bursts`."""
 
+from itertools import product
 from statistics import median
 
 from tests.sim.lookouts import Fleet, in_virtual_time
@@ -25,6 +26,14 @@ async def main():
             fullest.append(max(map(sum, zip(before, placed, strict=True))))
             fleet.run.first_worker = None
         print(f"{name}: {median(fullest)}, where even is {(sum(before) + rollouts) / len(before):.0f}")
+    for run, turns in product((Fleet.steps, Fleet.flow), (1, 6)):
+        got = []
+        for seed in range(5):
+            fleet = Fleet(4, 4, seed)
+            await fleet.keep_busy(19)
+            got.append((await run(fleet, 6, 60, turns))[0])
+            fleet.run.first_worker = None
+        print(f"{run.__name__} of {turns} turns: a server with 19 calls gets {median(got)} of 60")
 
 
 if __name__ == "__main__":

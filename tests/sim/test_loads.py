@@ -40,6 +40,31 @@ async def test_rollouts_that_are_all_in_their_tools_do_not_gather_on_one_server(
     assert max(await fleet.start(400, 10, brief=True)) <= 230
 
 
+_NO_LULL = pytest.param(Fleet.flow, 1, marks=pytest.mark.xfail(strict=True, reason="They count for 30 s."))
+
+
+@pytest.mark.parametrize(("run", "turns"), [(Fleet.steps, 1), (Fleet.steps, 6), (Fleet.flow, 6), _NO_LULL])
+@in_virtual_time
+async def test_rollouts_that_have_ended_do_not_hide_a_busy_server(run, turns):
+    """It gets about 7 if only open calls count, and 10 or more if ended rollouts do too."""
+    fleet = Fleet(4, 4)
+    await fleet.keep_busy(19)
+    busy, *_ = await run(fleet, 6, 60, turns)
+    assert busy <= 7
+
+
+@in_virtual_time
+async def test_a_rollout_is_expected_back_only_if_its_first_call_got_a_reply():
+    fleet = Fleet(1, 2)
+    answered, given_up = fleet.arrive(), fleet.arrive()
+    for visit in answered, given_up:
+        visit.told(None)
+    answered.end()
+    for visit in answered, given_up:
+        visit.abandon()
+    assert fleet.loads["w0"].report() == [(answered.home, 0, 1)]
+
+
 @in_virtual_time
 async def test_loads_outlast_their_watcher_and_not_their_worker():
     fleet = Fleet(3, 2)

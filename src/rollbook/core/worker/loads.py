@@ -6,6 +6,7 @@ worker reckons that every other has just placed as many rollouts as it has.
 
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
+from itertools import islice
 from random import Random
 from typing import NamedTuple
 
@@ -13,9 +14,13 @@ from rollbook.core.spots import Spot
 
 RECENT_REPORTS = 30
 RECENT_WEIGHT = 0.25
-"""For that many reports, a new rollout also counts as this much of a call, since it will be back."""
+"""Until it is back, and for that many reports at most, a new rollout also counts as this much of a call."""
+LULL_REPORTS = 2
+"""A worker is not told that a rollout has ended. So once it has placed none for this long, none counts."""
 UNHEARD_REPORTS = 2
 """After so many of its own reports, a worker has heard what the others were doing before the first."""
+SCORES_PER_PLACEMENT = 8
+"""Random parts that stayed would favour some spots. All are drawn again, as often as this cost allows."""
 CACHE_WORTH = 8
 """A spot that has a child's history gets the child, until it is so many calls above the least loaded."""
 
@@ -25,7 +30,7 @@ class Load(NamedTuple):
     calls: int
     """Those that are being generated there, or are waiting to be."""
     recent: int
-    """Rollouts that were placed there of late."""
+    """Rollouts that were placed there of late, and are expected back."""
 
 
 def spots_of(ranks: Mapping[str, int]) -> list[Spot]:
@@ -65,21 +70,28 @@ class Totals:
     """The sum of every worker's latest report."""
 
     def __init__(self) -> None:
-        self._sum = _Counts()
+        self._sum: dict[Spot, Load] = {}
         self._reports: dict[str, tuple[float, list[Load]]] = {}
 
     def hear(self, worker: str, loads: list[Load], now: float) -> None:
         if worker in self._reports:
-            self._sum.add(self._reports[worker][1], -1)
+            self._add(self._reports[worker][1], -1)
         self._reports[worker] = now, loads
-        self._sum.add(loads, 1)
+        self._add(loads, 1)
 
     def forget(self, before: float) -> None:
         for worker in [worker for worker, (at, _) in self._reports.items() if at < before]:
-            self._sum.add(self._reports.pop(worker)[1], -1)
+            self._add(self._reports.pop(worker)[1], -1)
 
     def listed(self) -> list[Load]:
-        return self._sum.listed()
+        return [*self._sum.values()]
+
+    def _add(self, loads: list[Load], sign: int) -> None:
+        for spot, calls, recent in loads:
+            _, had_calls, had_recent = self._sum.pop(spot, (spot, 0, 0))
+            total = Load(spot, had_calls + sign * calls, had_recent + sign * recent)
+            if total.calls or total.recent:
+                self._sum[spot] = total
 
 
 class Loads:
@@ -88,7 +100,7 @@ class Loads:
     def __init__(self, random: Random) -> None:
         self._random = random
         self._own, self._others = _Counts(), _Counts()
-        self._workers = 1
+        self._workers, self._placements = 1, 0
         self._placed = deque([Counter[Spot]()])
         self._unheard = deque([Counter[Spot]()], UNHEARD_REPORTS)
         """Its open offers and first calls. Both are by the report that they followed."""
@@ -104,8 +116,9 @@ class Loads:
 
     def report(self) -> list[Load]:
         self._unheard.append(Counter())
+        kept = RECENT_REPORTS if any(islice(reversed(self._placed), LULL_REPORTS)) else 1
         self._placed.append(Counter())
-        if len(self._placed) > RECENT_REPORTS:
+        while len(self._placed) > kept:
             self._own.recent.subtract(self._placed.popleft())
         self._scores = []
         return self._own.listed()
@@ -143,13 +156,26 @@ class Loads:
         if unheard is not None and any(unheard is each for each in self._unheard):
             unheard[spot] += change
             change *= self._workers
+        self._rescore(spot, change)
+
+    def _rescore(self, spot: Spot, change: float) -> None:
         if self._scores and (at := self._open.get(spot)) is not None:
             self._scores[at] += change
 
     def _note_placed(self, spot: Spot) -> None:
         self._placed[-1][spot] += 1
         self._own.recent[spot] += 1
-        self._scores = []
+        self._rescore(spot, RECENT_WEIGHT)
+        self._placements += 1
+        if not self._placements % max(1, len(self._spots) // SCORES_PER_PLACEMENT):
+            self._scores = []
+
+    def _expect_one_less(self, spot: Spot) -> None:
+        """Calls go to any worker, so the rollout that is back need not be one that this worker placed."""
+        if self._own.recent.get(spot):
+            next(each for each in self._placed if each.get(spot))[spot] -= 1
+            self._own.recent[spot] -= 1
+            self._rescore(spot, -RECENT_WEIGHT)
 
 
 class Visit:
@@ -157,6 +183,8 @@ class Visit:
 
     Only the shard knows whether the rollout is new, so every call first offers the least loaded spot.
     """
+
+    _placed = False
 
     def __init__(self, loads: Loads) -> None:
         self.home = loads._least()
@@ -171,7 +199,9 @@ class Visit:
         if spot:
             self.home = spot
             self._move(spot)
+            self._loads._expect_one_less(spot)
         else:
+            self._placed = True
             self._loads._note_placed(self.home)
 
     def goes_to(self, spot: Spot) -> None:
@@ -180,6 +210,12 @@ class Visit:
 
     def end(self) -> None:
         self._move(None)
+
+    def abandon(self) -> None:
+        """Does nothing after `end`. A rollout whose first call got no reply is not expected back."""
+        if self._at and self._placed:
+            self._loads._expect_one_less(self.home)
+        self.end()
 
     def _move(self, spot: Spot | None) -> None:
         if self._at:
