@@ -54,8 +54,9 @@ class Step:
         return [await (await self.http.get(f"{url}/stats")).json() for url in stub_urls(self.options)]
 
     async def occupy_first_server(self, name: str) -> list[asyncio.Task]:
-        """As the tail of an earlier step does. Those that land elsewhere are given up."""
-        tail, number = [], 0
+        """As the tail of an earlier step does. No other is listed meanwhile, since new rollouts avoid it."""
+        tail, number, urls = [], 0, [f"{url}/v1" for url in stub_urls(self.options)]
+        await self.book.set_engines(urls[:1])
         while len(tail) < 0.75 * self.options.ranks * self.options.slots:
             before, number = await self.stats(), number + 1
             history = [{"role": "user", "content": "Think."}]
@@ -67,6 +68,7 @@ class Step:
                 tail.append(task)
             else:
                 task.cancel()
+        await self.book.set_engines(urls)
         return tail
 
     async def has_room(self) -> bool:

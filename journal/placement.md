@@ -75,7 +75,7 @@ The watcher also made its list of loads afresh for each report, in 1,500 µs wit
 ## What the servers take
 
 These were read in each release. Real vLLM and SGLang with one rank are counted as one, and answer calls that were placed on ranks 0 and 3, in chat and token-in modes.
-Neither started with two ranks on the CPU, so no real engine was run with several.
+SGLang with two generated each call on the rank that it named. vLLM was not run with several, since each needs its own NUMA node on a CPU.
 
 | Release | Rank | Number of ranks | Session |
 | --- | --- | --- | --- |
