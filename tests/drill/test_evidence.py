@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from rollbook.drill.record import Link
+from rollbook.drill.record import Fault, Hold, Link
 from tests.drill.story import ROLLOUT, Story
 
 
@@ -68,6 +68,46 @@ def test_a_side_call_with_no_ack_may_be_abandoned_only_if_its_own_worker_was_los
     story.fault()
     story.tell("finish", "a")
     assert story.violations() == violations
+
+
+@pytest.mark.parametrize(
+    ("lost", "fault", "retried_s", "excused"),
+    [
+        ("w", (0, 99), 8, True),
+        ("spared", (0, 99), 8, False),
+        ("w", (-2, -1), 8, False),
+        ("w", (9, 99), 8, False),
+        ("w", (0, 99), 21, False),
+    ],
+)
+def test_a_roll_commits_a_released_replys_doubt_only_if_a_retry_ended_it(
+    story, lost, fault, retried_s, excused
+):
+    held = story.ask("b", "a", left="timeout")
+    roll = story.checkpoint(unconfirmed=["b"], rolling=True)
+    cut, roll.released, roll.ended = roll.released, roll.released + 19, roll.released + 20
+    story.record.holds.append(
+        Hold("c", ROLLOUT, cut - 1, cut - 0.9, "held", cut, ended=cut + 0.1, outcome="cut")
+    )
+    story.record.faults.append(Fault("cut off", cut + fault[0], cut + fault[1], frozen=[lost]))
+    retry = story.call("b", "a", retry=1)
+    held.gave_up = held.ended = retry.sent = cut + retried_s
+    retry.arrived = retry.ended = retry.sent + 1
+    assert ("wrongly unconfirmed" not in story.violations()) == excused
+
+
+@pytest.mark.parametrize("adopted", [False, True])
+@pytest.mark.parametrize(("before_s", "after_s", "late"), [(22, 9, False), (31, 0, True), (1, 31, True)])
+def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before_s, after_s, late, adopted):
+    (prompt,) = story.record.attempts
+    prompt.stub, prompt.generated = "s", prompt.arrived
+    first = story.ask("b", "a", left="timeout") if adopted else None
+    answered = story.call("b", "a", stub="s", retry=int(adopted))
+    answered.generated = (first or answered).sent + before_s + answered.latency_s
+    answered.arrived = answered.ended = answered.generated + after_s
+    if first:
+        first.gave_up = first.ended = answered.sent = answered.arrived
+    assert ("waited too long" in story.violations()) == late
 
 
 def test_a_doubt_that_is_kept_is_named(story):

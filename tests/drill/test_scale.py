@@ -92,6 +92,7 @@ def test_a_rewind_and_a_roll_share_the_run_and_the_rewinds_check_bites(spread_ru
     assert (spread_run / "chronicle.txt").read_text().count("committed at try 1") == 4
 
     history, (rewind,) = History(merged), merged.rewinds
+    assert history.listed(history.origins[2])
     saved = history.checkpoints[rewind.checkpoint]
     gone = next(a for a in merged.attempts if a.taken and history.was_undone(a) and a.call not in saved)
     next(history.listings("audit")).rows.append(Row(gone.call, gone.rollout, "delivered", Link("root")))

@@ -207,6 +207,28 @@ async def a_lost_workers_kernel_sends_into_a_hold(stage):
     assert list(roll.seen.unconfirmed) == [connection.exchange.call]
 
 
+async def a_retry_ends_the_doubt_of_a_released_reply_before_the_commit(stage):
+    roll, connection = await with_a_held_reply(stage, stage.workers[0])
+    first, other, connection.lost_s = connection.exchange, stage.workers[1], 60
+    await roll.release({first.prompt.rollout: True})
+    await stage.until(lambda: first.written_at < NEVER)
+    thaw = await lose(stage, stage.workers[0])
+    retry = stage.fleet.send(first.prompt, 1, other, marked=True, pinned=False, count=1)
+    await retry.over
+    assert retry.exchange.read and retry.exchange.call == first.call
+    assert await committed(stage, roll) == {}
+    assert list(roll.seen.unconfirmed) == [first.call]
+    thaw()
+    await stage.health()
+
+    timeline = await stage.requests.restore(roll.name)
+    stage.world.history.starts[timeline] = Start(roll.seen, stage.world.now)
+    again = stage.fleet.send(first.prompt, timeline, other, marked=False, pinned=False)
+    await again.over
+    assert again.exchange.read and again.exchange.call != first.call
+    assert [row.id for row in await stage.requests.calls(first.prompt.rollout)] == [again.exchange.call]
+
+
 async def a_slow_reader_lets_go_of_its_hold_and_is_hurried_by_the_commit(stage):
     connection = stage.send(stage.workers[0])
     connection._unacknowledged = connection._unsent = 1000
@@ -274,6 +296,7 @@ async def an_id_that_a_restore_discarded_is_used_again_in_a_roll(stage):
         a_ledger_with_no_quorum_keeps_no_reply_over_30_s,
         a_lost_trainers_roll_ends_at_its_limit,
         a_lost_workers_kernel_sends_into_a_hold,
+        a_retry_ends_the_doubt_of_a_released_reply_before_the_commit,
         a_slow_reader_lets_go_of_its_hold_and_is_hurried_by_the_commit,
         a_rollout_in_without_is_never_idle,
         an_id_that_a_restore_discarded_is_used_again_in_a_roll,

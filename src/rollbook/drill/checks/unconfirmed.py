@@ -52,7 +52,7 @@ def _heard_from(history: History, rollout: str, pause: Pause) -> bool:
 
 def _is_unknowable(history: History, pause: Pause, call: str, rollout: str) -> bool:
     """A client that never got the whole reply did not learn its id, so any such may be the one."""
-    pause = history.as_seen_by(rollout, pause)
+    whole, pause = pause, history.as_seen_by(rollout, pause)
     made, close = history.first_receipt.get(call), pause.prepared or pause.ended
     for attempt in history.of_rollout.get(rollout, ()):
         if attempt.timeline != pause.timeline or attempt.sent > close or attempt.call not in (None, call):
@@ -62,7 +62,27 @@ def _is_unknowable(history: History, pause: Pause, call: str, rollout: str) -> b
         gone = attempt.left and (attempt.gave_up or attempt.ended) < pause.ended
         if gone or attempt.reset or _lost_its_worker(history, pause, attempt):
             return True
+        if _was_replayed_after_a_lost_release(history, whole, attempt, call):
+            return True
     return False
+
+
+def _was_replayed_after_a_lost_release(history: History, pause: Pause, attempt: Attempt, call: str) -> bool:
+    """Whether its worker was lost as it sent the held reply, and a retry ended that doubt before the commit.
+
+    Nothing is then left to refuse the commit. The replay is past the cut, so it makes no row either."""
+    released = history.as_seen_by(attempt.rollout, pause).released
+    if attempt.call or not released or attempt.ended < released:
+        return False
+    lost = any(
+        attempt.worker in fault.killed + fault.frozen
+        and released < fault.ended
+        and fault.began < attempt.ended
+        for fault in history.record.faults
+    )
+    return lost and any(
+        released < retry.sent < pause.ended for retry in history.receipts[pause.timeline].get(call, ())
+    )
 
 
 def _lost_its_worker(history: History, pause: Pause, attempt: Attempt) -> bool:
