@@ -17,7 +17,7 @@ from rollbook.core.call import TAKEN, Incarnation, Stamp
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.protocol.workers.shard_client import Ledger
+from rollbook.protocol.workers.shard_client import ShardClient
 from rollbook.server.launch import open_process
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine_answer import Generation
@@ -64,7 +64,7 @@ def call_ids(rollout: str) -> list[str]:
     return [f"chatcmpl-{random.getrandbits(64):016x}-1-{turn:04x}-{digest}" for turn in range(TURNS)]
 
 
-async def play(ledger: Ledger, run, rollout: str, turns: int) -> None:
+async def play(ledger: ShardClient, run, rollout: str, turns: int) -> None:
     """A rollout that plays all its turns is finished."""
     shard, timeline, stamp = ledger.shard_of(rollout), run.timeline, Stamp(run.epoch)
     for id, turn in zip(call_ids(rollout)[:turns], story(rollout), strict=False):
@@ -82,7 +82,7 @@ async def _feed(config_path, rollouts: dict[str, int]) -> None:
         run = (await process.view.read()).run
         await process.view.refresh()
         following = process.crew.spawn(process.view.follow())
-        ledger = Ledger(process, Incarnation(process.name, run.roster[process.name]))
+        ledger = ShardClient(process, Incarnation(process.name, run.roster[process.name]))
         process.view.listeners.append(ledger.observe)
         left = iter(rollouts.items())
 

@@ -27,7 +27,7 @@ from rollbook.drill.settings import Settings
 from rollbook.drill.spread import Spread
 from rollbook.host.local_config import CONFIG_NAME
 from rollbook.protocol.process import Process
-from rollbook.protocol.workers.shard_client import Ledger
+from rollbook.protocol.workers.shard_client import ShardClient
 from rollbook.server.launch import open_process
 
 TURNS = 33
@@ -39,7 +39,7 @@ class Load:
     def __init__(self, workers: list[Process], gap_s: float, row_bytes: int, turns: int) -> None:
         self._row, self._turns = bytes(row_bytes), turns
         self.run = run = workers[0].view.run
-        self.ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
+        self.ledgers = [ShardClient(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
         for worker, ledger in zip(workers, self.ledgers, strict=True):
             worker.view.listeners.append(ledger.observe)
             ledger._slack = SimpleNamespace(gap_s=lambda: gap_s)

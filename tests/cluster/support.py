@@ -8,9 +8,12 @@ from hashlib import sha256
 from http.client import HTTPException
 
 import openai
+import pytest
 
+from rollbook import Rollbook
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
+from rollbook.client import rolling
 from tests.support.cluster import ROLLBOOK
 from tests.support.scene import RETRY
 from tests.support.waiting import until
@@ -109,3 +112,24 @@ def trained(agent):
 def recover(cluster, *options):
     command = [ROLLBOOK, "recover", "--config", cluster.dir / "rollbook.toml", *options]
     return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+
+@pytest.fixture
+def book(scene, monkeypatch):
+    """With no live rollout of an earlier test, for which a roll would wait."""
+    monkeypatch.setattr(rolling, "RETRY_S", 0.01)
+    book = Rollbook.from_dir(scene.cluster.dir)
+    book.open(name := scene.checkpoint().name)
+    for each in book.uncut(name):
+        book.cancel(each.rollout)
+    book.abort(name)
+    yield book
+    if roll := book.status().roll:
+        book.abort(roll.name)
+
+
+def begun(scene, count):
+    agents = scene.agents(count)
+    for agent in agents:
+        agent.turn()
+    return agents

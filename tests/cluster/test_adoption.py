@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from rollbook import Rollbook
-from tests.cluster.test_rolling_checkpoints import Roll
+from tests.cluster.http_roll import Roll
 from tests.cluster.token_loop import Loop, either_route
 from tests.operations.support import scrape, total
 from tests.support.dialects import DIALECTS, Speaker, every_dialect, streamed_or_not

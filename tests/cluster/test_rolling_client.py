@@ -14,32 +14,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from rollbook import AsyncRollbook, CheckpointRefused, Rollbook, Unavailable
+from rollbook import AsyncRollbook, CheckpointRefused, Unavailable
 from rollbook.client import Hold, Roll, rolling
+from tests.cluster.support import begun
+from tests.cluster.support import book as book
 from tests.operations.support import scrape, total
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import PATIENCE_S, until
-
-
-@pytest.fixture
-def book(scene, monkeypatch):
-    """With no live rollout of an earlier test, for which a roll would wait."""
-    monkeypatch.setattr(rolling, "RETRY_S", 0.01)
-    book = Rollbook.from_dir(scene.cluster.dir)
-    book.open(name := scene.checkpoint().name)
-    for each in book.uncut(name):
-        book.cancel(each.rollout)
-    book.abort(name)
-    yield book
-    if roll := book.status().roll:
-        book.abort(roll.name)
-
-
-def begun(scene, count):
-    agents = scene.agents(count)
-    for agent in agents:
-        agent.turn()
-    return agents
 
 
 def test_each_rollout_is_released_while_anothers_snapshot_still_runs(scene, book):

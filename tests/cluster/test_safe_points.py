@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from rollbook import AsyncRollbook
-from tests.cluster.test_rolling_checkpoints import Roll
-from tests.cluster.test_rolling_client import begun, book  # noqa: F401
+from tests.cluster.http_roll import Roll
+from tests.cluster.support import begun, book  # noqa: F401
 from tests.support.cluster import ROLLBOOK
 from tests.support.http import Exchange, bearer
 from tests.support.waiting import PATIENCE_S, until

@@ -6,7 +6,7 @@ from rollbook.core import commands
 from rollbook.core.call import TAKEN, UNKNOWN, Stamp
 from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import tombstones
 from tests.core.shard import mark
 
 
@@ -57,8 +57,8 @@ def test_a_restored_agent_may_ask_again(run, was, settings):
 def test_a_grave_does_not_turn_the_request_away(run):
     run.call("base")
     answer_with_nothing(run, TAKEN)
-    echoes = graves.echoes_in(graves.grave_of(run.book.rollouts["r"], set()).echoes)
-    assert [graves.echo(chain) in echoes for chain in (b"base", b"fill")] == [True, False]
+    echoes = tombstones.echoes_in(tombstones.grave_of(run.book.rollouts["r"], set()).echoes)
+    assert [tombstones.echo(chain) in echoes for chain in (b"base", b"fill")] == [True, False]
 
 
 def test_a_request_that_goes_on_from_it_is_its_child(run):

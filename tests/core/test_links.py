@@ -7,8 +7,7 @@ import pytest
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.state import rollout
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import rollout, tombstones
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine_answer import Generation
@@ -141,7 +140,7 @@ def test_a_retry_of_ids_is_replayed_though_its_prompt_has_since_become_a_root(ru
 def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
     chat(run, "a", [user("q")], assistant("same") | {"reasoning_content": "at length"})
     for book in run.book, run.follower:
-        book.rollouts["r"].echoes = graves.grave_of(book.rollouts["r"], set()).echoes
+        book.rollouts["r"].echoes = tombstones.grave_of(book.rollouts["r"], set()).echoes
     history = [user("q"), assistant("same") | {"reasoning_content": "shortened"}, user("output")]
     assert chat(run, "b", history).detail == "reasoning_changed"
 

@@ -5,8 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard.storage import branch_pool as thinning
-from rollbook.core.shard.storage import upkeep
+from rollbook.core.shard.storage import branch_pool, upkeep
 from rollbook.core.tally import Tally
 from tests.core.story import Story
 
@@ -218,7 +217,7 @@ def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
 
 
 def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_kept(monkeypatch):
-    monkeypatch.setattr(thinning, "LONG_CALLS", 50)
+    monkeypatch.setattr(branch_pool, "LONG_CALLS", 50)
     story = Story()
     for _ in range(100):
         story.call("r")
@@ -237,7 +236,7 @@ def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_k
 
 
 def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(monkeypatch):
-    monkeypatch.setattr(thinning, "LONG_CALLS", 50)
+    monkeypatch.setattr(branch_pool, "LONG_CALLS", 50)
     story = Story()
     for _ in range(100):
         story.call("r")

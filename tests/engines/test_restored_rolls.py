@@ -10,9 +10,9 @@ import pytest
 from rollbook.core.weights import UNTOLD, Opening, first_version, standing
 from rollbook.engines.servers.engine_http import Answer
 from rollbook.engines.servers.probe import EngineProbe
-from rollbook.protocol.workers.engine_monitor import Lookout
+from rollbook.protocol.workers.engine_monitor import EngineMonitor
 from tests.archives.support import listing, loaded, rollbook, save
-from tests.cluster.test_rolling_checkpoints import Roll
+from tests.cluster.http_roll import Roll
 from tests.engines.support import ENGINES, cut, labels, publish, running_scene, send_and_abort
 from tests.sim.lookouts import in_virtual_time
 
@@ -128,4 +128,4 @@ class Asked(NamedTuple):
 async def test_a_silent_server_may_have_any_version_unless_the_others_name_none(answers, versions):
     probes = {at: EngineProbe(Asked(each), token_in=False) for at, each in enumerate(answers)}
     lookout = SimpleNamespace(servers=SimpleNamespace(probes=lambda: probes))
-    assert await Lookout.weight_versions(lookout) == versions
+    assert await EngineMonitor.weight_versions(lookout) == versions

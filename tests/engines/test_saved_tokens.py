@@ -16,7 +16,7 @@ from rollbook.stub.server import make_app
 from rollbook.wire.engine_answer import ASK_FOR
 from rollbook.wire.parsing.jsontext import dumps
 from tests.archives.support import client, listing, loaded, moved, save
-from tests.cluster.test_rolling_checkpoints import Roll
+from tests.cluster.http_roll import Roll
 from tests.engines.reciter import KEPT, PROSE, STOPS, TOOLS, WORK, Reciter, ask, seen
 from tests.engines.saves import Saves
 from tests.engines.support import ENGINES, asking, cut, labels, publish, running_scene

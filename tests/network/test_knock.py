@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from rollbook.adapters.net.path_probe import Knocker
+from rollbook.adapters.net.path_probe import PathProbe
 from rollbook.protocol import timing
 
 _SO_ATTACH_FILTER = 26
@@ -31,11 +31,11 @@ def drop_what_is_over(sock, size):
 @pytest.mark.parametrize(("limit", "obstacle"), [(2**20, None), (1400, "large"), (0, "silent")])
 async def test_a_knock_says_what_is_dropped(listener, limit, obstacle):
     drop_what_is_over(listener, limit)
-    assert await Knocker().knock(*listener.getsockname()) == obstacle
+    assert await PathProbe().knock(*listener.getsockname()) == obstacle
 
 
 async def test_a_port_that_has_closed_refuses(listener):
-    knocker, port = Knocker(), listener.getsockname()[1]
+    knocker, port = PathProbe(), listener.getsockname()[1]
     assert await knocker.knock("localhost", port) is None
     listener.shutdown(socket.SHUT_RDWR)
     assert await knocker.knock("127.0.0.1", port) == "refused"
@@ -43,7 +43,7 @@ async def test_a_port_that_has_closed_refuses(listener):
 
 async def test_a_process_that_runs_late_does_not_blame_the_network(listener, monkeypatch):
     monkeypatch.setattr(timing, "KNOCK", 0.01)
-    knock = asyncio.ensure_future(Knocker().knock(*listener.getsockname()))
+    knock = asyncio.ensure_future(PathProbe().knock(*listener.getsockname()))
     while not knock.done():
         time.sleep(0.1)
         await asyncio.sleep(0)

@@ -11,7 +11,7 @@ from rollbook.core.spots import Spot
 from rollbook.core.worker.engines import Sighting
 from rollbook.core.worker.loads import Loads, Visit
 from rollbook.protocol.waiting import Crew, now
-from rollbook.protocol.workers.engine_monitor import Lookout, Sign
+from rollbook.protocol.workers.engine_monitor import EngineMonitor, Sign
 from rollbook.sim.loop import Loop, Scheduler
 
 UPDATE_PATIENCE_S = 300
@@ -93,7 +93,7 @@ class Cluster:
         self.lookouts, view = {}, SimpleNamespace(run=self.run)
         for name in names:
             process = SimpleNamespace(name=name, view=view, network=self, crew=Crew(), random=Random(name))
-            self.lookouts[name] = Lookout(process, self, UPDATE_PATIENCE_S)
+            self.lookouts[name] = EngineMonitor(process, self, UPDATE_PATIENCE_S)
             self.lookouts[name].start()
 
     def call(self, peer, request):
@@ -138,7 +138,7 @@ class Fleet:
                 loads=loads, report_loads=loads.report, probes=probes.copy, sightings=list, obey=len
             )
             process = SimpleNamespace(name=name, view=view, network=self, crew=Crew(), random=random)
-            self.lookouts[name] = Lookout(process, pool, 300)
+            self.lookouts[name] = EngineMonitor(process, pool, 300)
             self.lookouts[name].start()
 
     def call(self, peer, request):

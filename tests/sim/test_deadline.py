@@ -4,7 +4,7 @@ import asyncio
 from itertools import product
 
 from rollbook.protocol import timing
-from rollbook.protocol.workers import retry_order as tries
+from rollbook.protocol.workers import retry_order
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.history import NEVER
@@ -30,7 +30,7 @@ async def a_retry_follows_its_first_try_to_a_shard_that_is_out_of_reach(stage):
 def test_a_worker_keeps_a_calls_tries_in_order_when_it_has_to_ask_again():
     script, undone = (
         a_retry_follows_its_first_try_to_a_shard_that_is_out_of_reach,
-        Plant(tries._may_be_tries, "return one.retry", "return False and one.retry"),
+        Plant(retry_order._may_be_tries, "return one.retry", "return False and one.retry"),
     )
     for seed in range(1, 6):
         assert perform(script, seed, generate_s=0.5) is None, f"seed {seed}"

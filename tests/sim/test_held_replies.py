@@ -8,7 +8,7 @@ from rollbook.core.shard.inference import evidence
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
-from rollbook.protocol.keepers.hold_clock import Kept
+from rollbook.protocol.keepers.hold_clock import HoldClock
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.ports import Presence
@@ -150,7 +150,7 @@ async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Kept._current, "if span and", "if False and"), "started again")
+@script(Plant(HoldClock._current, "if span and", "if False and"), "started again")
 async def its_worker_dies_with_its_shards_leader(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since = stage.world.now
@@ -276,7 +276,7 @@ async def a_host_is_lost_in_a_hold(stage, first):
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Kept.note, "facts.RolloutFact", "facts.Recorded"), "started again")
+@script(Plant(HoldClock.note, "facts.RolloutFact", "facts.Recorded"), "started again")
 async def a_replay_is_held_and_its_host_is_lost(stage):
     prompt = (await stage.call(stage.workers[0])).prompt
     assert await state_of_hold(await opened(stage), prompt.rollout) == "held"
@@ -287,7 +287,7 @@ async def a_replay_is_held_and_its_host_is_lost(stage):
 
 @script(
     Plant(
-        Kept.note,
+        HoldClock.note,
         "if waiting := _waiting(book, rollout)",
         "if waiting := not span and _waiting(book, rollout)",
     ),
@@ -339,7 +339,7 @@ async def its_host_is_lost_once_a_copy_has_caught_up(stage):
     await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
 
 
-@script(Plant(Kept.note, "| facts.Held", ""), "started again")
+@script(Plant(HoldClock.note, "| facts.Held", ""), "started again")
 async def a_reply_is_recorded_in_a_pause_and_then_held(stage):
     """Its sandbox is frozen from the pause until the hold has begun."""
     first, _ = await held_in_a_pause(stage)
@@ -371,7 +371,7 @@ async def a_host_is_lost_and_is_back_in_the_lead_before_the_retry(stage):
     await a_hold_lasts_its_time(retry, stage, kept_since)
 
 
-@script(Plant(Kept.learn, "min(span.until, now() + left_s)", "span.until"), "cut short")
+@script(Plant(HoldClock.learn, "min(span.until, now() + left_s)", "span.until"), "cut short")
 async def a_host_restarts_in_a_break_between_two_waits(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     home, prompt = stage.leader, first.exchange.prompt
@@ -387,7 +387,7 @@ async def a_host_restarts_in_a_break_between_two_waits(stage):
     await a_hold_lasts_its_time(other, stage, stage.world.now)
 
 
-@script(Plant(Kept.is_undated, "earliest < span.since - timing.HEARTBEAT", "False"), "cut short")
+@script(Plant(HoldClock.is_undated, "earliest < span.since - timing.HEARTBEAT", "False"), "cut short")
 async def every_keeper_restarts_once_a_lost_workers_retry_is_waiting(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since = stage.world.now
@@ -400,7 +400,8 @@ async def every_keeper_restarts_once_a_lost_workers_retry_is_waiting(stage):
 
 
 @script(
-    Plant(Kept.is_undated, "not all(map(run.enrols, span.witnesses or ()))", "span.witnesses"), "cut short"
+    Plant(HoldClock.is_undated, "not all(map(run.enrols, span.witnesses or ()))", "span.witnesses"),
+    "cut short",
 )
 async def another_reply_is_the_first_to_meet_a_restarted_leader(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])

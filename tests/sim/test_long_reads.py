@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from rollbook.core.shard.state import labour
-from rollbook.protocol.control.sample_reader import Harvest
+from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every
 from rollbook.sim.loop import Loop
@@ -31,7 +31,7 @@ def jobs(monkeypatch):
 
 
 async def calls_of(session, rollout):
-    (outline,) = await collect(Harvest(Shards(session)).outlines_of([rollout]))
+    (outline,) = await collect(SampleReader(Shards(session)).outlines_of([rollout]))
     return [step.id for step in outline.steps]
 
 

@@ -11,8 +11,7 @@ from rollbook.core import commands
 from rollbook.core.cluster import metadata, run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.facts import Piece
-from rollbook.core.shard.storage import frames
-from rollbook.core.shard.storage import metadata_pieces as pieces
+from rollbook.core.shard.storage import frames, metadata_pieces
 from rollbook.core.shard.storage.census import Recount
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
@@ -89,7 +88,7 @@ async def a_commit_is_slow_to_write_its_record(stage):
     assert await read(stage, "c") == text("c")
 
 
-@script(Plant(pieces.latest, "next(reversed(shard.pieces.values()), None)", "None"), "never ended")
+@script(Plant(metadata_pieces.latest, "next(reversed(shard.pieces.values()), None)", "None"), "never ended")
 async def a_piece_comes_long_after_its_attempt_was_aborted(stage):
     epoch = await prepare(stage, "c")
     await stage.requests.abort("c", epoch)
@@ -127,11 +126,11 @@ async def clients_go_on_while_it_is_stored_and_the_commit_waits(stage):
     assert await read(stage, "c") == text("c")
 
 
-@script(Plant(pieces.first_position, "stored.entry for", "otherwise for"), "cut off")
+@script(Plant(metadata_pieces.first_position, "stored.entry for", "otherwise for"), "cut off")
 async def compaction_moves_it_and_a_deletion_frees_it(stage):
     epoch = await take(stage, "c")
     for _ in range(3):
-        await trim_past(stage, pieces.latest(log_on(stage, stage.leader).book.summary).entry)
+        await trim_past(stage, metadata_pieces.latest(log_on(stage, stage.leader).book.summary).entry)
         assert min(each.entry for each in held(stage).values()) >= log_on(stage, stage.leader).first, (
             "It was cut off."
         )

@@ -15,9 +15,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import declarations, late, rolling
-from rollbook.core.shard.state import lookup
-from rollbook.core.shard.state import record_cache as decoded
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import lookup, record_cache, tombstones
 from rollbook.core.shard.state.summary import Timeline
 from rollbook.core.shard.storage import frames, shares, upkeep
 from rollbook.core.tally import Tally
@@ -25,8 +23,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control.retention import RolloutDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.status import health_problem
-from rollbook.protocol.keepers import janitor
-from rollbook.protocol.keepers import rule_failures as mishaps
+from rollbook.protocol.keepers import janitor, rule_failures
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader
@@ -77,7 +74,7 @@ def restore_disks(stage):
         drive.files[0].flips = {}
 
 
-@script(Plant(decoded.Decoded.keep, "if is_long(card.record)", "if False"), "decoded it")
+@script(Plant(record_cache.RecordCache.keep, "if is_long(card.record)", "if False"), "decoded it")
 @script(Plant(Leader._records, "if long and long <= self._reading", "if False"), "read it")
 @script(Plant(late._of, "if not (ending", "if True or (ending"), "decoded it")
 async def late_calls_to_a_long_rollout_read_it_once(stage):
@@ -87,7 +84,7 @@ async def late_calls_to_a_long_rollout_read_it_once(stage):
             await each.over
         assert {each.exchange.error for each in connections} == {"rollout_ended"}
 
-    decoded.LONG_BYTES, janitor.SEGMENT_BYTES = 1, 2**24  # `play` puts them back.
+    record_cache.LONG_BYTES, janitor.SEGMENT_BYTES = 1, 2**24  # `play` puts them back.
     exchange, _ = await shelved(stage)
     await stage.requests.pad_logs(60)
     await asyncio.sleep(1)
@@ -98,7 +95,7 @@ async def late_calls_to_a_long_rollout_read_it_once(stage):
         patch.object(log, "rows", wraps=log.rows) as read,
     ):
         await late_calls()
-        await asyncio.sleep(2 * decoded.IDLE_ROUNDS * timing.UPKEEP)
+        await asyncio.sleep(2 * record_cache.IDLE_ROUNDS * timing.UPKEEP)
         assert not log.book.decoded._kept, "It still takes memory."
         await late_calls()
     stage.cluster.drives[stage.leader].slowness_s = 0
@@ -334,25 +331,25 @@ def test_lost_rollouts_of_an_earlier_release_can_be_deleted_one_by_one():
         raise errors[0]
 
 
-_FOLD_UNCONTAINED = Plant(Log._fold, "except mishaps.CONTAINED", "except ()")
-_UNCONTAINED = Plant(Leader._attempt, "except mishaps.CONTAINED", "except ()")
+_FOLD_UNCONTAINED = Plant(Log._fold, "except rule_failures.CONTAINED", "except ()")
+_UNCONTAINED = Plant(Leader._attempt, "except rule_failures.CONTAINED", "except ()")
 
 
 @script(_UNCONTAINED, "OverflowError")
-@script(Plant(janitor.Janitor._for_each, "except (Lost, Mishap)", "except ()"), "holds up")
+@script(Plant(janitor.Janitor._for_each, "except (Lost, RuleFailure)", "except ()"), "holds up")
 async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
     def broken(rollout, *more):
         if rollout.id == rollouts[0]:
             raise OverflowError
         return grave_of(rollout, *more)
 
-    mishaps.CONTAINED, grave_of = (Exception,), graves.grave_of  # `play` puts it back.
+    rule_failures.CONTAINED, grave_of = (Exception,), tombstones.grave_of  # `play` puts it back.
     rollouts = [(await shelved(stage))[1].rollout for _ in range(6)]
     pause, term = await checkpoint(stage, "c"), stage.cluster.store.placements[0].term
     for rollout in rollouts:
         await stage.requests.delete_rollout(rollout)
     await asyncio.sleep(1)
-    with patch.object(graves, "grave_of", broken):
+    with patch.object(tombstones, "grave_of", broken):
         await stage.requests.delete_checkpoint(pause)
         await asyncio.sleep(30)
         await some_calls(stage, 1)
@@ -366,7 +363,7 @@ async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
 @script(Plant(Leader._attempt, "if decision.facts:", "if False:", _FOLD_UNCONTAINED), "KeyError")
 @script(Plant(Leader._failed, "and error.half_made", "and False"), "cost a term")
 async def a_command_that_trips_a_bug_halfway_fails_alone(stage):
-    mishaps.CONTAINED = (Exception,)  # `play` puts it back.
+    rule_failures.CONTAINED = (Exception,)  # `play` puts it back.
     await some_calls(stage, 2)
     term = stage.cluster.store.placements[0].term
     with patch.object(declarations, "_declared", side_effect=OverflowError):
@@ -388,7 +385,7 @@ async def an_entry_that_cannot_be_folded_stops_only_its_shard(stage):
                 raise OverflowError
             apply(log, [frame])
 
-    mishaps.CONTAINED, apply = (Exception,), Log._apply  # `play` puts it back.
+    rule_failures.CONTAINED, apply = (Exception,), Log._apply  # `play` puts it back.
     await some_calls(stage, 2)
     with patch.object(janitor, "SEGMENT_BYTES", 2**30):  # A restart folds nothing from before a snapshot.
         await ask(stage, commands.Declare(POISON, 1, ending="finished"))
@@ -425,7 +422,7 @@ async def a_shard_that_cannot_follow_the_run_stops_alone(stage):
         if any(log.book is decision.book for _, shard, log in copies(stage.cluster) if shard == 0):
             raise OverflowError
 
-    mishaps.CONTAINED = (Exception,)  # `play` puts it back.
+    rule_failures.CONTAINED = (Exception,)  # `play` puts it back.
     await some_calls(stage, 2)
     term, view = stage.cluster.store.placements[0].term, stage.program(stage.workers[0]).process.view
     with patch.object(rolling, "leave_old_roll", broken):

@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 from rollbook.protocol.workers import pacing
 from rollbook.protocol.workers.attempt import Attempt
-from rollbook.protocol.workers.pacing import Pacer
+from rollbook.protocol.workers.pacing import ReplyPacer
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
@@ -48,7 +48,7 @@ async def the_replies_that_would_be_resent_late_go_first_and_all_are_held(stage)
     assert times == sorted(times, reverse=True), "It waited its turn."
 
 
-@script(Plant(Pacer._let_go, "moment + _COUNTS_S", "moment"), "at once")
+@script(Plant(ReplyPacer._let_go, "moment + _COUNTS_S", "moment"), "at once")
 async def replies_wait_for_those_that_are_unacknowledged(stage):
     connections, commit = await hold(stage, 8)
     for connection in connections:
@@ -60,7 +60,7 @@ async def replies_wait_for_those_that_are_unacknowledged(stage):
     )
 
 
-@script(Plant(Pacer._let_go, "until > moment and ", ""), "held up")
+@script(Plant(ReplyPacer._let_go, "until > moment and ", ""), "held up")
 async def slow_clients_hold_up_the_others_by_little(stage):
     connections, commit = await hold(stage, 8)
     for connection in connections:
@@ -70,7 +70,7 @@ async def slow_clients_hold_up_the_others_by_little(stage):
     assert last - first < 0.9, "It was held up."
 
 
-@script(Plant(Pacer.expect, "self._window * size / len(crowd)", "self._window"), "the slow machine")
+@script(Plant(ReplyPacer.expect, "self._window * size / len(crowd)", "self._window"), "the slow machine")
 async def a_slow_machine_takes_only_its_share_of_the_window(stage):
     connections, commit = await hold(stage, 12)
     for connection in connections[:6]:

@@ -28,7 +28,7 @@ from rollbook.protocol.routes import Routes
 from rollbook.protocol.waiting import Signal
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.flow_control import MAX_OVERDUE
-from rollbook.protocol.workers.shard_client import Ledger
+from rollbook.protocol.workers.shard_client import ShardClient
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.books import check_books
 from rollbook.sim.history import NEVER
@@ -166,7 +166,7 @@ async def a_shard_recovered_from_a_damaged_copy_is_taken_over(stage):
         await stage.health()
 
 
-@script(Plant(Ledger.require_room, "self.windows[shard].shut", "False"), "pile up")
+@script(Plant(ShardClient.require_room, "self.windows[shard].shut", "False"), "pile up")
 async def calls_do_not_pile_up_at_a_stalled_shard(stage):
     worker = stage.workers[0]
     attempts = stage.program(worker).session.attempts

@@ -13,7 +13,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, log, membership, quorum, reading
-from rollbook.protocol.keepers.disk_budget import Filling, Workroom
+from rollbook.protocol.keepers.disk_budget import DiskBudget, Filling
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
@@ -112,8 +112,8 @@ async def hindrances(stage):
     return " ".join(why for leader in leaders for why in leader.hindrances.values())
 
 
-@script(Plant(Workroom.admit, "if small() or self._placement.compacting", "if True"), "ran out", shards=6)
-@script(Plant(Workroom.admit, "if size > working[tightest]", "if False"), "ran out", shards=6)
+@script(Plant(DiskBudget.admit, "if small() or self._placement.compacting", "if True"), "ran out", shards=6)
+@script(Plant(DiskBudget.admit, "if size > working[tightest]", "if False"), "ran out", shards=6)
 async def compaction_takes_turns_on_a_small_disk_and_waits_on_a_smaller(stage):
     janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.
     with ExitStack() as stack:

@@ -24,5 +24,5 @@ def test_a_hosts_keepers_share_its_rate(monkeypatch):
     monkeypatch.setattr(Share, "keeper_of", lambda _, shard: shard)
     shape = {"churns": False, "shards": 3, "keepers": 3, "clock_skew": 0}
     assert not perform(three_keepers_read_for_six_seconds, 1, **shape)
-    undone = Plant(examination.Examiner.spend, " * self._slowness()", "")
+    undone = Plant(examination.CopyVerifier.spend, " * self._slowness()", "")
     assert "too fast" in str(perform(three_keepers_read_for_six_seconds, 1, undone, **shape))

@@ -12,10 +12,9 @@ from rollbook.core.asked import Asked
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import Place, SavedCall
-from rollbook.core.shard.state import legacy_snapshots as upgrade
-from rollbook.core.shard.state import summary
+from rollbook.core.shard.state import legacy_snapshots, summary
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.roll import Hold, Roll
+from rollbook.core.shard.state.roll import Roll, RolloutHold
 from rollbook.core.shard.state.rollout import Branch, Rollout, from_record
 from rollbook.core.shard.state.shelf import Shelf
 from rollbook.core.shard.state.summary import Block, Summary, Timeline
@@ -105,7 +104,9 @@ def test_a_record():
 
 
 def test_a_snapshot(monkeypatch):
-    monkeypatch.setattr(upgrade, "from_format_1", lambda *_: None)  # These fields make no history together.
+    monkeypatch.setattr(
+        legacy_snapshots, "from_format_1", lambda *_: None
+    )  # These fields make no history together.
     book = Book(snapshot=bytes.fromhex(STORED["snapshot"]))
     assert (book.summary, book.rollouts, book.unsettled) == (SUMMARY, {"r": ROLLOUT}, {"a": CALL})
 
@@ -169,7 +170,7 @@ ROLL_FACTS = [
     facts.Dismissed(numbers=[3]),
 ]
 ROLL = Roll(
-    epoch=1, uncut={2}, holds={"r": Hold(token=3, attempts=["a"])}, cuts={"s": 4}, released={"b"},
+    epoch=1, uncut={2}, holds={"r": RolloutHold(token=3, attempts=["a"])}, cuts={"s": 4}, released={"b"},
     outside={5}, doubted={"t"}, kept={"c"}, ended=6, lapses=7,
 )  # fmt: skip
 
@@ -179,8 +180,8 @@ def test_a_roll():
     assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == ROLL_FACTS
     stored = "9a01910281a172920391a16181a1730491a162910591a17491a1630607"
     assert msgpack.decode(bytes.fromhex(stored), type=Roll) == ROLL
-    hold = Hold(token=3, attempts=[], quoted=["a"], acked=["b"])
-    assert msgpack.decode(bytes.fromhex("94039091a16191a162"), type=Hold) == hold
+    hold = RolloutHold(token=3, attempts=[], quoted=["a"], acked=["b"])
+    assert msgpack.decode(bytes.fromhex("94039091a16191a162"), type=RolloutHold) == hold
     postponed = facts.ProofPostponed(rollout="r", quoted=["a"], acked=["b"], epoch=2)
     assert msgpack.decode(bytes.fromhex("9539a17291a16191a16202"), type=facts.Fact) == postponed
 
@@ -223,8 +224,8 @@ RECORD_3 = Rollout("r", 1, {2: Branch(CALLS_3, begun_in=6, unanswered=UNANSWERED
 def test_quotes_and_what_a_restore_keeps():
     assert frames.decode(bytes.fromhex(STORED["frame_4"]), 0, 100).facts == FACTS_4
     assert from_record(bytes.fromhex(STORED["record_3"])) == RECORD_3
-    hold = Hold(token=3, attempts=[], read=["a"], behind={"b": True}, discarded=["c"])
-    assert msgpack.decode(bytes.fromhex("970390909091a16181a162c391a163"), type=Hold) == hold
+    hold = RolloutHold(token=3, attempts=[], read=["a"], behind={"b": True}, discarded=["c"])
+    assert msgpack.decode(bytes.fromhex("970390909091a16181a162c391a163"), type=RolloutHold) == hold
 
 
 def test_late_tries():

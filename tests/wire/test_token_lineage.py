@@ -5,7 +5,7 @@ from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.commands import ListReplies, Replies
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.shard.reads import replies
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.rollout import Branch, Rollout
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
@@ -32,9 +32,9 @@ def fingerprint(ids, rollout):
 
 
 def test_a_discarded_reply_is_found_by_its_echo():
-    known = Replies([], graves.grave_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
+    known = Replies([], tombstones.grave_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
     quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
-    assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
+    assert tombstones.echo(quote.chain) in tombstones.echoes_in(known.echoes)
     assert not token_lineage.read(b"", b"1,2,31,4,5,", known)[0].quote
 
 
@@ -42,9 +42,9 @@ def test_a_discarded_chat_reply_is_found_by_its_echo():
     rollout, made = rollout_of(([1, 2], [30, 4])), Generation({}, b"1,2,", [30, 4], [-1.0] * 2)
     [call] = rollout.calls()
     call.mark = token_lineage.with_tokens(Mark(b"of messages", b"", b""), made, call.basis)
-    known = Replies([], graves.grave_of(rollout, set()).echoes)
+    known = Replies([], tombstones.grave_of(rollout, set()).echoes)
     quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
-    assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
+    assert tombstones.echo(quote.chain) in tombstones.echoes_in(known.echoes)
 
 
 def test_a_reply_of_no_tokens_is_nobodys_parent():

@@ -59,7 +59,7 @@ class Tally:
             )
 
 
-class Tries:
+class RetryLog:
     """Of one call."""
 
     def __init__(self, tally: Tally, rollout: str) -> None:

@@ -13,7 +13,7 @@ from rollbook.engines.token_in import TokenIn
 from rollbook.engines.untrained import Untrained
 from rollbook.engines.upstream import Upstreams
 from rollbook.protocol.workers import engine_list
-from rollbook.protocol.workers.engine_monitor import Lookout
+from rollbook.protocol.workers.engine_monitor import EngineMonitor
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import meters
 
@@ -80,5 +80,5 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
     for model in models:
         name = model.role.name
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
-        worker.lookouts[name] = Lookout(process, model.pool, tables[name].update_patience_s, model.role)
+        worker.lookouts[name] = EngineMonitor(process, model.pool, tables[name].update_patience_s, model.role)
         worker.lookouts[name].start()

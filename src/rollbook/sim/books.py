@@ -6,7 +6,7 @@ from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.shard.state.summary import NEVER
@@ -61,7 +61,7 @@ class Fold:
         if problem := self._wrong_share():
             return problem
         live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
-        live += sum(map(graves.size_of, book.shelf.graves("", _ALL))) + book.summary.piece_bytes
+        live += sum(map(tombstones.size_of, book.shelf.graves("", _ALL))) + book.summary.piece_bytes
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"
         return None

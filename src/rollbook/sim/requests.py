@@ -15,7 +15,7 @@ from rollbook.protocol.control import records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
-from rollbook.protocol.control.sample_reader import Harvest
+from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every
@@ -269,7 +269,7 @@ class Requests:
 
         async def read(_: Worker, session: Session) -> dict[str, Yield]:
             await (shards := Shards(session)).require_timeline(timeline)
-            harvest = Harvest(shards, train_unproven=lenient)
+            harvest = SampleReader(shards, train_unproven=lenient)
             outlines = harvest.outlines_of([rollout]) if rollout else harvest.outlines(None)
             return await samples.build(harvest, outlines, None)
 
@@ -359,7 +359,7 @@ async def unconfirmed_calls(shards: Shards, checkpoint: Checkpoint) -> list[tupl
 
 
 async def checkpoint_samples(shards: Shards, checkpoint: Checkpoint) -> dict[str, Yield]:
-    harvest = Harvest(shards)
+    harvest = SampleReader(shards)
     return await samples.build(harvest, harvest.outlines(checkpoint), checkpoint.scope)
 
 

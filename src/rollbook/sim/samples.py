@@ -4,13 +4,13 @@ from collections.abc import AsyncIterator
 
 from rollbook.core.commands import Outline, Scope
 from rollbook.core.worker.samples import Builder, sift
-from rollbook.protocol.control.sample_reader import Harvest
+from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.sim.engine import delta_of
 from rollbook.sim.history import Yield
 
 
 async def build(
-    harvest: Harvest, outlines: AsyncIterator[list[Outline]], scope: Scope | None
+    harvest: SampleReader, outlines: AsyncIterator[list[Outline]], scope: Scope | None
 ) -> dict[str, Yield]:
     built = {}
     async for page in outlines:

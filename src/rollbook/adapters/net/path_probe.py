@@ -26,7 +26,7 @@ _ROUND_TRIPS = 4
 _Address = tuple[socket.AddressFamily, Any]
 
 
-class Knocker:
+class PathProbe:
     def __init__(self) -> None:
         self._known: dict[tuple[str, int], _Address] = {}
         """The address that worked last, so that a name is looked up only after a failure."""

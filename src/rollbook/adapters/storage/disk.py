@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 from rollbook import paths
 from rollbook.adapters.storage.index import Database, remove_index, uncache
-from rollbook.adapters.storage.thread_pool import Threads
+from rollbook.adapters.storage.thread_pool import ThreadPool
 from rollbook.adapters.storage.writer import File, Then, writer_of
 from rollbook.core.shard.state.shelf import Changes
 from rollbook.durable import BAD_BLOCK, sync_directory
@@ -27,8 +27,8 @@ T = TypeVar("T")
 STALL_S = 20
 _BLOCK = 4096
 
-_in_thread = Threads("disk").run
-_in_turn = Threads("index", most=1).run
+_in_thread = ThreadPool("disk").run
+_in_turn = ThreadPool("index", most=1).run
 """Writing an index takes the interpreter's lock for each key. Several at once would crowd out the calls."""
 
 

@@ -11,7 +11,7 @@ T = TypeVar("T")
 _Job = tuple[asyncio.Future[Any], Callable[..., Any], tuple[object, ...]]
 
 
-class Threads:
+class ThreadPool:
     """One is made whenever all are busy, so that no call waits behind a slow one."""
 
     def __init__(self, name: str, most: int = 64) -> None:

@@ -19,7 +19,7 @@ from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.worker.loads import Loads
 from rollbook.protocol import timing
-from rollbook.protocol.control.sample_reader import Harvest
+from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every, now, running_loop
 
@@ -69,7 +69,7 @@ async def _command(shards: Shards, origin: ForkedFrom, flatten: Flatten) -> comm
             message = f"The history to fork takes over {limits.ANCESTRY_BYTES} bytes as stored."
             raise ApiError(413, "request_too_large", message)
         wanted = [(origin.rollout, step) for step in history.line]
-        line = [row async for row in Harvest(shards).rows(None, wanted)]
+        line = [row async for row in SampleReader(shards).rows(None, wanted)]
     except ApiError as error:
         if error.code not in _GONE:
             raise

@@ -12,7 +12,7 @@ from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import restoring
 from rollbook.protocol.process import Process
-from rollbook.protocol.workers.shard_client import Ledger
+from rollbook.protocol.workers.shard_client import ShardClient
 
 
 class Saves(Protocol):
@@ -31,7 +31,7 @@ class Resumed(NamedTuple):
 
 async def resume(
     process: Process,
-    ledger: Ledger,
+    ledger: ShardClient,
     timeline: int,
     request_id: str,
     saves: Saves | None = None,
@@ -59,7 +59,7 @@ async def resume(
 
 async def _try(
     process: Process,
-    ledger: Ledger,
+    ledger: ShardClient,
     timeline: int,
     guard: Guard,
     saves: Saves | None,

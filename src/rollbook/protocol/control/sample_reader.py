@@ -22,7 +22,7 @@ AHEAD_BYTES = 2**23
 """Of the rows that are asked for before they are needed."""
 
 
-class Harvest:
+class SampleReader:
     def __init__(
         self, shards: Shards, checkpoint: Checkpoint | None = None, *, train_unproven: bool = False
     ) -> None:

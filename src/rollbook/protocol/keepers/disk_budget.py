@@ -60,7 +60,7 @@ class Filling:
         self._left -= size
 
 
-class Workroom:
+class DiskBudget:
     """The room that compaction borrows: it copies what is alive in a segment before that can be dropped.
 
     If a host lacks the room for all its shards to do so at once, they take turns, through their placements.

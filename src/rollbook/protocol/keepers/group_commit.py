@@ -9,7 +9,7 @@ from rollbook.protocol.messages import NotLeader, Reply
 from rollbook.protocol.waiting import Deferred, now, running_loop
 
 
-class Beat:
+class GroupCommit:
     """Pushes a log's entries toward some guarantee, in as few rounds as the waiters' deadlines allow."""
 
     def __init__(self, push: Callable[[], None]) -> None:

@@ -33,7 +33,7 @@ def _waiting(book: Book, rollout: str) -> set[Incarnation]:
     return {call.claim.holder for call in calls if call.claim and call.stored and not call.sending}
 
 
-class Kept:
+class HoldClock:
     def __init__(self) -> None:
         self.late = True
         """The entries that it gets are old, since this copy is loading or catching up."""

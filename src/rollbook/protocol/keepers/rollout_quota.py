@@ -9,7 +9,7 @@ from rollbook.protocol.room import gauge
 from rollbook.protocol.waiting import every, now
 
 
-class Allowance:
+class RolloutQuota:
     """As much as is left before one of its shard's hosts is full. It is measured only while it is wanted."""
 
     def __init__(self, process: Process, shard: int) -> None:

@@ -12,7 +12,7 @@ LEADING = "leading"
 """The name of the work that every leader must do."""
 
 
-class Mishap(Exception):
+class RuleFailure(Exception):
     """The rules raised, and nothing of that decision is in the log."""
 
     def __init__(self, message: str = "", *, half_made: bool = False) -> None:
@@ -21,7 +21,7 @@ class Mishap(Exception):
         """It cost its leader the term."""
 
 
-class Mishaps:
+class RuleFailures:
     """The work that has failed on this copy, by name. It outlasts a term, since a failure may end one."""
 
     def __init__(self) -> None:

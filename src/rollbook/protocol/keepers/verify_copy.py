@@ -31,7 +31,7 @@ class _Changed(Exception):
     """The copy was cut back and folded afresh, or nobody wants the answer any more."""
 
 
-class Examiner:
+class CopyVerifier:
     """All of a keeper's examinations share its part of the host's rate."""
 
     def __init__(self, crew: Crew, slowness: Callable[[], float]) -> None:
@@ -56,7 +56,7 @@ class Examiner:
 
 
 class _Examination:
-    def __init__(self, examiner: Examiner, replica: Replica, plan: Plan) -> None:
+    def __init__(self, examiner: CopyVerifier, replica: Replica, plan: Plan) -> None:
         self._examiner = examiner
         self._log = replica.log
         self._book = replica.log.book

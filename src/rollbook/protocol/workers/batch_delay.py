@@ -19,7 +19,7 @@ _BUSY, _FULL = 0.7, 0.9
 """Between these shares of a core, the gap grows from nothing to the widest."""
 
 
-class Slack:
+class BatchDelay:
     def __init__(self, cpu_s: Callable[[], float]) -> None:
         self._cpu_s = cpu_s
         self._gap_s = self._for_lag_s = self._busy = 0.0

@@ -11,7 +11,7 @@ from rollbook.protocol.waiting import now
 _LONG_S = timing.WORKER_SILENCE - 2 * timing.PING
 
 
-class Standing:
+class FreezeCheck:
     def __init__(self, view: View) -> None:
         self._view = view
         self._ran_at = self._woke_at = self._checked_at = now()

@@ -10,7 +10,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import Signal, now
-from rollbook.protocol.workers.shard_client import Ledger, LedgerUnavailable
+from rollbook.protocol.workers.shard_client import LedgerUnavailable, ShardClient
 
 _LOOK_GAP_S = 0.2
 _TIMER_ERROR_S = 0.002
@@ -19,7 +19,7 @@ _EACH_S = 0.005
 
 
 class Hold:
-    def __init__(self, ledger: Ledger, timeline: int, rollout: str, attempt: str) -> None:
+    def __init__(self, ledger: ShardClient, timeline: int, rollout: str, attempt: str) -> None:
         self._ledger = ledger
         self._timeline = timeline
         self._rollout = rollout

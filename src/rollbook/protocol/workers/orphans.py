@@ -22,7 +22,7 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.hold import Hold
-from rollbook.protocol.workers.shard_client import Ledger
+from rollbook.protocol.workers.shard_client import ShardClient
 
 _CAUSES = (*LEFT, commands.ABANDONED.code, commands.DISPLACED.code)
 """The third may be the trainer's doing, which the shard then says."""
@@ -46,7 +46,7 @@ class _Orphan:
 
 
 class Orphans:
-    def __init__(self, process: Process, gate: Gate, ledger: Ledger) -> None:
+    def __init__(self, process: Process, gate: Gate, ledger: ShardClient) -> None:
         self._process, self._gate, self._ledger = process, gate, ledger
         self.crew = process.crew
         self._kept: dict[str, _Orphan] = {}

@@ -42,7 +42,7 @@ class Turn:
         self.write = None
 
 
-class Pacer:
+class ReplyPacer:
     def __init__(self, crew: Crew) -> None:
         self._crew = crew
         self._window = WINDOW

@@ -3,7 +3,7 @@
 from rollbook.core import commands
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.gate import Gate
-from rollbook.protocol.workers.shard_client import Ledger, LedgerUnavailable
+from rollbook.protocol.workers.shard_client import LedgerUnavailable, ShardClient
 
 
 class LedgerSaves:
@@ -11,7 +11,7 @@ class LedgerSaves:
 
     __slots__ = "_attempt", "_gate", "_ledger", "_rollout", "_timeline"
 
-    def __init__(self, ledger: Ledger, gate: Gate, timeline: int, rollout: str, attempt: str) -> None:
+    def __init__(self, ledger: ShardClient, gate: Gate, timeline: int, rollout: str, attempt: str) -> None:
         self._ledger, self._gate = ledger, gate
         self._timeline, self._rollout, self._attempt = timeline, rollout, attempt
 

@@ -12,7 +12,7 @@ from rollbook.core.overview import Overview, RolloutState, Search
 from rollbook.core.worker.particulars import date, failure_json, usage_json
 from rollbook.protocol.control import records, search
 from rollbook.protocol.control.inquiry import training
-from rollbook.protocol.control.sample_reader import Harvest
+from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 from rollbook.server.control_api.unreadable import noting_unreadable
@@ -54,7 +54,7 @@ def _line(each: Overview, at: float) -> dict[str, Any]:
 async def transcript(request: Request) -> web.StreamResponse:
     """Its calls, their fates and the verdicts on them are those of one moment."""
     shards, rollout = await request.shards_in(), request.rollout
-    [[outline]] = [page async for page in Harvest(shards).outlines_of([rollout])]
+    [[outline]] = [page async for page in SampleReader(shards).outlines_of([rollout])]
     if outline.deleted or not (outline.live or outline.ended):
         why = "was deleted" if outline.deleted else "has no call in this timeline"
         raise ApiError(404, "unknown_rollout", f"Rollout {rollout} {why}.")

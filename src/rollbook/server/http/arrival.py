@@ -20,7 +20,7 @@ from aiohttp import web
 from aiohttp.http import RawRequestMessage
 
 from rollbook.adapters.net.client_tls import ClientTls
-from rollbook.server.http.idle_connections import Idlers
+from rollbook.server.http.idle_connections import IdleConnections
 from rollbook.server.http.plain import HEAD_BYTES
 
 TICK_S = 0.01
@@ -90,7 +90,7 @@ class Timed(asyncio.BufferedProtocol):
     That protocol is given views, and must copy what it keeps.
     """
 
-    def __init__(self, protocol: Callable[[], asyncio.Protocol], idlers: Idlers) -> None:
+    def __init__(self, protocol: Callable[[], asyncio.Protocol], idlers: IdleConnections) -> None:
         self._above = protocol()
         self.idlers = idlers
         self._now = asyncio.get_running_loop().time

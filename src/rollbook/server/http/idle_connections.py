@@ -13,7 +13,7 @@ _GRACE_S = 1.0
 """Time for a client to send its request, once it has connected or been answered."""
 
 
-class Idler(Protocol):
+class IdleConnection(Protocol):
     @property
     def unread(self) -> bool: ...
 
@@ -22,27 +22,27 @@ class Idler(Protocol):
     def close_when_written(self) -> None: ...
 
 
-class Idlers:
+class IdleConnections:
     def __init__(self) -> None:
         self._now = asyncio.get_running_loop().time
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE
-        self._since: OrderedDict[Idler, float] = OrderedDict()
-        self._open: set[Idler] = set()
+        self._since: OrderedDict[IdleConnection, float] = OrderedDict()
+        self._open: set[IdleConnection] = set()
         self.coming = 0
         """Those that have been accepted, and have yet to be added."""
         self.unwelcome = False
         """Each is closed as soon as its request is answered."""
 
-    def add(self, connection: Idler) -> None:
+    def add(self, connection: IdleConnection) -> None:
         self._open.add(connection)
         self._since[connection] = self._now()
 
-    def remove(self, connection: Idler) -> None:
+    def remove(self, connection: IdleConnection) -> None:
         self._open.discard(connection)
         self._since.pop(connection, None)
 
     @contextmanager
-    def serving(self, connection: Idler) -> Iterator[None]:
+    def serving(self, connection: IdleConnection) -> Iterator[None]:
         self._since.pop(connection, None)
         try:
             yield
@@ -57,7 +57,7 @@ class Idlers:
         for connection in self._since:
             asyncio.get_running_loop().call_soon(self._dismiss, connection)
 
-    def _dismiss(self, connection: Idler) -> None:
+    def _dismiss(self, connection: IdleConnection) -> None:
         if connection in self._since and not connection.unread:
             connection.close_when_written()
 

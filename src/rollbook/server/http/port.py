@@ -15,7 +15,7 @@ from rollbook.adapters.net.client_socket import BACKLOG
 from rollbook.adapters.net.client_tls import ClientTls
 from rollbook.server.http.arrival import Timed, note_arrivals
 from rollbook.server.http.connection import ROUTE, Connection, Site
-from rollbook.server.http.idle_connections import Idlers
+from rollbook.server.http.idle_connections import IdleConnections
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +52,7 @@ class Door:
     def __init__(self, listener: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener = listener
-        self._idlers = Idlers()
+        self._idlers = IdleConnections()
         self._protocol = partial(Timed, protocol, self._idlers)
         self._starting: set[asyncio.Task[None]] = set()
         self.newcomers: asyncio.Task[None] | None = None

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import tombstones
 from rollbook.wire import echoes, rows
 from rollbook.wire.engine_answer import Generation
 
@@ -113,7 +113,7 @@ def _fingerprint(
 
 def _buried(prompt: bytes, echoes: bytes, beyond: int) -> Mark | None:
     """A reply in the prompt of which the shard has kept only an echo."""
-    known = graves.echoes_in(echoes)
-    sizes = [size for size in graves.sizes_in(known) if beyond < size <= len(prompt)]
+    known = tombstones.echoes_in(echoes)
+    sizes = [size for size in tombstones.sizes_in(known) if beyond < size <= len(prompt)]
     digests = rows.prefix_digests(prompt, sizes).values()
-    return next((Mark(digest, b"", b"") for digest in digests if graves.echo(digest) in known), None)
+    return next((Mark(digest, b"", b"") for digest in digests if tombstones.echo(digest) in known), None)

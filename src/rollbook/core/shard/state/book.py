@@ -28,11 +28,9 @@ from rollbook.core.call import (
 )
 from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
-from rollbook.core.shard.state import legacy_snapshots as upgrade
-from rollbook.core.shard.state import saved_tokens, summary
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import legacy_snapshots, saved_tokens, summary, tombstones
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.roll import Hold, Roll
+from rollbook.core.shard.state.roll import Roll, RolloutHold
 from rollbook.core.shard.state.rollout import DISPLACED, Branch, Packed, Rollout, from_record
 from rollbook.core.shard.state.shelf import Shelf
 from rollbook.core.shard.state.summary import LOADING, NEVER, Block, Loss, Summary, Timeline
@@ -60,9 +58,9 @@ class Book(Lookup):
         if snapshot:
             self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
             if stored.format == 1:
-                upgrade.from_format_1(self, snapshot)
+                legacy_snapshots.from_format_1(self, snapshot)
             if stored.format < 3:
-                upgrade.from_format_2(self)
+                legacy_snapshots.from_format_2(self)
 
     def snapshot(self) -> bytes:
         """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
@@ -90,7 +88,7 @@ class Book(Lookup):
         """By a rolling checkpoint."""
         return self._hold(rollout) is not None
 
-    def _hold(self, rollout: str) -> Hold | None:
+    def _hold(self, rollout: str) -> RolloutHold | None:
         return self.summary.roll.holds.get(rollout) if self.summary.roll else None
 
     def needed_by(self, fact: facts.Fact) -> list[str]:
@@ -160,7 +158,7 @@ class Book(Lookup):
                 shard.graves_from = fact.since or shard.graves_from
             case facts.Exhumed():
                 id = fact.grave.rollout
-                self.rollouts[id] = graves.exhumed(fact.grave, self._touch(id, position).number)
+                self.rollouts[id] = tombstones.exhumed(fact.grave, self._touch(id, position).number)
                 self._borrowed.pop(id, None)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
@@ -247,7 +245,7 @@ class Book(Lookup):
         timeline.lost = {id: loss for id, loss in timeline.lost.items() if loss.until > first}
 
     def _bury(self, fact: facts.Buried, position: int) -> None:
-        shard, grown = self.summary, graves.size_of(fact.grave) - fact.replaced
+        shard, grown = self.summary, tombstones.size_of(fact.grave) - fact.replaced
         self.shelf.bury(fact.grave, position)
         self._graves.pop(fact.grave.rollout, None)
         self._borrowed.pop(fact.grave.rollout, None)
@@ -303,7 +301,7 @@ class Book(Lookup):
         self._count_imported(timeline, *totals([call for saved in fact.rollouts for call in saved.calls]))
         for saved in fact.rollouts:
             rollout = self._touch(saved.id, position)
-            graves.take_in(rollout, fact.timeline, saved)
+            tombstones.take_in(rollout, fact.timeline, saved)
             if saved.is_grave:
                 continue
             branch = self._branch(rollout, fact.timeline)

@@ -16,7 +16,7 @@ IDLE_ROUNDS = 20
 
 
 @dataclass(slots=True)
-class Kept:
+class CachedRecord:
     card: Card
     record: bytes
     rollout: Rollout
@@ -27,11 +27,11 @@ def is_long(record: Stored) -> bool:
     return record.size >= LONG_BYTES
 
 
-class Decoded:
+class RecordCache:
     """Whatever changes a rollout on the shelf gives it another card, so what is kept is never stale."""
 
     def __init__(self) -> None:
-        self._kept: dict[str, Kept] = {}
+        self._kept: dict[str, CachedRecord] = {}
         """The one that was used last comes last."""
         self._endings: dict[tuple[Stored, int], Ending] = {}
         """By record and timeline. They outlast the rollouts, so any number can turn their late calls away."""
@@ -41,9 +41,9 @@ class Decoded:
     def keep(self, card: Card, record: bytes, rollout: Rollout) -> None:
         if is_long(card.record):
             self._kept.pop(card.rollout, None)
-            self._kept[card.rollout] = Kept(card, record, rollout)
+            self._kept[card.rollout] = CachedRecord(card, record, rollout)
 
-    def get(self, card: Card) -> Kept | None:
+    def get(self, card: Card) -> CachedRecord | None:
         if not (kept := self._kept.get(card.rollout)) or kept.card != card:
             return None
         kept.idle, self._kept[card.rollout] = 0, self._kept.pop(card.rollout)

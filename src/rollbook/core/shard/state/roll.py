@@ -15,7 +15,7 @@ from rollbook.core import facts
 from rollbook.core.commands import Progress
 
 
-class Hold(Struct, array_like=True, gc=False):
+class RolloutHold(Struct, array_like=True, gc=False):
     token: int
     """The position of its fact, so that no two holds of a rollout share one."""
     attempts: list[str]
@@ -47,7 +47,7 @@ class Roll(Struct, array_like=True):
     """The numbers of the rollouts that are yet to be cut, held ones included.
 
     After a restore it may also have some that the timeline lacks, until a listing dismisses them."""
-    holds: dict[str, Hold] = {}
+    holds: dict[str, RolloutHold] = {}
     cuts: dict[str, int] = {}
     """The token of the hold that each rollout was cut in."""
     released: set[str] = set()
@@ -69,7 +69,9 @@ class Roll(Struct, array_like=True):
         match fact:
             case facts.Held():
                 first = earlier.first_token if (earlier := self.holds.get(fact.rollout)) else None
-                self.holds[fact.rollout] = Hold(position, fact.attempts, stage=fact.stage, took_over=first)
+                self.holds[fact.rollout] = RolloutHold(
+                    position, fact.attempts, stage=fact.stage, took_over=first
+                )
             case facts.Joined():
                 hold = self.holds[fact.rollout]
                 hold.attempts = [*hold.attempts, fact.attempt]

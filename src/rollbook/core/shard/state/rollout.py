@@ -69,7 +69,7 @@ class Branch:
     turned_away: tuple[tuple[bytes, int], ...] = ()
     """The request and the retry count of each overtaken try with no key, until its retry comes."""
     layout: bytes = b""
-    """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
+    """If `branch_pool.py` has moved its copies to the rollout's `pool`, how to make it whole."""
     unkept: tuple[Asked, ...] = ()
     """Requests with no call: those over its budget, and those whose calls a restore has left out."""
     rekeyed: bool = False

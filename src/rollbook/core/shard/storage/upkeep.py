@@ -18,14 +18,12 @@ from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
-from rollbook.core.shard.state import labour
-from rollbook.core.shard.state import tombstones as graves
+from rollbook.core.shard.state import labour, tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch, Rollout, record_in_steps, record_of
 from rollbook.core.shard.state.summary import LOADING
-from rollbook.core.shard.storage import branch_pool as thinning
-from rollbook.core.shard.storage import shares, spent_tokens
+from rollbook.core.shard.storage import branch_pool, shares, spent_tokens
 from rollbook.core.shard.storage.takeover import Terms
 from rollbook.core.tally import Tally
 
@@ -103,7 +101,7 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             spent_tokens.free(decision, id)
             rollout.relocate(moves or {})
             if not was or moves is not None:  # Its record is about to be written.
-                thinning.thin(book, rollout)
+                branch_pool.thin(book, rollout)
             if was and moves is not None and (firsts := spent_tokens.needless(book, rollout)):
                 rollout.forget_tokens(firsts)
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
@@ -137,14 +135,16 @@ def _calls(rollout: Rollout) -> int:
 
 
 def is_expunged(book: Book, card: Card) -> bool:
-    return bool(card.remains and book.derived(graves.exhumed(card.remains), book.summary.timeline).deleted_in)
+    return bool(
+        card.remains and book.derived(tombstones.exhumed(card.remains), book.summary.timeline).deleted_in
+    )
 
 
 def keep_unread(decision: Entry, was: Card, card: Card) -> None:
     """For a deleted rollout whose record is lost. Any checkpoint that lacks the deletion may need it."""
     book = decision.book
     assert card.remains
-    remains = graves.exhumed(card.remains, card.number)
+    remains = tombstones.exhumed(card.remains, card.number)
     pins = (seal for seal in seals(book) if not book.derived(remains, seal[0]).deleted_by(seal[1]))
     pin = next(pins, None)
     kept = replace(card, timeline=book.summary.timeline, pin=pin) if pin else None
@@ -157,7 +157,7 @@ def bury_remains(decision: Entry, card: Card) -> None:
     if grave := card.remains:
         if old := decision.book.grave(card.rollout):
             grave = replace(old, deletions=old.deletions + grave.deletions)
-        decision.add(facts.Buried(grave, graves.size_of(old)))
+        decision.add(facts.Buried(grave, tombstones.size_of(old)))
 
 
 def first_deletable(branch: Branch) -> int:
@@ -174,13 +174,13 @@ def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None)
     if grave:
         old = decision.book.grave(rollout.id)
         if grave != old and (grave.deletions or grave.echoes):
-            decision.add(facts.Buried(grave, graves.size_of(old)))
+            decision.add(facts.Buried(grave, tombstones.size_of(old)))
 
 
 def _grave(book: Book, rollout: Rollout) -> facts.Grave:
     dormant = {t for t in rollout.branches if book.summary.timelines[t].dormant}
-    what, job = ("echoes", *sorted(dormant)), partial(graves.echoes_left, rollout, dormant)
-    return graves.grave_of(rollout, dormant, book.worked_out(rollout.id, what, _calls(rollout), job))
+    what, job = ("echoes", *sorted(dormant)), partial(tombstones.echoes_left, rollout, dormant)
+    return tombstones.grave_of(rollout, dormant, book.worked_out(rollout.id, what, _calls(rollout), job))
 
 
 def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
@@ -258,7 +258,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
         if not pin and (present.deleted_in or not (present.other_attempts or rollout.obeyed)):
             return None
         if not pin:
-            rest = graves.exhumed(_grave(book, rollout), rollout.number)
+            rest = tombstones.exhumed(_grave(book, rollout), rollout.number)
             if present.other_attempts:  # An empty one would hide what a load brings.
                 rest.branches[shard.timeline] = present
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
