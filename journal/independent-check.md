@@ -532,3 +532,9 @@ The check had faults of its own.
 | It expected `taken` for a child of the same call, no link for ids that run past the fork, and `arrived_at` to the millisecond | It follows the manual for the first two. An arrival may be early by 10 ms, since we saw about 4, which fits a kernel's tick |
 
 Not checked from outside: that the chosen server is the least loaded, a rollout whose server is unwell, a child's inherited settings, a prefix that is too large, failures other than a server's 400, and the list and transcript of rollouts.
+
+### Slow keepers beside quick workers
+
+The probe of a slow ledger had slowed the workers too, by the same mistake. It passes like that, and is kept. A second probe slows only the keepers, and **it fails**. Each case was run once.
+No call got `ledger_busy`, at `036a680d` or at `8039ac3c`. At the latter, a commit also took over 30 s to be refused, and 14 of 668 clients that stayed got no reply.
+They give up after 90 s, and the keepers were slow for about that long. The rows matched the replies in both runs.

@@ -152,9 +152,9 @@ def large_first_calls(b):
 
 
 @contextlib.contextmanager
-def slow_keepers(b):
+def slowed(b, kinds):
     """They run for 5 ms in every 150, which is too short a silence to be taken for dead."""
-    pids = [pid for host in b.cluster.hosts for pid in b.cluster.members(host, "server.keeper")]
+    pids = [pid for h in b.cluster.hosts for kind in kinds for pid in b.cluster.members(h, f"server.{kind}")]
     over = threading.Event()
 
     def throttle():
@@ -173,11 +173,11 @@ def slow_keepers(b):
 
 
 @probe("crowds: a ledger that is too slow turns calls away in time, and stays exact")
-def slow_ledger(b):
+def slow_ledger(b, kinds=("keeper", "worker")):
     b.cluster.replace(b.cluster.size)
     crowd = Crowd(b)
     names = crowd.gather(600)
-    with slow_keepers(b):
+    with slowed(b, kinds):
         crowd.release(names)
         for _ in range(6):
             time.sleep(4)
@@ -188,6 +188,11 @@ def slow_ledger(b):
     b.equal("ledger_busy" in crowd.judge(checkpoint), True, "ledger_busy among the errors")
     late = [name for name, tries in crowd.tries.items() for x in tries if x.code and x.began > mended + 20]
     b.equal(late, [], "calls refused 20 s after the ledger was mended")
+
+
+@probe("crowds: so does one whose workers are not slow")
+def slow_keepers_alone(b):
+    slow_ledger(b, ["keeper"])
 
 
 @contextlib.contextmanager
