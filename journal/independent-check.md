@@ -535,6 +535,8 @@ Not checked from outside: that the chosen server is the least loaded, a rollout 
 
 ### Slow keepers beside quick workers
 
-The probe of a slow ledger had slowed the workers too, by the same mistake. It passes like that, and is kept. A second probe slows only the keepers, and **it fails**. Each case was run once.
+The probe of a slow ledger had slowed the workers too, by the same mistake. It is kept like that. A second probe slows only the keepers, and **it fails**. It was run once at each of two commits.
 No call got `ledger_busy`, at `036a680d` or at `8039ac3c`. At the latter, a commit also took over 30 s to be refused, and 14 of 668 clients that stayed got no reply.
 They give up after 90 s, and the keepers were slow for about that long. The rows matched the replies in both runs.
+
+The first probe passed once at `8039ac3c`, when its `prepare` was refused. It **failed** the other time, when the pause began: the commit took over 30 s, and 4 clients got no reply. The cause is not known.
