@@ -38,10 +38,10 @@ Reports are a second old, and a step's rollouts start within that second. These 
 
 | Design | `burst` | `uneven` | `steady` | Prompt tokens cached |
 | --- | --- | --- | --- | --- |
-| [A hash, and the ranks take turns](patches/placement-by-hash.patch) | 8.4 (8.3 to 9.8) | 17.1 (15.6 to 21.5) | 25.4 (24.2 to 26.5) | 61% |
+| [A hash, and the ranks take turns](patches/placement-by-hash.patch) | 8.4 (8.3 to 9.8) | 16.6 (16.2 to 21.7) | 25.4 (24.2 to 26.5) | 61% |
 | [A hash for the rank too](patches/placement-by-hash-with-ranks.patch) | 8.3 (8.2 to 9.9) | 20.9 (19.7 to 25.5) | Not run | 79% |
 | [Each worker's own calls alone](patches/placement-by-own-calls.patch) | Not run | 12.0 (10.6 to 13.8) | Not run | 79% |
-| **The cluster's load** | 7.3 (7.1 to 7.6) | 8.2 (7.9 to 9.3) | 23.6 (23.2 to 24.0) | 79% |
+| **The cluster's load** | 7.3 (7.1 to 7.6) | 8.6 (8.3 to 10.6) | 23.6 (23.2 to 24.0) | 79% |
 
 Fixing the rank without knowing the load gains the cache and loses more in queues. The two middle rows are from when the benchmark waited before `uneven`.
 
@@ -61,6 +61,9 @@ The first four columns are how many of 60 rollouts go to a server with 19 calls,
 | Until it is back | 11 | 6 | 12 | 5 | Not run | Not run |
 | Until a lull | 5 | 6 | 10 | 7 | Not run | Not run |
 | **Until either** | 5 | 6 | 10 | 5 | 8.2 (7.9 to 9.3) | 32.4 (31.9 to 34.1) |
+
+Those runs made their tail by cancelling the rollouts that landed elsewhere. That can now go on for ever, so the benchmark lists only one server meanwhile, as in the earlier table.
+Made that way, `steps` took 42.9 s in one run, and three did not end within a limit of 125 s. Why it is slower is not known, and the first design was not run that way.
 
 Rollouts of one turn that start with no lull still count for 30 s. The quarter, the 30 s and the two reports were not tuned.
 
