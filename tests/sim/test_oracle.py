@@ -28,6 +28,7 @@ async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
     async def until_aborted(*arguments):
         made = await generate(*arguments)
         await stage.until(lambda: aborted)
+        call._note_reply()
         return made
 
     call.generate, call._hear_ack = until_aborted, lambda left: None
