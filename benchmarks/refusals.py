@@ -22,7 +22,7 @@ ROUNDS = 150
 def worker(listener: socket.socket, size: int) -> None:
     async def serve() -> None:
         app, upstreams = web.Application(), Upstreams([])
-        upstreams.scheduler.admits = lambda: False
+        upstreams.scheduler.refusal_s = lambda retry: 1
         add_routes(app, None, Models([upstreams]), "token")
         await (runner := web.AppRunner(app)).setup()
         listener.setblocking(False)
