@@ -1,4 +1,4 @@
-"""A follower's rounds wait for the slowest of its workers, so it leaves one that is far slower."""
+"""A follower gives rollouts in order, so it leaves a worker that is far slower than its others."""
 
 import asyncio
 from collections import Counter
