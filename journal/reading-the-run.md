@@ -35,7 +35,7 @@ The 68 is out of line, and is probably a moment when the core had no busy neighb
 - **The frame keeps the JSON** for everything but the arrays. One function describes a sample in both forms, so a new field cannot reach only one.
 - **The mask is not sent,** nor the zeros of the logprobs, since the spans say where they are.
 - **Requests go out in rounds.** Reading ahead while the caller works would overlap more, and was not built. An async trainer that blocks its loop for a
-  training step would come back to requests that had timed out.
+  training step would come back to requests that had timed out. [A window on its own thread](sliding-window.md) later replaced them.
 - **A request is sized by the bytes of the last round's arrays,** because routed experts make a rollout tens of times larger. With 4, 8 and 14 MiB the rates were
   8,245 to 9,561, 10,043 to 12,157 and 9,711 to 12,594. Four requests abreast gave 7,891 to 10,730, and sixteen 9,532 to 11,286.
 - **The worker gives way each millisecond,** and after each sample. Its longest turn of building took 1.3 to 1.6 ms of CPU. Giving way after every call made that 0.9 ms, at a slightly higher

@@ -84,7 +84,7 @@ We added such turns to the twelve workers of a drill, and read 200 rollouts thre
 | Requests twice as large | | 24, 25, 27 |
 | All three | 153, 170, 148 | 31, 33, 33 |
 
-Longer slices were not kept, since several readers on one worker would lengthen each other's, and calls would wait. That this caused the 8 s is an inference. **A rank still falls behind while most workers are saturated.**
+Longer slices were not kept, since several readers on one worker would lengthen each other's, and calls would wait. That this caused the 8 s is an inference. A rank still fell behind while most workers were saturated, so [a window has replaced the rounds](sliding-window.md).
 
 ## 503 `overtaken` with no fault
 
