@@ -535,8 +535,18 @@ Not checked from outside: that the chosen server is the least loaded, a rollout 
 
 ### Slow keepers beside quick workers
 
-The probe of a slow ledger had slowed the workers too, by the same mistake. It is kept like that. A second probe slows only the keepers, and **it fails**. It was run once at each of two commits.
+The probe of a slow ledger had slowed the workers too, by the same mistake. It is kept like that. A second probe slows only the keepers, and **it failed**. It was run once at each of two commits.
 No call got `ledger_busy`, at `036a680d` or at `8039ac3c`. At the latter, a commit also took over 30 s to be refused, and 14 of 668 clients that stayed got no reply.
 They give up after 90 s, and the keepers were slow for about that long. The rows matched the replies in both runs.
 
-The first probe passed once at `8039ac3c`, when its `prepare` was refused. It **failed** the other time, when the pause began: the commit took over 30 s, and 4 clients got no reply. The cause is not known.
+The first probe passed once at `8039ac3c`, when its `prepare` was refused. It **failed** the other time, when the pause began: the commit took over 30 s, and 4 clients got no reply.
+
+No row or checkpoint was wrong, and no call waited 30 s for the model. The simulator shows each of the three symptoms, in `tests/sim/test_overload.py`.
+
+| Symptom | Cause | Outcome |
+| --- | --- | --- |
+| No `ledger_busy` | A queue measured its pace only while calls kept arriving, and dropped the count after a lull of 2 s. These come in waves 4 s apart, so it never had a pace | Fixed. A lull counts if calls waited all through it. In its next run the second probe passed, with 198 refusals |
+| A commit refused after 32 and 34 s | The 30 s are each worker's timer, from its reopening. The coordinator then finishes its poll and announces the refusal, both through the slow keepers. It takes 31.1 s in the simulator | A known issue. An earlier deadline would have to come out of the 29 s that a slow reader is given |
+| No reply in 90 s | The 600 calls were admitted while the ledger was quick, and a row waits for as long as its leader answers | A known issue. A deadline would throw finished replies away, and their retries would join the same line |
+
+So either probe **can still fail**, on the last two. In one run of each with clients that wait 300 s, all that stayed had their replies, the last after 107 s.

@@ -49,6 +49,9 @@ class Backlog:
         """
         if moment - self._last > self._lull_s:
             self.stands, self._pressure_s = False, 0
+            span_s, done = moment - self._since, max(self.served, self.replied)
+            if done and waited_s > span_s:  # Calls waited all through the lull, so it shows the pace.
+                self._pace(done / span_s, span_s, full=True)
             self._begin(moment)
         elif moment - self._since >= 1:
             self._sample(moment, full=waited_s > self._short_s / 2)
