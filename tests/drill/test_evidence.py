@@ -110,6 +110,17 @@ def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before
     assert ("waited too long" in story.violations()) == late
 
 
+@pytest.mark.parametrize(("before_s", "after_s", "late"), [(47, 9, False), (56, 0, True), (25, 31, True)])
+def test_a_frozen_worker_excuses_only_the_time_until_it_woke(story, before_s, after_s, late):
+    (prompt,) = story.record.attempts
+    prompt.stub, prompt.generated = "s", prompt.arrived
+    call = story.call("b", "a", stub="s")
+    call.generated = call.sent + before_s + call.latency_s
+    call.arrived = call.ended = call.generated + after_s
+    story.record.faults.append(Fault("freeze", call.sent, call.sent + 25, frozen=[call.worker]))
+    assert ("waited too long" in story.violations()) == late
+
+
 def test_a_doubt_that_is_kept_is_named(story):
     story.ask("b", "a", error="Connection reset by peer")
     story.fault()

@@ -125,7 +125,7 @@ def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
     return any(
         attempt.worker in fault.frozen
         and fault.began < attempt.ended
-        and history.wait_s(attempt) - (fault.ended - attempt.sent) <= LONGEST_WAIT_S
+        and history.wait_s(attempt, excused_s=fault.ended - attempt.sent) <= LONGEST_WAIT_S
         for fault in history.record.faults
     )
 
