@@ -51,7 +51,11 @@ The first version needed only 15 ms and one prompt voter, and rested for 30 s.
 
 The second version took back no lead while its shard had a learner. A drain of the new leader then never ended, since each waited for the other. A keeper now relieves a leader whose copy is leaving, and hands over again if it is still starved.
 
+A hand-over may fall in a pause. In 30 simulated pauses with a keeper starved from the prepare on, the commit took 90 and 360 with it, and 280 and 510 without.
+
 ### A starved worker
+
+Leaving all distance out of the bar for halting put a sound worker in quarantine in three of four simulated runs. Round trips were 40 ms, and its own up to 40 more. So halting must also outlast a usual answer.
 
 Plain clients ignore `Rollbook-Behind`, so a worker that is starved, but runs too much to be quarantined, keeps its load. We tried [closing the connections](patches/close-when-behind.patch) that get that header, so that they choose again.
 With 2,700 rollouts and the host starved at 0.4, three runs each stalled for 1,271 and 1,608 with that, and 1,374 and 1,792 without. That is within the noise, and only the runs with it had errors. **This case is open.**

@@ -8,6 +8,7 @@ import pytest
 
 from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.control import hosts
+from rollbook.protocol.keepers.examination import Chart, Findings
 from tests.sim.stage import perform
 
 SHAPE = {"hosts": 5, "shards": 5, "quarantine_s": 30, "clock_skew": 0, "churns": False}
@@ -287,3 +288,28 @@ def test_a_host_that_took_a_starved_keepers_lead_can_be_drained(keeper):
         await stage.health()
 
     assert play(script, keepers=1, move_bytes_per_s=1e9) is None
+
+
+@pytest.mark.parametrize("held_s", [3, 4, 5, 8])
+def test_a_pause_commits_through_a_starved_keepers_hand_over(held_s):
+    async def script(stage):
+        await asyncio.sleep(15)
+        sent = [stage.send("h0/w0") for _ in range(10)]
+        await asyncio.sleep(0.05)
+        prepared = await stage.prepare("h0/w0", "c")
+        assert "h1" in leaders(stage)
+        (end,) = starve(stage, "h1")
+        await asyncio.sleep(held_s)
+        held = [each for each in sent if not each.exchange.read]
+        counts = (await stage.requests.commit("c", prepared.epoch)).counts
+        assert held and (counts.held, counts.delivered) == (len(held), len(sent) - len(held))
+        await stage.until(lambda: all(each.exchange.read for each in held) and "h1" not in leaders(stage))
+        end()
+
+    assert play(script, keepers=1, generate_s=1) is None
+
+
+@pytest.mark.parametrize(("round_trip_s", "late"), [(0.006, True), (0.04, False)])
+def test_halting_counts_only_if_it_outlasts_a_usual_answer(round_trip_s, late):
+    chart = Chart([round_trip_s + extra_s for extra_s in (0, 0.02, 0.04)])
+    assert Findings({"w": chart}, round_trip_s, 0, round_trip_s).is_late("w") == late

@@ -68,8 +68,9 @@ class Findings:
     """How much of `usual_s` even their quickest answers take."""
 
     def is_late(self, worker: str) -> bool:
-        chart = self.charts[worker]
-        halts = chart.halting_s > max(timing.HALTING, _TIMES_USUAL * (self.usual_s - self.distance_s))
+        """Long links have more jitter, so halting must also outlast a usual answer."""
+        chart, usual_halting_s = self.charts[worker], self.usual_s - self.distance_s
+        halts = chart.halting_s > max(timing.HALTING, _TIMES_USUAL * usual_halting_s, self.usual_s)
         return halts or chart.delay_s > max(timing.LATE, _TIMES_USUAL * self.usual_s)
 
     def is_slow(self, worker: str) -> bool:
