@@ -6,12 +6,17 @@ import pytest
 
 from rollbook.archive import trust
 from rollbook.archive.archivist import Archivist
+from rollbook.archive.custody import Custody
 from rollbook.archive.files import Archive, Damaged
-from rollbook.archive.upkeep import verify
+from rollbook.archive.upkeep import prune, verify
 from rollbook.sim.bucket import Bucket
 from tests.sim.stage import perform
 
 WHERE = "/a"
+
+
+def pack_of(part):
+    return next(file for file in part.files if file != part.index)
 
 
 class Saves:
@@ -36,7 +41,7 @@ class Saves:
 
     def rot(self, part, *, silently=True):
         stored = self.stage.world.archives[WHERE]
-        data, modified = stored[pack := next(file for file in part.files if file != part.index)]
+        data, modified = stored[pack := pack_of(part)]
         stored[pack] = bytes([data[0] ^ 1]) + data[1:], modified if silently else self.stage.world.now
 
 
@@ -89,6 +94,41 @@ async def what_verify_found_is_mended_at_once(saves):
     await saves.next()
 
 
+async def a_prune_takes_no_saves_word(saves):
+    saves.rot(saves.manifest.parts[0])
+    await saves.next()
+    with pytest.raises(Damaged):
+        await prune(saves.archive, 1, ())
+    assert len(await saves.archive.names()) == 2
+    await saves.next()
+
+
+async def nor_does_a_deletion(saves):
+    saves.rot(saves.manifest.parts[0])
+    await saves.next()
+    worker = saves.stage.program(name := saves.stage.workers[0])
+
+    async def ask():
+        return await Custody(worker, WHERE).why_unsaved(worker.process.view.run, saves.checkpoint)
+
+    assert "cannot be found whole" in await saves.stage.start(name, ask())
+    await saves.next()
+
+
+async def a_missing_file_is_mended_at_once(saves):
+    del saves.stage.world.archives[WHERE][pack_of(saves.manifest.parts[0])]
+    await saves.next()
+
+
+async def so_is_a_short_one_in_a_changed_block(saves):
+    stored = saves.stage.world.archives[WHERE]
+    data, modified = stored[pack := pack_of(saves.manifest.parts[0])]
+    stored[pack] = data[:-1], modified
+    for _ in range(12):
+        await saves.stage.call(saves.stage.workers[0])
+    await saves.next()
+
+
 async def saving_again_mends_anything(saves):
     saves.rot(saves.manifest.parts[0])
     await saves.again()
@@ -105,6 +145,10 @@ async def saving_again_mends_anything(saves):
         so_has_one_in_a_changed_block,
         an_overwritten_file_is_mended_at_once,
         what_verify_found_is_mended_at_once,
+        a_prune_takes_no_saves_word,
+        nor_does_a_deletion,
+        a_missing_file_is_mended_at_once,
+        so_is_a_short_one_in_a_changed_block,
         saving_again_mends_anything,
     ],
 )
