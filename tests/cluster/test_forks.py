@@ -69,7 +69,8 @@ def test_only_the_parent_trains_on_the_prefix(scene, book):
     origin, prefix, kids = ForkedFrom(parent.rollout, at), tokens(parent, at), children(book, parent, at, 12)
     book.finish(parent.rollout, last_call=at)
     for child in kids:
-        calls = [child.turn(), child.turn()]
+        key = bearer(book.key(child.rollout))  # After any restore, the cluster's token names no one agent.
+        calls = [child.turn(headers=key), child.turn(headers=key)]
         assert child.link(calls[0]) == ("verified", at) and list(child.rows()) == calls
         assert tokens(child, calls[1])[: len(prefix)] == prefix
         assert book.finish(child.rollout, last_call="latest").replies == 2
