@@ -242,6 +242,21 @@ def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_re
     assert run.trained() == ({"x"} if got_it == "old" else {"x", "new1"})
 
 
+MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ack is taken for the old agent's.")
+
+
+@in_one_cluster
+@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=MASKED)])
+def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, replayed):
+    run.call("x", "q")
+    run.round_trip()
+    if replayed:
+        run.call("the old agent's", "q")
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    assert run.trained() == {"x", "new1"}
+
+
 @pytest.mark.parametrize("names_them_by", ["used", "parent"])
 @pytest.mark.parametrize("held", [False, True], ids=["unread", "held"])
 def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(run, held, names_them_by):

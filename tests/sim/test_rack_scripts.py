@@ -2,16 +2,20 @@
 
 import asyncio
 
+import pytest
+
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
+from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem, inspect, serving_problem
 from rollbook.protocol.keepers import flow_control, membership
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
-from tests.sim.stage import Scripts, perform
-from tests.sim.support import SEEDS
+from rollbook.sim.rack_loss import WAIT_S
+from tests.sim.stage import KnownBug, Scripts, perform
+from tests.sim.support import SEEDS, play
 
 script = Scripts()
 PATIENT = {"rebuild_after_s": 120}
@@ -240,3 +244,22 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
         assert perform(function, seed, **shape) is None, f"seed {seed}"
     failures = (perform(function, seed, undone, **shape) for seed in SEEDS)
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The direct way is blamed, so it detours again.")
+def test_a_call_on_a_detour_through_a_lost_rack_waits_no_longer_than_others():
+    async def lose_the_relay(stage):
+        leader, (own, relay) = stage.leader, (host for host in stage.cluster.hosts if host != stage.leader)
+        heal = stage.faults._cut([(worker := f"{own}/w0", f"{leader}/k")])
+        await stage.call(worker)
+        heal()
+        call = stage.send(worker)
+        call.generate_s = timing.DETOUR - 1  # Its reply goes to the relay just before the detour ends.
+        await asyncio.sleep(0.5)
+        destroy(stage, relay)
+        await call.over
+        assert call.exchange.read
+        if (waited_s := call.exchange.written_at - call.exchange.generated_at) > WAIT_S:
+            stage.world.fail("racks", f"It waited {waited_s:.2f} s.")
+
+    play(lose_the_relay, "racks", racks="abc")
