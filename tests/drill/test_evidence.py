@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from rollbook.drill.checks import History, exact
 from rollbook.drill.record import Fault, Hold, Link
 from tests.drill.story import ROLLOUT, Story
 
@@ -37,6 +38,19 @@ def test_a_reply_that_was_read_and_closed_is_not_unconfirmed(story):
     story.call("b", "a", fate="abandoned")
     story.checkpoint(unconfirmed=["b"])
     assert story.violations() == {"wrongly unconfirmed", "taken but not delivered"}
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_a_held_reply_that_was_taken_and_is_no_row_fails_and_says_if_it_is_unconfirmed(story, named):
+    (prompt,) = story.record.attempts
+    prompt.stub, prompt.generated = "s", prompt.arrived
+    held = story.call("b", "a", fate="in_doubt", stub="s")
+    pause = story.checkpoint(unconfirmed=["b"] * named)
+    held.generated = held.arrived
+    held.arrived = held.ended = pause.released + 0.5
+    verdict = exact.check(History(story.record))
+    assert verdict.violations["missing"]
+    assert ("names the call as unconfirmed" in str(verdict)) == named
 
 
 @pytest.mark.parametrize("proof", ["quote", "ack"])

@@ -55,6 +55,7 @@ def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
     assert result["figures"]["restore_until_admitted_ms"] > 0
     assert {int(attempt.rollout.split("-")[1]) for attempt in merged.attempts} == set(range(60))
     assert {each.machine for each in merged.clocks} == {"a", "b", "host"} and merged.lags
+    assert {each.checkpoint for each in merged.registers} == {pause.name for pause in merged.pauses}
 
     for listing in merged.listings:
         if listing.of == "replies":

@@ -259,7 +259,7 @@ class _Run:
     async def _restore(self, pause: Pause) -> None:
         plan, trainer = self._plan, self._trainer
         await asyncio.sleep(1)
-        await self._read_back(to_restore=pause)
+        await self._read_back()
         await _until(plan.restore)
         began, restore = time.time(), partial(trainer.book.restore, from_timeline=trainer.timeline)
         trainer.timeline = await trainer.outlast_faults(partial(restore, pause.name))
@@ -268,14 +268,12 @@ class _Run:
         await _until(plan.resume, RESTORE_S)
         await self._crew.cue(cues.PutBack(trainer.timeline))
 
-    async def _read_back(self, to_restore: Pause | None = None) -> None:
-        """Later checkpoints inherit the unconfirmed calls of the one that is restored."""
+    async def _read_back(self) -> None:
         trainer, timeline, began = self._trainer, self._trainer.timeline, time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._readings.checkpoints(trainer.committed))
             for pause in trainer.committed:
-                if pause.rolling or pause is to_restore:
-                    tasks.create_task(trainer.readings.register(pause.name))
+                tasks.create_task(trainer.readings.register(pause.name))
             rows = (await self._readings.audit(timeline)).rows
             trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
         trainer.say(f"Read {len(trainer.committed)} checkpoints")
