@@ -1,5 +1,7 @@
 """Each clause of the rule for samples, by itself. `test_proofs.py` has the rule's two properties."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
@@ -242,11 +244,8 @@ def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_re
     assert run.trained() == ({"x"} if got_it == "old" else {"x", "new1"})
 
 
-MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ack is taken for the old agent's.")
-
-
 @in_one_cluster
-@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=MASKED)])
+@pytest.mark.parametrize("replayed", [False, True])
 def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, replayed):
     run.call("x", "q")
     run.round_trip()
@@ -255,6 +254,34 @@ def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, 
     thread(run, "new", timeline=run.run.timeline)
     run.declare(ack="x")
     assert run.trained() == {"x", "new1"}
+
+
+@pytest.mark.parametrize("order", list(permutations(("replay", "thread", "ack"))), ids=" ".join)
+def test_an_ack_of_a_held_reply_that_only_an_old_key_got_speaks_against_the_new_agent(run, order):
+    run.call("x", "q", held=True)
+    run.round_trip()
+    steps = {
+        "replay": lambda: run.call("the old agent's", "q"),
+        "thread": lambda: thread(run, "new", timeline=run.run.timeline),
+        "ack": lambda: run.declare(ack="x"),
+    }
+    answers = {step: steps[step]() for step in order}
+    assert isinstance(answers["replay"], commands.Replay)
+    assert run.trained() == {"x"}
+
+
+MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server can tell whose ack it is.")
+
+
+@pytest.mark.parametrize("rewarded", ["old", pytest.param("new", marks=MASKED)])
+def test_an_ack_of_an_unconfirmed_reply_counts_the_new_agent_just_if_it_is_rewarded(run, rewarded):
+    """The snapshot lacks the reply and the old key is rewarded, or it has it and the new agent is."""
+    run.call("x", "q", key=b"key", outcome=UNKNOWN)
+    run.round_trip()
+    run.declare(ack="x")
+    assert isinstance(run.call("the old agent's", "q", key=b"key"), commands.Replay)
+    thread(run, "new", timeline=run.run.timeline)
+    assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
 
 
 @pytest.mark.parametrize("names_them_by", ["used", "parent"])
