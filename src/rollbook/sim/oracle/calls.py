@@ -83,12 +83,18 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
 
 
 def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, violation: Violation) -> None:
-    """It is a known bug only if the reply left, and an old agent then quoted an equal one that it had."""
-    sends = evidence.by_call[timeline, row.id]
-    if not any(each.written_at < by and not each.never_left for each in sends) or not any(
+    """It is a known bug only if the reply left, and an old agent then quoted an equal one that it had.
+
+    That agent must have the key and URL that the reply went to, and not have been turned away as old.
+    """
+    left = (e for e in evidence.by_call[timeline, row.id] if e.written_at < by and not e.never_left)
+    senders = [(each.credential, each.pinned) for each in left]
+    if not any(
         _stands_in(evidence, row.id, quote.prompt.parent, quote)
         for quote in evidence.by_rollout[timeline, row.rollout]
         if quote.stale and quote.prompt.parent and quote.arrived_at < by
+        if (quote.credential, quote.pinned) in senders
+        if quote.refusal not in ("agent_replaced", "discarded_history")
     ):
         raise violation
     evidence.known_bugs.append(Violation("equal_parent", str(violation)))
