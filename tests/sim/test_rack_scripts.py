@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol import timing
@@ -14,7 +12,7 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
 from rollbook.sim.rack_loss import WAIT_S
-from tests.sim.stage import KnownBug, Scripts, perform
+from tests.sim.stage import Scripts, perform
 from tests.sim.support import SEEDS, play
 
 script = Scripts()
@@ -246,7 +244,6 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     assert any(failure and symptom in failure.message for failure in failures)
 
 
-@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The direct way is blamed, so it detours again.")
 def test_a_call_on_a_detour_through_a_lost_rack_waits_no_longer_than_others():
     async def lose_the_relay(stage):
         leader, (own, relay) = stage.leader, (host for host in stage.cluster.hosts if host != stage.leader)

@@ -19,6 +19,7 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.messages import Ping
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import shard_client as ledger
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
@@ -228,7 +229,7 @@ async def a_request_takes_a_detour_before_it_is_checked(stage):
     stage.cluster.network.cuts.update([("h4/w0", peer), ("h1/k", peer)])
 
     async def ask():
-        routes._reroute(peer, silent=True)
+        routes._reroute(peer, now(), silent=True)
         assert not await routes.ask(peer, Ping(), timing.PEER)
         assert await routes.ask(peer, Ping(), timing.PEER), "The good detour was dropped."
 
