@@ -181,6 +181,18 @@ def test_a_restored_agent_that_may_have_an_owed_reply_can(run, sent):
     assert run.fates() == {"x": "delivered", "next": "delivered"}
 
 
+LOOKS_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other run sends the same.")
+
+
+@pytest.mark.parametrize("quoted_by", ["restored", pytest.param("old", marks=LOOKS_READ)])
+def test_a_held_reply_that_was_sent_before_stays_owed_if_an_old_agent_quotes_it(run, quoted_by):
+    run.call("x", "q", outcome=CUT)
+    run.call("replay", "q", held=True)
+    run.round_trip()
+    run.call("next", after="x")
+    assert isinstance(run.call("again", "q"), commands.Replay if quoted_by == "old" else commands.Generate)
+
+
 @pytest.mark.parametrize("word", [{"ending": "finished"}, {"ending": "cancelled"}, {"abandon": True}])
 def test_a_request_id_counts_only_in_its_own_timeline(run, word):
     run.call("a")
