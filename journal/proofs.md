@@ -100,9 +100,9 @@ All but an echo also make a row of a reply that was in doubt. A request's proofs
 2. So do the requests that the same agent made before that call was delivered, and all of them in the life in which the rollout ended. This keeps sub-agents and the threads before a compaction.
    A reply that was replayed to another agent speaks for neither.
 3. With no `last_call`, the requests of the last life that made any count, if it had just one agent.
-   They do not if an ack leads to a reply that only an old key got in that life. At first one that both had got was enough, so a true ack masked the new agent's later replies.
-   So did a reply from the snapshot that an old key was replayed. Now a reply says nothing if a checkpoint from before the life's first request has it, and not as held.
-   Its time of delivery alone would not do: an ack of a held reply dates from the send that the snapshot missed.
+   They do not if an ack leads to a reply that an old key asked for in that life, or to one that became a row in a later epoch than any earlier life's request, and that the new agent neither asked for nor showed. An acked held reply looks so.
+   This masks some true acks' rollouts. Two exceptions were tried, and each trained on replies that the rewarded agent lacked.
+   One was for a reply that both agents asked for, but the new one may have been sent nothing. The other was for a reply in a checkpoint from before the life's first request, but that checkpoint may follow the restore.
 
 Each restore or rewind begins a *life*. Requests are known to be one agent's if their key was made for that life, or their URL names the timeline and the rollout has not been rewound.
 After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.

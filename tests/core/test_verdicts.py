@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, Stamp
+from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
 from tests.core.shard import mark, proofs
@@ -231,7 +231,11 @@ def test_a_url_that_names_the_timeline_tells_the_copy_from_the_old_agent(run):
     assert run.trained() == {"new1"}
 
 
-@pytest.mark.parametrize("got_it", ["old", "new", "old new", "new old"])
+WARY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ack may be the old agent's.")
+BOTH = [pytest.param(order, marks=WARY) for order in ("old new", "new old")]
+
+
+@pytest.mark.parametrize("got_it", ["old", "new", *BOTH])
 def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_reply(run, got_it):
     run.call("first")
     run.round_trip()
@@ -245,7 +249,7 @@ def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_re
 
 
 @in_one_cluster
-@pytest.mark.parametrize("replayed", [False, True])
+@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=WARY)])
 def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, replayed):
     run.call("x", "q")
     run.round_trip()
@@ -256,18 +260,65 @@ def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, 
     assert run.trained() == {"x", "new1"}
 
 
-@pytest.mark.parametrize("order", list(permutations(("replay", "thread", "ack"))), ids=" ".join)
+def test_an_ack_speaks_against_a_new_agent_that_asked_for_the_reply_and_was_sent_none(run):
+    run.call("x", "q", key=b"key", held=True)
+    run.round_trip()
+    assert isinstance(run.arrive("unsent", "q", key=b"key", timeline=run.run.timeline), commands.Replay)
+    run.settle("unsent", UNSENT)
+    assert isinstance(run.call("the old agent's", "q", key=b"key"), commands.Replay)
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    assert run.trained() == {"x"}
+
+
+ORDERS = [*permutations(("ack", "seal", "thread")), *permutations(("ack", "seal", "thread", "replay"))]
+
+
+@pytest.mark.parametrize("order", ORDERS, ids=" ".join)
 def test_an_ack_of_a_held_reply_that_only_an_old_key_got_speaks_against_the_new_agent(run, order):
-    run.call("x", "q", held=True)
+    run.call("x", "q", key=b"key", held=True)
     run.round_trip()
     steps = {
-        "replay": lambda: run.call("the old agent's", "q"),
+        "replay": lambda: run.call("the old agent's", "q", key=b"key"),
         "thread": lambda: thread(run, "new", timeline=run.run.timeline),
         "ack": lambda: run.declare(ack="x"),
+        "seal": run.seal,
     }
     answers = {step: steps[step]() for step in order}
-    assert isinstance(answers["replay"], commands.Replay)
+    assert "replay" not in order or isinstance(answers["replay"], commands.Replay)
     assert run.trained() == {"x"}
+    run.declare(ending="finished")
+    run.round_trip()
+    assert run.trained() == {"x"}
+
+
+@pytest.mark.parametrize("shown_by", ["a quote", "a later call", pytest.param("nothing", marks=WARY)])
+def test_an_ack_of_a_call_that_spanned_a_checkpoint_leaves_the_new_agent_its_proofs(run, shown_by):
+    run.arrive("x")
+    run.seal()
+    run.record("x", Stamp(run.epoch), reply="x")
+    run.settle("x", TAKEN)
+    if shown_by == "a later call":
+        run.call("later")
+    run.round_trip()
+    if shown_by == "a quote":
+        run.call("next", after="x", timeline=run.run.timeline)
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    assert run.trained() == {"x", "new1"}
+
+
+UNSAID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says who was rewarded.")
+
+
+@pytest.mark.parametrize("rewarded", ["new", pytest.param("old", marks=UNSAID)])
+def test_with_no_last_call_the_new_agent_counts_just_if_it_is_rewarded(run, rewarded):
+    run.call("x")
+    run.round_trip()
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    run.declare(ending="finished")
+    assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
 
 
 MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server can tell whose ack it is.")
