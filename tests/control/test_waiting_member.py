@@ -25,6 +25,7 @@ async def test_a_member_that_has_long_been_out_is_not_hammered(member):
     ):
         with pytest.raises(ControlUnavailable):
             await store.read()
+        await asyncio.gather(*store._attempts, return_exceptions=True)  # Its last try may be on its way.
         requests.clear()
         store._failing_since -= 60
         with pytest.raises(ControlUnavailable):
