@@ -179,3 +179,25 @@ An import rule keeps it from using the core's rules. Each sandbox lists the repl
 
 The simulator does not run HTTP, the dialects, the real sockets, files or control stores. It cannot freeze a worker
 between its last check of a permission and the write, since both are in one callback.
+
+## The sweep before 0.3.0
+
+50,000 seeds from 7,000,000 ran over several commits, each thousand at one. Eleven failed, and the last column is a rerun at `71b3fa64`. None lost data.
+Two trained on a reply that the agent lacked, and both break a listed [assumption](../docs/assumptions.md).
+
+| Seed | Check | Cause | Now |
+| --- | --- | --- | --- |
+| 7001418 | `left_out` | An ack of a reply that both an old agent and the new one got masks the new one's later replies | Fails. Fix reverted; [known issue](../docs/known-issues.md) |
+| 7002693 | `progress` | After a starved keeper's hand-over, a move waited for the shard's home to lead, and the home for the move | Passes. Fixed |
+| 7006099 | `exact` | An old agent's quote of a discarded reply made a row of an equal one that was lost | Passes, since a sweep now counts it as `equal_parent`; assumption |
+| 7016627 | `seen` | A request that was given up came late, so `"latest"` trained on its unread reply | Fails. Assumption |
+| 7028295 | `racks` | As a detour expired, the direct way was blamed for a dead relay, so a call waited on it twice | Passes. Fixed |
+| 7028887 | `left_out` | As 7001418, with a reply from the snapshot that only an old key was replayed | Fails. Fix reverted; known issue |
+| 7030195 | `parent` | A quote of a discarded reply was served as `unresolved`, by [the leniency that stays](proofs.md#what-building-it-showed) | Fails. The oracle lacks that rule |
+| 7038271 | `seen` | As 7016627 | Fails. Assumption |
+| 7039969 | `error` | A replay dropped a call's key, and an equal request got a needless 503 `overtaken` | Fails. Known issue |
+| 7045353 | `parent` | As 7030195. Both pass with the leniency switched off | Fails. The oracle lacks that rule |
+| 7049451 | `left_out` | A request named one of two equal replies as its parent, and was replayed a call whose link is `ambiguous`. A replay's own link is not kept, so it proved neither | Fails. Known issue |
+
+The fixes for 7001418 and 7028887 each let the new agent's requests count despite such an ack. In other orders, each then trained on replies that the rewarded agent lacked,
+which is worse than masking. [Whose requests count](proofs.md#whose-requests-count) has both orders.

@@ -350,6 +350,20 @@ def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(ru
     assert run.trained() == set(used)
 
 
+DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A replay's own link is not kept.")
+
+
+@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=DROPPED)])
+def test_a_request_that_names_one_of_two_twins_proves_it_even_if_it_is_replayed(run, replayed):
+    for id in "ab":
+        answer(run, id, "same", request="q", key=id.encode())
+    if replayed:
+        run.call("ambiguous", "next", after="same")
+    run.round_trip()
+    run.call("named", "next", after="same", parent="a", sender=key(run, "new"))
+    assert run.trained() == {"a"}
+
+
 # The trainer's word
 
 
