@@ -1,5 +1,5 @@
 import asyncio
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import pytest
 from aiohttp import web
@@ -25,7 +25,8 @@ async def test_a_member_that_has_long_been_out_is_not_hammered(member):
     ):
         with pytest.raises(ControlUnavailable):
             await store.read()
-        await asyncio.gather(*store._attempts, return_exceptions=True)  # Its last try may be on its way.
+        with suppress(TimeoutError):  # Its last try may be on its way, and a silent member ends none.
+            await asyncio.wait_for(asyncio.gather(*store._attempts, return_exceptions=True), 1)
         requests.clear()
         store._failing_since -= 60
         with pytest.raises(ControlUnavailable):
