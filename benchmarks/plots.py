@@ -1,7 +1,7 @@
 # /// script
 # dependencies = ["matplotlib>=3.8"]
 # ///
-"""Draws stall against load, and throughput against hosts, from the results of `rollbook drill scale`."""
+"""Draws stall against rollouts, and throughput against hosts, from the results of `rollbook drill scale`."""
 
 import argparse
 import json
@@ -15,12 +15,15 @@ from matplotlib.figure import Figure
 
 
 def stall(axes, runs: list[dict]) -> None:
-    series = defaultdict(list)
-    for run in sorted(runs, key=lambda run: run["calls_per_s"]):
-        series[run["where"], run["hold_s"]].append((run["calls_per_s"], run["stall_worst_ms"]))
-    for (where, hold_s), points in sorted(series.items()):
-        axes.plot(*zip(*points, strict=True), "s" if hold_s else "o-", label=f"{where}, {hold_s:g} s hold")
-    axes.set(title="The worst stall of each run", xlabel="calls a second", ylabel="ms")
+    runs = sorted(runs, key=lambda run: run["rollouts"])
+    for shift, figure in (-0.2, "median"), (0.2, "worst"):
+        seconds = [run[f"stall_{figure}_ms"] / 1000 for run in runs]
+        axes.bar_label(
+            axes.bar([at + shift for at in range(len(runs))], seconds, 0.4, label=figure), fmt="%.1f"
+        )
+    sizes = [f"{run['rollouts']:,.0f}" + ("" if run["passed"] else "\n(failed a check)") for run in runs]
+    axes.set_xticks(range(len(runs)), sizes)
+    axes.set(title="The stall that a checkpoint adds", xlabel="rollouts", ylabel="seconds")
 
 
 def throughput(axes, runs: list[dict]) -> None:
@@ -32,12 +35,12 @@ def throughput(axes, runs: list[dict]) -> None:
     axes.plot(hosts, [means[0] * count / hosts[0] for count in hosts], ":", color="grey", label="linear")
     axes.plot(hosts, means, "o-", label="measured")
     axes.set(title="Throughput at saturation", xlabel="hosts", ylabel="calls a second", xticks=hosts)
+    axes.set_xlim(left=0)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("results", nargs="*", type=Path, help="result.json files from one machine")
-    parser.add_argument("--separate", nargs="+", type=Path, default=[], help="those from separate machines")
+    parser.add_argument("results", nargs="+", type=Path, help="result.json files")
     parser.add_argument(
         "--out", type=Path, default=Path(), help="the folder for stall.svg and throughput.svg"
     )
@@ -45,18 +48,17 @@ def main() -> None:
 
     rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "rollbook"})
     runs = defaultdict(list)
-    for path in options.results + options.separate:
+    for path in options.results:
         result = json.loads(path.read_text())
-        if not result["passed"]:
+        if not result["passed"] and result["name"] == "saturated":
             sys.exit(f"{path} is of a run that did not pass its checks.")
-        result["figures"]["where"] = "separate machines" if path in options.separate else "one machine"
+        result["figures"]["passed"] = result["passed"]
         runs[throughput if result["name"] == "saturated" else stall].append(result["figures"])
     options.out.mkdir(parents=True, exist_ok=True)
     for draw, figures in runs.items():
         figure = Figure(figsize=(6.4, 3.8), layout="constrained")
         axes = figure.subplots()
         draw(axes, figures)
-        axes.set_xlim(left=0)
         axes.set_ylim(bottom=0)
         axes.grid(alpha=0.3)
         axes.legend()

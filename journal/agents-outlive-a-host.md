@@ -1,7 +1,7 @@
 # Agents that outlive a host
 
 Killing one of three hosts killed 27 of 90 agents, and `base_url` went on handing that host out. When the host went silent instead, they hung until their own timeout.
-[Performance](../docs/performance.md#agents-on-a-lost-host) has the runs since. The options below were weighed by reading, and only the chosen ones were built.
+[Earlier figures](earlier-figures.md#agents-on-a-lost-host) has the runs since. The options below were weighed by reading, and only the chosen ones were built.
 
 ## Noticing a silent worker
 

@@ -320,3 +320,64 @@ These are from earlier commits, on the one machine under heavy load.
 
 `rollbook simulate` ran 64,000 fresh seeds at commit `634d0bb`, at about 0.5 CPU seconds each. [Three failed](bugs-simulator.md#sweeps-with-rolls-and-adoption), one by a fault of the oracle. None trained on a reply that its agent lacked.
 The last sweep of a million seeds was at `2ec7ae1`, before the simulator built samples, and broke no promise.
+
+## While 0.3.0 was made
+
+### Pauses
+
+16 separate hosts of 4 workers serve requests of about 250 KB. The *stall* lasts from the prepare request until the checkpoint is durable, the last held reply
+has arrived and the last queued call has reached the model, less the trainer's 20 s hold.
+
+These are from [`benchmarks/reopening.py`](../docs/contributing/rigs.md#checkpoints-and-a-restore), which checks no promise. They cover three checkpoints at 4,000 rollouts, and nine at 40,000. A pair is the median and the worst.
+The targets for CPU are half of what `1b8c8a4` took on the same VMs.
+
+| | 4,000: target | At `85beeb5` | 40,000: target | At `5254bde` | A plain proxy |
+| --- | --- | --- | --- | --- | --- |
+| Stall, s | 0.2 | **0.24, 0.43** | 0.7 | **1.5, 1.9** | 0.55, 0.69 |
+| CPU a call, idling included, ms | 9.1 | **15.8** | 4.4 | **7.7** | 1.9 |
+| Added latency at p50, ms | | 22 | 9 | **40** | 6 |
+| At p99 | | 71 | 60 | **281** | 30 |
+| p99 of waits in the 3 s after a reopening, s | 0.15 | 0.11, **0.18** | 0.5 | **1.1, 1.2** | 0.26, 0.29 |
+| Restore, until every first call is admitted, s | 1 | 0.91 | 7.7 | **8.1, 8.5** | 5.9 |
+| 503s, all while the load began | None | None | None | **27** | |
+
+One more run, just before `5254bde`, stalled for up to 7.6 s. Today's code also [paces held replies](the-wave.md). That was timed at `e2be643`, beside the commit before it,
+on VMs that often waited for their cores as long as they ran:
+
+| | 3 hosts, 6,667 rollouts | 16 hosts, 4,000 | 16 hosts, 40,000 |
+| --- | --- | --- | --- |
+| Checkpoints | 6 | 3 | 6 |
+| Stall, s | **0.83, 0.98** | **0.41, 0.58** | **4.2, 35** |
+| The same without pacing | 1.2, 1.9 | 0.42, 0.45 | 2.9, 4.8 |
+| p99 of waits after a reopening, s | 0.39, 0.45 | 0.13, 0.13 | **1.2, 1.8** |
+
+**One host that is starved of CPU can hold a checkpoint for seconds,** and its shards then refuse calls: one of those runs had 20,033 503s. So no gain at 40,000 has been shown.
+
+```sh
+rollbook drill scale tenfold --warm 70 --hold 20 --play 12 --checkpoints 5 --audit 50 --no-follow
+```
+
+That ran once on 16 hosts, at `0555168`. All six promises held over 961,459 replies and a restore. The stall was 1.8 s, and 2.5 at worst. 311 requests got 503 `overtaken`, and 88 connections failed.
+A worker had at most 381 MB, and a keeper 316.
+
+```sh
+rollbook drill scale reach --routing base-url --read-on r --warm 70 --ramp 30 --hold 20 --play 14 --checkpoints 3 --restores 0
+```
+
+That ran once with 100,000 rollouts on 32 hosts, at `763684a` and 13,104 calls/s. All six promises held over 1,411,770 replies. The stall was **1.9 s, and 2.0 at worst,** against a target of 1.
+62 requests got 503 `overtaken`. Eight ranks had read an ended rollout after 0.7 s at p50, and **8 s** at p99. [A run with a rack cut off](hundred-thousand.md) has not passed.
+
+### Agents on a lost host
+
+`python -m tests.network.measure_agents FAULT plain` or `client`, recorded at `017617a`, with one run for each row on a busy machine. 60 agents call three hosts by [one name](../docs/failover.md), and each generation takes 1 s. No agent died.
+
+| The host | The agents | Still waiting after 25 s | Slowest call | A checkpoint after 15 s |
+| --- | --- | --- | --- | --- |
+| Is killed | Unmodified, or with the client | 0 | 2.6 s | Committed |
+| Loses power | Unmodified | 20 | | Refused, for 2 doubts |
+| Loses power, or freezes | With the client | 0 | 9.4 s | Committed |
+
+### Partial cuts
+
+`python -m tests.network.measure 3 leader` and its variants, at `25c4e49`, put nine kinds of firewall rule on one of 3 or 5 hosts, under light traffic. At worst, calls on other hosts were back to normal after 3.1 s, and checkpoints after 4.7 s.
+The target is 5 s. None of the 19,427 calls on other hosts failed. A send that was under way adds up to 4.9 s.

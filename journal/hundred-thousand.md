@@ -61,3 +61,46 @@ With 400 rollouts of full size, the first save wrote 83 MB and later ones about 
 
 **The question.** Does every promise hold at this size with saves, a rewind, a restore, a roll, a lost host and a lost rack in one run? Rehearsals of 5,000 rollouts on one machine pass, and so did
 smaller ones before the run above failed. It needs the same 48 machines.
+
+It ran twice, and **failed the drill both times.** A host lost power during the roll, and was started 15 s later. Its data was not on the disk that drops unsynced writes, so this did not test fsync.
+About a minute later, before the roll's commit, the first rack was cut off for good. Every checkpoint committed at its first try, and was saved.
+
+| | `cb4c805` | `8f6adf8` |
+| --- | --- | --- |
+| Replies | 3,779,557 | 3,904,256 |
+| Stalls of three pauses before the faults, while saves ran, s | 2.1, 2.2, 2.5 | 1.9, 2.7, 3.3 |
+| Of two without the rack | 11.8, 15.2 | 15.7, 10.5 |
+| From the cut until the roll had committed, s | 35 | 32 |
+| Saves of 4 to 7 GB, s | 127 to 221 | 26 to 41 |
+| Readers' worst lag before the roll, and after, s | 24, 147 | 3.1, 19 |
+| `ledger_busy` before the faults | 18,537 | 0 |
+| A rewind of 2,000 rollouts, s | 0.79 | 0.71 |
+| Others' p99 before and during it, ms | 392, 444 | 405, 613 |
+| Workers in the first status, of 128 | 1 | 128 |
+
+Between them came [bounded reading in saves](what-a-save-reads.md), [a sliding window for readers](sliding-window.md), [a calmer hand-over](starved-hosts.md), and a status that waits while answers still come.
+Those pages time each by itself. The readers also got a machine of their own, where they had shared the S3 gateway's, so their gain here is not all the window's.
+
+The first run's violations were [mostly](bugs/drill-doubts-a-rolls-unconfirmed-calls.md) [the drill's](bugs/drill-adds-a-late-reply-to-the-wait-for-the-model.md). The second had two kinds, and we changed no check for either.
+
+| Violation | What the record shows | What it does not |
+| --- | --- | --- |
+| One reply was read, and recorded as abandoned and unconfirmed | Its client sent the next request at once, and reset 30 ms later. The manual allows this when a reset overtakes the acknowledgement | That the two shared a connection, or that no acknowledgement arrived |
+| 63 calls waited over 30 s | The five that were listed left one generator within 0.25 s, 4 s before the cut, for five sound hosts. Hundreds of connections failed in those seconds. Three reached the model after 31 to 35 s | When their last bytes reached the host, which starts the deadline. Rows have `arrived_at`, but the drill keeps it only for a sample. We did not read the other 58 |
+
+Without the rack, 24 hosts carry the whole load, refill a quarter of the copies and save, so p99 stayed at 2 to 12 s against a target of 3. We did not trace the two long stalls.
+In the second run the prepare grew from 0.4 to 1.8 s while saves ran, which is the next thing to trace.
+
+## What 250,000 on 64 hosts would need
+
+These are estimates from the second run, and from the barrier alone. We did not run the simulator at that size.
+
+| Limit | At 250,000 | Remedy |
+| --- | --- | --- |
+| CPU | 490 calls/s a host, against 410 here and 540 without the rack, where 8 cores shared with the stub were too few | 16 cores and eight workers a host, so that a rack can be lost |
+| The barrier | 256 workers. With no calls, 1,024 took [191 ms](earlier-figures.md) | None |
+| The commit | 130,000 held replies, and it waits for the slowest acknowledgement. At 40,000, three already seem to have been 3 s late | Rolls |
+| The coordinator | It serves its own wave, and a slow one gave the worst stall at 40,000 | A worker that takes no calls |
+| Readers | 2.5 times a third of a core, for each of eight | 16 ranks |
+| Saves | A first one of 66 GB, and about 0.6 GB a second after that | A store that is faster than one gateway |
+| Listing the whole ledger | 8,000 to 21,000 rows a second through one worker | List by shard |

@@ -41,7 +41,7 @@ These are single runs with three hosts in network namespaces, on 32 cores with a
 | 10% of one host's packets lost each way for 40 s | None stood aside, and 1,339 of 1,339 calls were served |
 | 25% lost likewise | One process stood aside once, and 859 of 859 calls were served |
 
-[Performance](../docs/performance.md#partial-cuts) has the times to ride out each fault.
+[Earlier figures](earlier-figures.md#partial-cuts) has the times to ride out each fault.
 
 ## What the first version missed
 

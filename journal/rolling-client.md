@@ -77,7 +77,7 @@ where an ordinary call added 53 ms at p99. A third of the rollouts ended before 
 
 ### On separate machines
 
-The manual has [one roll of three minutes on 16 hosts](../docs/performance.md#rolling-checkpoints), at both loads. A hold and release missed its target at each. It is two requests that each cross
+There is [one roll of three minutes on 16 hosts](earlier-figures.md#rolling-checkpoints), at both loads. A hold and release missed its target at each. It is two requests that each cross
 two hosts and a sync, and its p99 was near an ordinary call's: 113 ms against about 100, and 980 ms against 2,242.
 The floor of the pair is six round trips and two syncs, which is 24 ms and the syncs on that network (calculated). The median at 4,000 rollouts was 34 ms. We did not time the steps of the tail.
 

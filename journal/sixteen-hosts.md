@@ -5,7 +5,7 @@ Its [limited uplink](limited-links.md) was built to imitate 16 hosts, so a fix t
 and what sets the stall once it has? 40,000 rollouts need 16 hosts of 8 cores, and six more machines for their agents. No smaller cluster has that load.
 
 **The answer.** The tail is shorter, and is still most of the stall. Over nine checkpoints each, the median went from 2.1 to 1.5 s, and the worst from 2.4 to 1.9. One machine had promised a quarter.
-[Performance](../docs/performance.md#checkpoints-under-load) has the table and the method.
+[Earlier figures](earlier-figures.md#pauses) has the table and the method.
 
 ## Every run at 40,000
 
