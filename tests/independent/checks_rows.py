@@ -81,7 +81,10 @@ def timed(h):
             continue
         yield is_rising(asked - TICK_S, arrived, started if len(tries) == 1 else got), why
         if h.save_every and len(tries) > 1:  # Saved tokens were another call's work.
-            parts = [piece for piece in parts if piece["start"] > arrived] or parts[-1:]
+            # A retry may adopt that call, which works on until a fault parts them.
+            parted = any(f["began"] < started and arrived < f.get("mended", NEVER) for f in h.faults)
+            since = max(arrived, started - ROUNDING_S) if parted else arrived
+            parts = [piece for piece in parts if piece["start"] > since] or parts[-1:]
         yield is_rising(asked, started, parts[0]["start"], parts[-1]["end"], started + took, got), why
 
 
