@@ -381,3 +381,37 @@ That ran once with 100,000 rollouts on 32 hosts, at `763684a` and 13,104 calls/s
 
 `python -m tests.network.measure 3 leader` and its variants, at `25c4e49`, put nine kinds of firewall rule on one of 3 or 5 hosts, under light traffic. At worst, calls on other hosts were back to normal after 3.1 s, and checkpoints after 4.7 s.
 The target is 5 s. None of the 19,427 calls on other hosts failed. A send that was under way adds up to 4.9 s.
+
+### CPU a call
+
+[The rigs](../docs/contributing/rigs.md) give these, recorded at `e7612ee`. CPU is in ms a call, as the median and range of three runs on an idle 32-core VM. The target was half of what `1b8c8a4` takes, which ran in turn with each.
+
+| | CPU | `1b8c8a4` |
+| --- | --- | --- |
+| Chat at a real rate, 250 KB, with TLS | **6.6** (5.9 to 7.4) | 7.9 |
+| At three quarters of that rate, without TLS | **7.7** (7.5 to 8.0) | 8.6 |
+| The same in token-in mode | 10.5 (9.9 to 10.7) | It cannot keep up |
+| Chat, saturated, 128 KB | **3.2** (2.5 to 3.4) | 4.2 |
+| The same with tool calls and pins, at `25cfbfc` | **3.2** (2.9 to 3.2) | 5.1 |
+| The same in token-in mode, at `25cfbfc` | 6.1 (5.1 to 7.8) | 15.5 |
+
+Token-in mode misses its other target, of 1.3 times a chat call. [The journal](least-of-a-call.md) says what is left.
+
+### Single features
+
+These are from one machine, which other work often kept busy. Scripts are in `benchmarks/`.
+
+| What | Figure | Command | Commit |
+| --- | --- | --- | --- |
+| Added latency at 4,000 rollouts | 20 ms, and 54 at p99. The slowest call during a host's death took 263 ms | `slowest.py` | `2ec7ae1` |
+| A lone caller's added latency | 9 to 10 ms at 4 KB, 13 to 16 at 256 KB, and 72 to 132 at 4 MB | `width.py` | `2ec7ae1` |
+| 4,000 calls of 250 KB | All samples in 4.3 s, a save in 0.5 s, and a load in 0.7 s | `width.py` | `2ec7ae1` |
+| One trainer process that follows the run | About 11,000 calls/s, or 5,100 to 6,400 from saturated workers | `follow.py` | Recorded at `9748516` |
+| Rewinding 2,000 rollouts of 30 calls | 1.7 s, and 3.1 at worst | `rewind.py` | `ed58cb5` |
+| One worker, offered three times its capacity | It serves 77% of its usual calls, and refuses the rest within 1.7 s | `overload.py --retries 0` | Recorded at `a029cda` |
+| A step of 80 rollouts on four stubs, one of them mostly full | 8.6 s, against 16.6 s [by hashing](placement.md) | `placement.py` | `abbc5e2` |
+| Engine time wasted by snapshots that drop connections | None | `python -m tests.cluster.measure_adoption` | Recorded at `0dea2bc` |
+| By aborts | 0.03% | `aborts.py` | Recorded at `01213fb` |
+| By a restore or a kill every three median replies | 5 to 6%, with tokens saved twelve times in between. 34% with saving off | `lost_generations.py` | Recorded at `d9d0542` |
+| A ledger of 10 million calls, against a new one | Calls take as long, and a checkpoint 1.24 times as long | `age.py` | `553c7cd` |
+| One copy's disk, for turns that add 8.4 KB | 14 to 15 KB a call | `stored.py` | `8dc032c` or earlier |

@@ -550,3 +550,8 @@ No row or checkpoint was wrong, and no call waited 30 s for the model. The simul
 | No reply in 90 s | The 600 calls were admitted while the ledger was quick, and a row waits for as long as its leader answers | A known issue. A deadline would throw finished replies away, and their retries would join the same line |
 
 So either probe **can still fail**, on the last two. In one run of each with clients that wait 300 s, all that stayed had their replies, the last after 107 s.
+
+## A retry that loses its adoption
+
+Seeds 8811 and 8812 failed the check of a row's times in three cases, and kept every promise. Each retry had adopted a generation, lost it to a fault, and gone on from the saved tokens.
+The check took every piece since the retry's arrival for its own work. Where a fault lies between its arrival and its start, the check now counts from the start. Both records then pass, and every forgery is still caught.
