@@ -555,3 +555,10 @@ So either probe **can still fail**, on the last two. In one run of each with cli
 
 Seeds 8811 and 8812 failed the check of a row's times in three cases, and kept every promise. Each retry had adopted a generation, lost it to a fault, and gone on from the saved tokens.
 The check took every piece since the retry's arrival for its own work. Where a fault lies between its arrival and its start, the check now counts from the start. Both records then pass, and every forgery is still caught.
+A second reader found that it catches up to 6.5% fewer forged late starts. Also requiring a piece from before the retry's arrival would win half of that back.
+
+## Open, from seeds 9909 and 9915
+
+- Two proven replies were masked after a save and a load. `_may_lack_acked_reply` asks whether a row was ever unconfirmed, and `flag_as_of` drops a cleared flag.
+  Archives and restores must keep it. Dropping the exception would mask more, and dropping the rule would train wrongly. It is a known issue.
+- The check `kept_apart` wrongly fails an unconfirmed reply whose rollout was then deleted.

@@ -534,3 +534,15 @@ def test_an_old_key_shows_a_restore_to_have_touched_a_rollout_that_had_never_cal
     run.call("a", sender=before if old else key(run, "new"))
     run.declare(ending="finished")
     assert at_the_users_risk(run) == (set() if old else {"a"})
+
+
+@pytest.mark.xfail(strict=True, reason="An archive does not keep that a row was once unconfirmed.")
+def test_an_archive_keeps_the_proofs_that_follow_an_ack_of_an_unconfirmed_reply(run):
+    run.call("x", outcome=UNKNOWN)
+    run.round_trip()
+    run.seal()
+    run.declare(ack="x")
+    thread(run, "new", timeline=run.run.timeline)
+    assert run.trained() == {"x", "new1"}
+    run.round_trip()
+    assert run.trained() == {"x", "new1"}
