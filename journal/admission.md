@@ -60,6 +60,39 @@ The price is that a true overload whose rows pause for 2 s admits every call unt
 
 In one run a worker whose link was full was [quarantined](quarantine.md) as slow, and its calls failed for 30 s more. A worker that most shards are refusing is now left alone.
 
+## A fleet that is too large for its worker
+
+Agents that wait for their answers never make a queue stand, so it stayed at 18 s of work. Retries went first, which pushed the requests that had been let in past 20 s. Those were refused, and came back as more retries.
+
+Now retries wait in line once the oldest request is in danger. And a queue that is forecast to hold over 29.5 s of work is cut to 20 s, newest first, and kept there.
+
+The scheduler ran alone for 150 s on a made-up clock, with calls of 10 ms. Where there are replies, they take half of that, about 3 s later. It served about 14,600 calls in every run.
+
+| Agents | Refusals that took over 2 s: before | Cut from 18 s, by the median turn | From 20 s, by that or the backlog's pace if quicker | **From 29.5 s, likewise** |
+| --- | --- | --- | --- | --- |
+| 3,000 at once | 10,052 | 0 | 0 | 0 |
+| The same, with replies | 10,489 | 921 | 1,271 | 1,224 |
+| The same, starting over 10 s | 9,712 | 0 | 239 | 998 |
+| 6,000 over 30 s, with replies | 9,257 | 0 | 173 | 388 |
+| *All* refusals of 1,700, which fit | 0 | 368 | 0 | 0 |
+| *All* refusals of 1,500 with replies | 0 | 215 | 0 | 0 |
+
+The middle design lost on a real worker, which cut a burst to 8 s of work: the turns that also read the crowd seemed slow. Those no longer count. A needless refusal is worse than a late one.
+No forecast can know what replies will cost before any has come.
+
+## A ledger that is far behind
+
+A crowd is admitted before any row shows the jam, so a shard that then slows down can hold minutes of work.
+
+| Fault | Now | Why that figure |
+| --- | --- | --- |
+| A commit waited for as long as the line moved. Only the workers' timers ended it, so the trainer heard after 32 to 34 s, and was told to commit sooner | The coordinator gives up on the line after 27.5 s, and on any later step after 29.5, as `ledger_unavailable` | A client that reads slowly is given up after 27 s, and that commit must still succeed |
+| A reply waited in line with no bound | It gets a 503 after 75 s | That wastes a generation. The simulator's bursts of 35 and 50 s of rows are still served whole |
+| Every timeout said "no working leader" | That is said only if none is named. A leader that has stored a row in the last 5 s is called slow. Otherwise the message lists the causes | A worker cannot tell a silent leader from a lost one |
+
+With the keepers running for 5 ms in every 150, alone or with the workers, both black-box probes passed in one run each: the checkpoint was refused in time, and all 780 clients got their replies.
+The refusal must still be written, so a slow control store adds to those times.
+
 ## Still wrong
 
 - A permission must be under 2 s old. If every round of a shard takes longer, as with rows of 2.5 MB on these links, a reply gets a 503 after 12 s. It is stored, so a retry replays it.
@@ -81,6 +114,6 @@ What it holds is still served, and it is then kept to about a second. Other call
 - Once calls have waited 12 s, even a burst may not grow past 18 s of work.
 - A shard refuses nothing once its replies have not waited for 2 s.
 - A shard judges first calls apart, so a crowd of new rollouts does not shut out the running ones.
-- `prepare` does not wait for the replies that are in line. `commit` does, and is refused after 30 s.
+- `prepare` does not wait for the replies that are in line. `commit` does, and is refused within 30 s.
 - A reply whose shard needs over 2 s for every round gets 503 `ledger_unavailable`. It is stored, and a retry replays it.
 - A leader that has been running late is allowed 2 s of silence, so a failover takes that much longer.

@@ -36,8 +36,8 @@ short replies. So such a call asks its server for `/v1/models` as well, and leav
 With one of two servers frozen, or silenced, 0.2 s before the end of a 27.9 s pause, all 40 calls were served, and its 20 reached the other after 29.1 s.
 
 A call that is too far behind to outlast the pause's limit could be refused at once, but most pauses are short, and it would be served. It could be
-left until its deadline, but then its 503 is late. It is refused at 20 s, like a request that is still waiting to be parsed. That loses the calls
-that a pause of about 20 to 25 s would have let through.
+left until its deadline, but then its 503 is late. We first refused it at 20 s, like a request that is still waiting to be parsed. That lost every call that was
+1.5 s behind as a pause of 20 s began. A run of 40,000 rollouts with one slow host had 1,272 `worker_busy` late in such pauses, which we take to be these. So it now waits until its deadline.
 
 ## Order
 

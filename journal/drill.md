@@ -259,7 +259,8 @@ With `--tokenizer`, the stub splits one word of each reply in two, so that, as w
 | Route | Answer |
 | --- | --- |
 | `POST /v1/chat/completions` | One unstreamed choice. `return_token_ids`, `return_tokens_as_token_ids`, `logprobs`, `seed`, `tool_choice` and `max_tokens` work as in vLLM. A disconnect cancels it. Its `system_fingerprint`, `stub-ID-TIME+LATE`, tells the drill which stub answered, the Unix time at which it finished, and how many seconds late that was. |
-| `POST /v1/completions` | The same for a `prompt` of token ids. `max_tokens` defaults to 16, as in both engines. |
+| `POST /v1/completions` | The same for a `prompt` of token ids. `max_tokens` defaults to 16, as in both engines. It can stream, in chunks of `stream_interval` tokens. |
+| `POST /generate` (SGLang) | The same, always streamed. |
 | `POST /pause`, `/resume`, `GET /is_paused` | As vLLM, with `?mode=` `abort`, `wait` or `keep`. New requests get 503, or wait under `keep`. |
 | `POST /pause_generation`, `/continue_generation`, `GET /ready` | As SGLang, with `mode` `abort`, `retract` or `in_place`. New requests wait. |
 | `GET /weight_info` (vLLM), `GET /model_info` (SGLang) | The `weight_version`. |

@@ -415,3 +415,21 @@ These are from one machine, which other work often kept busy. Scripts are in `be
 | By a restore or a kill every three median replies | 5 to 6%, with tokens saved twelve times in between. 34% with saving off | `lost_generations.py` | Recorded at `d9d0542` |
 | A ledger of 10 million calls, against a new one | Calls take as long, and a checkpoint 1.24 times as long | `age.py` | `553c7cd` |
 | One copy's disk, for turns that add 8.4 KB | 14 to 15 KB a call | `stored.py` | `8dc032c` or earlier |
+
+### The drill, before shares by load
+
+| Rollouts | 4,000 | 40,000 | 100,000 |
+| --- | --- | --- | --- |
+| Commit, and hosts | `96ce2f2`, 16 | `96ce2f2`, 16 | `8f6adf8`, 32 |
+| The median host's stolen time, as a share of its running time | 60% | 25% | 9% |
+| Calls a second | 544 | 5,140 | 13,013 |
+| Pauses with no injected fault | 20 | 20 | 3 |
+| Their stall, s | **0.76, 1.4** (0.2) | **1.9, 5.8** (0.7) | **2.7, 3.3** (1) |
+| CPU a call, idling included, ms | 18.6 | 9.6 | 6.0 |
+| Added latency at p50 and p99, ms | 24, 109 | 92, 1,241 | 124, 2,815 |
+| p99 after a reopening, s | **0.65** (0.15) | **1.1** (0.5) | 3.5 |
+| Restore, until every first call is admitted, s | **3.7** (1) | 17 | 12 |
+| From an ending until it is read, at p99, s | 0.4 | 5.0 | **8.2** (5) |
+| 503s (none) | **31** | **221,942** | **3,542** |
+| Replies | 192,988 | 1,747,487 | 3,904,256 |
+| The drill's verdict | Passed | **Failed** | **Failed** |

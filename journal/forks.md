@@ -37,4 +37,5 @@ In chat mode, 1,107 calls and 327 forks showed no difference in tokens, masks, l
 
 - A fork at a call that continued a cut reply has no steps, so the child blamed any changed history on its tools. Such a link now has no `detail`.
 - An agent that sends its history as item references got 400 in any child forked after its first turn. The prefix now has the place of each earlier reply among its messages. Copying the replies would have doubled their text.
-  Replies before an unresolved link are still not found: a row does not say which references it was made from.
+  Replies before an unresolved link were still not found, since a row did not say which references it was made from. A row with its whole history now has each item's place, as a slice of one field,
+  because an agent that prunes may drop some of a reply's items or merge two replies.

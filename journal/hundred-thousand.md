@@ -91,6 +91,30 @@ The first run's violations were [mostly](bugs/drill-doubts-a-rolls-unconfirmed-c
 Without the rack, 24 hosts carry the whole load, refill a quarter of the copies and save, so p99 stayed at 2 to 12 s against a target of 3. We did not trace the two long stalls.
 In the second run the prepare grew from 0.4 to 1.8 s while saves ran, which is the next thing to trace.
 
+## A third run
+
+**The question.** The drill now has [each socket's evidence of loss](lost-packets.md), a commit waits longer for acknowledgements, and [slower hosts get less load](where-the-stall-goes.md). Does the same run pass now?
+At 40,000 it does, but the violations came only at this size. The agents get 28 machines of 4 cores, in place of 14 of 8, since their links were the limit and not their cores.
+
+That run, at `1c363e1`, was given up with no verdict. Its S3 store failed reads, so no rollout could be deleted. Its roll reached its limit, since 17 machines timed out listing the uncut rollouts, which is now fixed.
+Its three pauses took 2.8 to 3.1 s to prepare and commit. We also profiled four hosts while the roll was stuck.
+
+A fourth, at `9acd8e9`, went back to 14 machines of agents. [Performance](../docs/performance.md) has its figures. The power loss again did not test fsync.
+
+| | Second run | Fourth |
+| --- | --- | --- |
+| Stalls before the faults, s | 1.9, 2.7, 3.3 | 4.1, 6.0, 3.4 |
+| Without the rack | 15.7, 10.5 | 7.3, 3.7 |
+| From the cut until the roll had committed, s | 32 | 38 |
+| Restore, until every first call is admitted, s | 12 | 58 |
+| Saves of 2 to 7 GB under load, s | 26 to 41 | 53 to 79 |
+
+**The clean stalls got worse.** In the one prepare that we read, 2.7 of 3.0 s went to closing, where the median worker took 0.5 s. A close waits for replies under way to be acknowledged,
+so congested links to the agents would explain it, and the restore's tail too. That is not proved, and the runs were on different VMs.
+
+**It failed the drill,** on promise 1. The roll named two calls as unconfirmed whose clients had not reset or gone silent, by their record. We did not trace them, and changed no check.
+The other five promises held. Five waits of over 30 s were excused by their own sockets' lost packets.
+
 ## What 250,000 on 64 hosts would need
 
 These are estimates from the second run, and from the barrier alone. We did not run the simulator at that size.

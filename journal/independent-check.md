@@ -555,10 +555,51 @@ So either probe **can still fail**, on the last two. In one run of each with cli
 
 Seeds 8811 and 8812 failed the check of a row's times in three cases, and kept every promise. Each retry had adopted a generation, lost it to a fault, and gone on from the saved tokens.
 The check took every piece since the retry's arrival for its own work. Where a fault lies between its arrival and its start, the check now counts from the start. Both records then pass, and every forgery is still caught.
-A second reader found that it catches up to 6.5% fewer forged late starts. Also requiring a piece from before the retry's arrival would win half of that back.
+
+That caught fewer late starts. So the excuse now also needs a piece from before the retry's arrival, and no start may fall inside a piece.
+We moved the start of each retry in those two records, and counted the rows caught:
+
+| Later by | Rows | With no excuse | With the first excuse | Now |
+| --- | --- | --- | --- | --- |
+| 0.02 s | 1,481 | 883 | 782 | 1,409 |
+| 0.3 s | 1,292 | 747 | 648 | 1,256 |
+| 3 s | 807 | 414 | 352 | 722 |
+
+At most 7 in a line are caught only with no excuse. Their starts fall between two pieces beside a fault, just as a lost adoption's does.
+
+## Four more faults of the checks
+
+| Fault | Now | Shown by |
+| --- | --- | --- |
+| `kept_apart` asked about an unconfirmed reply after its rollout was deleted (seed 9915) | It is read just before the deletion, like the rows. The check gained no excuse | Staged on a cluster, the record said `deleted` before and `unconfirmed` after. A forged `deleted` is caught |
+| `must_be_refused` skipped an old child that goes on from its fork point | It wants a 410 once a restore has undone that fork. The record of seed 9915 had no such request, so freed children's old agents now send one | A forgery serves one |
+| `explain` could not give the reason `unconfirmed`, which the manual lacked too (seed 31401) | It must give that for the calls that the checkpoint lists so, and may for an ended rollout's | A forgery each way |
+| The simulator's oracle lacked [the leniency that stays](proofs.md#what-building-it-showed) | It has that rule | A plant that serves every such quote is caught if the equal reply is missing, a first call's, restored, or already quoted |
+
+In seed 31406, one row's `arrived_at` was 19 ms before its request was sent, where 10 ms is allowed. The next earliest was 4 ms. The cores were heavily oversubscribed.
+In seed 31513 one was 12 ms early, and its generation ended 3 ms before its server began. No kernel tick goes into that second time, so the row's whole clock was off.
+That fits a worker preempted between reading the date and its loop's clock. The simulator shows the same from a stale date. A worker now takes the greater of two readings, and the check's limit stays.
 
 ## Open, from seeds 9909 and 9915
 
 - Two proven replies were masked after a save and a load. `_may_lack_acked_reply` asks whether a row was ever unconfirmed, and `flag_as_of` drops a cleared flag.
   Archives and restores must keep it. Dropping the exception would mask more, and dropping the rule would train wrongly. It is a known issue.
-- The check `kept_apart` wrongly fails an unconfirmed reply whose rollout was then deleted.
+
+## Redirects, copies and late acknowledgements
+
+The record's agents name no worker in `Host` and pass for no SDK, so none is ever redirected. Five probes now stage what was promised after `9df9051`.
+All five fail on that commit, and meet their 57 expectations on `9ed00a6`.
+
+| Probes | What they stage |
+| --- | --- |
+| `redirects`, three | A redirected call's link and sample in each dialect; held, abandoned, late and owed ones; no redirect around a proxy; what a pass opens |
+| `seen: a copy` | A second key goes on from an agent's reply, or shows none, while the first agent starts another thread |
+| `seen: a held reply` | A client loses a held reply's packets for 5 s, and another for good |
+
+Not checked from outside: redirects while hosts fail, `"latest"` beside a reply that is being written, the 75 s that a reply may wait to be stored, `base_url`'s shares, and a renamed policy's version.
+
+## A retry whose link had changed
+
+In seed 47310 at `9ed00a6`, one of 19 dropped calls of token ids was generated again. Its agent had left another prompt from the same parent in silence, just before the first try.
+That try was `verified`, since the other had no reply yet. The retry was `unresolved`, as a second branch is, and a shard names an orphan only to a request with the same parent.
+It cost one generation, and no row was wrong. It is a known issue, and the check still fails on it.

@@ -54,6 +54,13 @@ The first version of the benchmark made the other calls in the process that pars
 The cure for both is to store and send a long rollout in pieces, which changes the record's format. These still run on the loop, and were not timed: bringing a rollout back from the shelf, as when one that
 has been idle for 120 s is finished; its part of a snapshot; and its first use after a restore.
 
+## A save in pages
+
+A save now reads a long rollout 2,000 calls at a time, counting only those that the checkpoint has, since they never change. The worker builds the index in a thread. No stored format changed.
+
+In one run each, at a load of 70 to 85, others waited 145 ms against 447 while it was saved live, and 125 against 537 once it had ended.
+Leaving memory is untouched, and took 697 and 826 ms. Only a record in pieces would cure that.
+
 ## Several reads at once
 
 A worker repeats a question after 2 s. Each repeat began its jobs afresh, behind the tries that nobody waited for, so once the thread's queue was 2 s long hardly any read was answered.

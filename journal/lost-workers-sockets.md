@@ -70,4 +70,4 @@ waits 4.9 s where it waited 2.8 s. Workers need Linux 5.4, which first reports a
   even if the doubt is settled sooner. That allows one host's clock to run 1.4 times as fast as another's. The wait normally comes before the gate closes. A keeper that restarts
   cannot tell how old a lost send in its log is, so it counts the time from when it reads that entry.
 - **A reply can still come late** if the network keeps a packet for seconds, or if a worker's whole machine stops along with its clock. On a link that loses half its packets,
-  a frozen worker's kernel was seen to send 7 s after the permission. Fencing that worker and the wait take 7.9 s together. A call that comes late was in doubt meanwhile, and never guessed.
+  a frozen worker's kernel was seen to send 7 s after the permission. Fencing that worker and the wait take 7.9 s together. A [renewed lease](lost-packets.md#what-it-costs) can overrun that. A call that comes late was in doubt meanwhile, and never guessed.

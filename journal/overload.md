@@ -113,6 +113,12 @@ simulator dealt it afresh. It had passed by luck: at `0f3e9b8`, three of the fir
 shard's work, on top of the 0.6 s that the dock aims at. After a burst the wait then reaches the 2 s at which a worker sends its command again.
 With a floor of 512 KiB, two of 24 seeds still failed, so it is [now 128 KiB](bugs/a-crowd-of-rows-delays-small-commands.md). We measured this only in the simulator.
 
+## Calls that come in clumps
+
+The standing jam's test failed after a change to the rules of proof had dealt its seeds afresh. Its calls come once a second, and one sample of the queue got 88 of them and the next 2.
+A sample counts only up to twice the pace, so the two cancelled out, and refusals began after 8 s in place of 5.
+Now the first sample's surplus makes up the second's dip, but only if the third is a flood again. Carrying it over always would count a burst of 4 s as one of 5.
+
 ## The rules in detail
 
 **A burst is served.** Every rollout's first call, a restore or a reopening may make calls wait, but the queue stops growing once every agent is in it.

@@ -47,6 +47,22 @@ We did not refuse a count of 0 with no key. A live parallel sample would then re
 For the last, `x-should-retry: true` on the 410 would not be enough, since the two would replace each other until one ran out. A retry would also
 have to run beside an open call with the same count, and a client that always sends 1 would then lose its protection.
 
+## With no fault
+
+One kind was needless. A retry with a key started a watch for its lost tries among requests with no key, which took effect once a replay had dropped the call's key.
+Those tries have the key, so only a request with none now starts a watch. The frozen rules are as they were.
+
+The drill's are owed, as far as we traced them: [two of two](starved-hosts.md#503-overtaken-with-no-fault) on one machine, and none of those on separate machines. No host fails there, but its agents
+give up and retry, and four in five have no key. These two runs then show the ledger the same bytes in the same order:
+
+| The ledger sees | One client | Two clients |
+| --- | --- | --- |
+| Count 0, delivered | It ignores the reply | The first has its reply |
+| Count 1, replayed | It retries | The second retries, since its first try is stuck |
+| Count 0 | It wants a second sample | The stuck try comes, and nobody waits for it |
+
+Serving the last request makes a row that nobody saw in the second run. Only a 503 shows whether it has a client. So a target of no 503 can hold only for agents that have keys, or never retry.
+
 ## The checkers
 
 They took the order of first bytes for the order of arrival. They now use the ledger's order of rows, the stub's clock and the time at which each

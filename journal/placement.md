@@ -65,7 +65,17 @@ The first four columns are how many of 60 rollouts go to a server with 19 calls,
 Those runs made their tail by cancelling the rollouts that landed elsewhere. That can now go on for ever, so the benchmark lists only one server meanwhile, as in the earlier table.
 Made that way, `steps` took 42.9 s in one run, and three did not end within a limit of 125 s. Why it is slower is not known, and the first design was not run that way.
 
-Rollouts of one turn that start with no lull still count for 30 s. The quarter, the 30 s and the two reports were not tuned.
+Rollouts of one turn that start with no lull still count for 30 s, since to a worker they look just like rollouts in long tools. [Counting them for less, once none has come back for a while](patches/placement-expecting-none-back.patch),
+only moves the error to where it lasts for a whole rollout:
+
+| Once none is back | No barrier, 1 turn: a busy server's share of 60 | 400 that start in 40 s and stay in their tools: the fuller of two servers |
+| --- | --- | --- |
+| **They count for 30 s all the same** | 10 | 224 |
+| For 10 s, they count for 3 s | 6 | 329 |
+| For 10 s, they count for 5 s | 7 | 289 |
+| For 15 s, they count for 3 s | 5 | 312 |
+
+The quarter, the 30 s and the two reports were not tuned.
 
 ## The cost
 

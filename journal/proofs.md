@@ -92,22 +92,75 @@ An agent that has that reply and prunes the turn before it can send the same ids
 **`"latest"` after a late request stays an assumption.** It could be refused unless the last request shows a reply that was delivered after every unproven call arrived.
 But any side call or sub-agent just before an agent's last turn would then cost it that turn, which is the one that earned the reward.
 
+## Verdicts read only what lasts
+
+**An ack masked the new agent's replies**, because the rule guessed the snapshot's epoch from earlier requests.
+
+| Option | Verdict |
+| --- | --- |
+| Count the new agent if it asked for the acked reply too | Trained wrongly: it may have been sent nothing |
+| Or if a checkpoint from before its first request has that reply | Trained wrongly: that checkpoint may follow the restore |
+| Store which sockets took each reply | Not built. A socket proves nothing, so a reply that both were sent and the new agent never shows stays an assumption |
+| Store the epoch of the life's checkpoint with each request, as `base` | Chosen. An ack of a reply in the snapshot, or of one that the new agent shows, says nothing against that agent. Requests with no `base` are judged as before |
+
+Three stories still trained on the new agent's replies after an ack of a reply that only an old agent had:
+
+| Story | Fix |
+| --- | --- |
+| The new agent quoted a twin of it, and was replayed its child | Such a request is `unlinked`, and shows nothing to this rule |
+| It was held, and the new agent asked for it and was sent nothing. That was 2 of 6,000 random stories | A send must follow the agent's first request |
+| It was held by a release that stored no requests | Only a rollout that never went back skips the rule |
+
+An old agent that asked and was sent nothing masked the new one's replies too. A call now keeps the epochs in which it was replayed to one, as `sent_to_old`.
+
+**A copy within one life brought in its original's later threads**, since rule 2 had no time limit there. If another sender shows an agent's reply, that agent now counts without a limit only by the last call.
+A limit in every life with two senders would be simpler, but any stray old agent would then cost the new one replies.
+That first rule missed a copy that shows only a replayed reply or none, and a last call that both have. So a second key is now enough for the limit, and a shared last call does not lift it.
+That masks needlessly if the other key had stopped. But a copy keeps only the earliest of equal requests with no row, so a rule that read a key's last request would not last through a restore.
+
+**A restore or an archive changed samples** in three ways. Reading each input of the rule against both copies found the last two, which 10,000 random transcripts had missed.
+
+| Cause | Fix |
+| --- | --- |
+| A copy dropped a cleared `unconfirmed`, which the rule read as "was ever unconfirmed" | The call keeps `once_unconfirmed` |
+| Of equal requests that became no rows, a copy kept the first that it met, which could be a late replay | It keeps the earliest |
+| A likely reply that was both quoted and marked brought in its agent only if the walk met the mark first, and a copy orders requests of one tick differently | Only an ack does. Letting the mark win in any order trained on the other key's later thread |
+
+An upgrade derives restored copies afresh, so it undoes the first cause in an old ledger too. That changed 14 of 4,564 checkpoints of random transcripts, and masked nothing.
+
+`tests/core/test_lasting_verdicts.py` reads each checkpoint of a random transcript later, from a record, from an archive and after going back to it.
+
+**A replay lost its `Rollbook-Parent`.** A request stores only what it shows beyond its link, but a replay's link is not stored. Its proofs are now taken against its call's link.
+
+**`"latest"` followed only verified links** from the last request's parent. In one fresh story an agent retried, and went on by `Rollbook-Parent` in a changed history. Its first try came last, and was trained on.
+Any proof now counts, from a sibling or an equal call. The step to a sibling still needs a link, or a summary of the history would cost an agent its last turn.
+
+**`"latest"` judged overlaps only at the shard.** In seed 7016627 the late request reached its worker 8 ms before the true last reply was written, and the shard only after that reply's permission.
+
+| Option | Result |
+| --- | --- |
+| Date a reply from its outcome | Not built. An agent that calls in turn can ask again before that, and would be refused |
+| Compare the times of the arrival and the write | Not built. Hosts' clocks differ |
+| A worker names the rollout's requests to which it has written no reply | Chosen. The shard stores those that were already permitted with the request, as `overlaps`. Only `"latest"` reads it |
+
+This misses calls at two workers, a reply that was replayed, and all but the latest 8 unwritten requests. Those remain an assumption, like a request that comes after the write.
+An agent that gives up just before a reply, leaves its socket open and asks something else is now refused, as it already was a moment earlier.
+
 ## Whose requests count
 
 All but an echo also make a row of a reply that was in doubt. A request's proofs count if the request is known to be the rewarded agent's:
 
 1. The request of a proven call counts.
 2. So do the requests that the same agent made before that call was delivered, and all of them in the life in which the rollout ended. This keeps sub-agents and the threads before a compaction.
-   A reply that was replayed to another agent speaks for neither.
+   A reply that was replayed to another agent speaks for neither. If its life has another agent, or another sender went on from one of its replies, only a last call that no other shows lifts the limit.
 3. With no `last_call`, the requests of the last life that made any count, if it had just one agent.
-   They do not if an ack leads to a reply that an old key asked for in that life, or to one that became a row in a later epoch than any earlier life's request, and that the new agent neither asked for nor showed. An acked held reply looks so.
-   This masks some true acks' rollouts. Two exceptions were tried, and each trained on replies that the rewarded agent lacked.
-   One was for a reply that both agents asked for, but the new one may have been sent nothing. The other was for a reply in a checkpoint from before the life's first request, but that checkpoint may follow the restore.
+   They do not if an ack leads to a reply that this agent may lack. It has the rows of its snapshot, the replies that it shows, and those that it alone asked for and was sent.
+   An ack of an unconfirmed reply that nobody asked for again speaks of the snapshot.
 
 Each restore or rewind begins a *life*. Requests are known to be one agent's if their key was made for that life, or their URL names the timeline and the rollout has not been rewound.
 After a rollout's first life they must also have the same key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.
 
-`last_call="latest"` gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it or goes on from its parent. If a judge spoke last, the policy's last reply must have proof.
+`last_call="latest"` gets 409 `latest_unknown` and changes nothing unless the last call was delivered, its life had one agent, and no unproven call overlaps it, equals it, or goes on from its parent or an equal call. If a judge spoke last, the policy's last reply must have proof.
 
 ## The trainer's word, in full
 

@@ -21,7 +21,7 @@ The coordinator needs no rule of its own, since a worker outside the roster answ
 | Late because busy? | Left in. It asks its clients to move | Taking it out moves a hot spot to the next worker, and strands agents that have one URL |
 | When does it end? | After a time of *steady* answers, which doubles | A timer: a host that is still bad would come back and refuse a pause each time |
 | Its open calls? | A 503, once any pause is over | Draining: a generation can take minutes, and the worker would slow each checkpoint until then |
-| Its agents? | A 503 | A redirect: HTTP libraries drop the key on the way. Passing calls on: the socket that tells a call's fate would be on a host that no checkpoint asks |
+| Its agents? | A 503, and [now a redirect](#a-redirect-for-agents-with-one-url) | Passing calls on: the socket that tells a call's fate would be on a host that no checkpoint asks |
 | Its copies? | They stay | The leader already confirms with the quicker follower, and a third copy is worth having |
 
 A flapping worker must be steady for 1.5 times its last good spell. Doubling alone would let a host that drops out every five minutes back in four times.
@@ -54,6 +54,32 @@ The header that moves clients was measured by itself, with quarantine off and on
   Now `Retry-After` is up to 59 s for an SDK that came by the worker's own address, and a first quarantine is at most 90 s, so two retries span it. The price: a host that drops out every five minutes is let back in once more.
 - **That the event loop's time shows a busy worker.** One that rendered histories of 8,000 messages ran for 70% of the time, but its loop for 28%, and it was taken out as slow. All its threads count now.
 - **That only balancers ask `/healthz`.** `rollbook up` waits for it, and never got ready with a host in quarantine.
+
+## A redirect for agents with one URL
+
+A long `Retry-After` spanned only a first quarantine. A later one, or an operator's, killed every SDK that had the worker's URL. In a run of 40,000 with no injected fault, such agents [got 218,032 503s](starved-hosts.md#on-separate-machines).
+
+| Option | Verdict |
+| --- | --- |
+| Go on serving, outside the roster | A reply could reach a client during a pause, from a worker that no checkpoint asks |
+| Pass calls on | The same, and the acknowledgement that proves delivery would be the relay's |
+| A plain 307 | httpx drops `Authorization` when the origin changes, so the call would end in a 401 |
+| A 307 with the key in its URL | httpx logs URLs, and the key may be the cluster's token |
+| **A 307 with a pass in its URL** | It is signed, opens one path for ten minutes, and names the key's holder, so rewinds and proofs treat the call as that key's |
+
+The agent connects to the sound worker itself, so nothing about delivery changes. These went on through a quarantine, with no relay: the OpenAI and Anthropic SDKs for Python and Node, and LiteLLM's three providers,
+each with a call of over 100 KB under way; and Claude Code, Codex, OpenCode and mini-swe-agent, each started at a quarantined worker.
+
+httpx and urllib follow no such redirect by default, and a program that retries a 503 would stop at a 307. So only clients whose headers name a follower get one. An SDK that was told to follow none still retries, because of `x-should-retry`.
+
+Only a call to the worker's own address is redirected. But nginx names the worker in `Host` by default, so the 307 went through it, and the agent took its key around the proxy.
+So a request with `Connection: close` or a proxy's header gets a 503, and the example passes `Host` on.
+
+We first redirected the calls that were open too. The ledger then saw two tries with one count, and the drill found 75 rows that no recorded try explained. An open call that states a count now gets a 503, and its retry is redirected.
+One that states none is still redirected, since a 503 killed LiteLLM's `hosted_vllm`, which has no retries. In a drill of 400 rollouts with one host of three quarantined, the only errors were 64 such 503s, as that began.
+
+**The price.** Each request is sent twice, and waits for the slow host to read its head. A sandbox whose firewall allows one worker now spends its retries at once, where it used to outlast a first quarantine.
+A stream that has had a keep-alive still ends in an error event.
 
 ## Not covered
 

@@ -10,15 +10,16 @@ From `benchmarks/lost_generations.py`: 2,000 calls on the stub, with a restore o
 | Off | -39.8% | 34.0% | 259, 53 |
 | Every 0.5 s, as vLLM, three runs | -0.5%, -0.5%, +1.0% | 5.8%, 6.4%, 5.2% | 800, 793 in all |
 | Every 0.5 s, as SGLang, three runs | -1.7%, -0.9%, +1.0% | 5.2%, 5.8%, 5.5% | 803, 803 in all |
+| The same with streams, as vLLM and as SGLang | -0.2%, -1.2% | 7.4%, 5.4% | 537, 525 in all |
 
-A reply that is lost before its first save gets a fresh draw, so one run's mean has noise of roughly 1.5%.
+The middle rows, and the figures below, are of the first design, which had [no streams](#a-full-server). A reply that is lost before its first save gets a fresh draw, so one run's mean has noise of roughly 1.5%.
 
 By the ruler, a short call went from 11,968,458 instructions to 12,003,227 in chat mode, and from 17,961,764 to 18,016,847 in token-in mode: 0.3% more. It pays for two small
 objects, an entry in a shared timer and a `request_id`. A reply of 30,000 tokens after a prompt of 60,000, saved eleven times or so, cost its worker 0.15 s more and its log 0.95 MB more.
 
 ## Getting the tokens
 
-The first plan was to stream coarse chunks. These are the options, judged from the engines' source and from measurements of their streams. Only the last was built.
+The first plan was to stream coarse chunks. These are the options, judged from the engines' source and from measurements of their streams. The last was built first, and still makes a reply's first save.
 
 | Option | Short calls | Long ones |
 | --- | --- | --- |
@@ -30,7 +31,7 @@ With the abort, a save is the case that [a weight update](after-an-abort.md) alr
 The ledger keeps the pieces as the engine gave them, and a later call feeds them to the same `Continuation`.
 
 The abort is the worker's own doing, so it must never cost a reply. One that fell inside a grammar would start the reply again, and so add the very bias that this removes.
-So the worker first runs the continuation's checks on a one-token answer, and leaves alone any reply that could not go on from every token. Those are not saved at all.
+So the worker first runs the continuation's checks on a one-token answer, and aborts no reply that could not go on from every token.
 
 On vLLM 0.36 and SGLang 1.0.1, greedy stories and tool calls had the same tokens when each worker was lost at its first save, in both modes. So did a reply through a real cluster's restore,
 and replies whose abort was timed to fall in a `keep`, `in_place` or `retract` pause.
@@ -52,13 +53,61 @@ If they agree the seed is kept. If not, the reply gets no break. SGLang's seeds 
 
 ## A full server
 
-This is where the design misses its aim. The one-token request was meant only to keep a queued request from being aborted, since it comes back once the earlier one has begun.
-The guess was that saves would then be on time. On vLLM with four slots and eight replies of about 3.5 s, saving every 0.9 s saved nothing in three runs: the token waited for a slot as long as the replies did.
+The first design put a save off while the server had a queue, since an abort sends the reply to the back of it. So a full server saved nothing.
+From `benchmarks/queued_saves.py`: 24 clients, a stub with 8 slots and cache for as many prompts, and a save every second. Figures are as vLLM and as SGLang.
 
-Aborting on time regardless would be worse. The reply would go to the back of the queue, and a server that is short of cache gives its blocks to the next request, so each save could mean reading the whole prompt again.
-That was reasoned and not measured. So a save is put off while one token takes over 2 s, until the request has lasted ten times that wait.
+| Design | Most work unsaved | Times that a prompt is read | Time in all |
+| --- | --- | --- | --- |
+| No saving | 6.0 s, the longest reply | 1.00 | 33.7 s |
+| An abort for each save, put off in a queue | 6.0 s | 1.04 | 33.8 s, 34.0 s |
+| An abort for each save, on time ([patch](patches/a-break-for-each-save.patch)) | 1.01 s, 1.00 s | 4.9, 5.5 | 47.3 s, 46.6 s |
+| **One abort, and then a stream** | 0.99 s, 0.84 s | 1.65, 1.64 | 35.6 s, 35.9 s |
 
-What is left to try is one abort and then a stream, where a route streams ids. That would keep the aim on a full server after the first save, except for chat mode on SGLang.
+With 8 clients, and so no queue, the last two took 37.0 s and 34.1 s. The stub's reading of a prompt delays no other reply, so a GPU would lose more.
+
+The abort comes at `save_every_s` whether or not the request has begun. If it had not, it has lost its place but no work, and is sent again just behind a *scout*: a request for one token, whose answer starts the clock.
+Every request to that server then has one, until a scout comes back promptly. The checks before an abort use the server's options in place of a token, which would queue.
+Two kinds of question still generate, and can delay a worker's first saves on a full server: SGLang's default penalty and tool grammar in chat mode, and vLLM's way with seeds.
+
+Streams could not replace the abort, because short calls must not pay for one, and because of the last row here.
+
+| Route | Its stream |
+| --- | --- |
+| vLLM's `/v1/completions` | Is used, but has no routed experts |
+| vLLM's `/inference/v1/generate` | Is used for experts, tools, grammars and images |
+| SGLang's `/v1/completions` | Names no weights, and has a chunk for each token |
+| SGLang's `/generate` | Is used. Each chunk repeats the reply, so there are about 16 to a save and only the last is parsed |
+| SGLang's chat endpoint | Has no ids (`serving_chat.py`). Yet only it applies the model's sampling defaults, and no route shows those. So a chat request that leaves any to the server gets an abort for each save |
+
+A stream names its weights only at its end. So the worker asks for the version before the stream and after each cut, and gives a bound if it has changed. The last chunk then corrects all of them.
+
+By the ruler, this added 0.1% to a short chat call, 0.6% with tools and nothing in token-in mode. A search of every history for images had added 2.3%. On both real engines, with two slots for five replies and for seven kinds of request, greedy tokens were the same whether the stream lasted or was lost at each save.
+
+Three things were found on the way. vLLM's API process answers an abort by itself, which would have made a hung server look well.
+vLLM admits a `logit_bias` of over 1,024 tokens and raises in its model runner (`v1/worker/gpu/sample/logit_bias.py`, read), which an aborted reply with a penalty could reach.
+And with a parser that always waits for a thought, the question about tool calls' ids had no answer, so a finished reply started again.
+
+SGLang's `/generate` was taken to say what its chat endpoint does. On the real one, with streams cut in mid-chunk and under each kind of pause, the ids and logprobs held, but three things did not:
+
+- It streams the start of a stop string if a chunk ends inside a character. The text is now cut from the tokens.
+- It spells all parts of characters alike, so the likeliest token got another's top logprob. They are now named by id.
+- It hides special tokens that mark a thought, such as Mistral's, which the chat endpoint keeps unasked. The parser now gets them, and its answer counts if it used any.
+
+A second search for the model's sampling defaults found no route: `/v1/responses` echoes only the request's. The chat stream has ids only at its end, and a token's bytes do not prove its id.
+
+## Grammars, penalties and images
+
+An abort that falls inside a grammar costs the reply, and going back to the end of the thought would still favour short answers. So on vLLM such a reply is streamed from its start, and saved wherever it could go on.
+That costs about eight more requests. So it stops after 16 short replies in a row, and begins again when one proves long. The choice never depends on the reply's own tokens, so it adds no bias.
+
+| Reply | What the source of vLLM 0.36 and SGLang 1.0.1 shows | So |
+| --- | --- | --- |
+| Before its grammar begins | vLLM looks in the prompt for the end of the thought (`v1/structured_output/__init__.py`) | Saved on vLLM. A strict tool and a waiting `response_format` were run on the real one |
+| Inside a grammar | vLLM feeds it only new tokens (`accept_tokens`, same file). SGLang gives each request a fresh one (`constrained/grammar_manager.py`) | No exact continuation |
+| Presence penalty | Both count only the request's own output (`v1/worker/gpu/sample/penalties.py`, `sampling/penalties.py`). With a bias, a token that came again would pay twice | None but a request for each token |
+| Frequency penalty | A bias makes up for it | Saved, on vLLM up to its 1,024 tokens |
+| An image, on vLLM | Its route for ids takes them | Saved. Only a mock was run |
+| A grammar or an image, on SGLang | Only the chat endpoint makes a grammar of tools. It streams no ids, and takes a reply after an image back only as text, which may split otherwise | Not saved. `/generate` takes a schema and images, so a worker that copied the chat endpoint's handling of them might do it. That was not tried |
 
 ## Who has them
 
@@ -95,13 +144,11 @@ equal request in the entry that logs its arrival, and spends them in the entry t
 - Each range of tokens keeps its [weight version](../docs/reference/engines.md#weight-versions) and its logprobs. Going on adds nothing to [`restarts`](../docs/reference/samples.md#spans), but if the sampling settings have changed, the reply starts again.
 - A rollout's unfinished replies may save 16 MiB in all, and then go on unsaved. A reply saves up to 4 MiB of routed experts, and a server works out the rest again.
 
-No server shows the tokens of a request that is under way. So the worker has it abort that one request, saves what comes back, and [asks for the rest](../docs/reference/engines.md#after-an-abort).
+- A scout has `"user": "rollbook-saving"`.
+- A stream is cut after 80% of `save_every_s`. The rest is for the chunk that the server is filling, which at the default has 30 tokens or a sixteenth of the last piece.
+- A greedy or seeded reply comes out the same, as far as the server's arithmetic does. In the `logprobs` list, a part of a character has no `token` text or `bytes` at vLLM's abort. In SGLang's stream it is named `token_id:N`, and has no `bytes`.
 
-- Keep the server's prefix cache on, since the rest is a new request.
-- Before each save, the worker asks for one token, with `"user": "rollbook-saving"`. **If that takes over 2 s, the server has a queue, and the save is put off** until the request has lasted ten times as long.
-- A greedy or seeded reply comes out the same, as far as the server's arithmetic does. In vLLM's `logprobs` list, a character that is split by a save has no `token` text or `bytes`.
-
-A reply is interrupted only if it can go on from any token. The others run undisturbed, and start again if they are lost.
+A reply is interrupted only if it can go on from any token. Others that are not streamed run undisturbed, and start again if they are lost.
 `rollbook_token_saves_total` counts them by the reason, and a worker logs that.
 
 | `outcome` | The reply has |

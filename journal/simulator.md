@@ -112,7 +112,7 @@ A failure names one of these checks, and its message gives the details.
 | `durable`, `agreement` | A reply is written before its row is synced on two disks, or is later missing or altered, or two copies take different bytes to be confirmed. |
 | `continuous`, `owed`, `replay` | A restore loses a call, or a discarded one is listed, linked or replayed. A held reply is generated afresh, or a replay goes to the wrong request. |
 | `saving` | Two replies of one life share saved tokens. A call is given some that are altered, another request's, abandoned or later than its checkpoint. Or, in calm weather, it is given none where it should be. |
-| `parent` | A link is wrong, or is unresolved though only one call fits. |
+| `parent` | A link is wrong, or is unresolved though only one call fits. A quote of a discarded reply may be unresolved if a changed history of the present life ends in the same reply, which nothing has quoted yet. |
 | `guessed` | A checkpoint commits though a worker was lost in its pause, or left a doubt that the trainer did not keep. |
 | `wait` | A call waits over 30 s for the model, by its worker's clock and not counting freezes. |
 | `seen`, `left_out`, `proof` | Samples train on a reply that the agent lacks, mask one that has a proof, or give the wrong reason or proof. |
@@ -183,21 +183,29 @@ between its last check of a permission and the write, since both are in one call
 ## The sweep before 0.3.0
 
 50,000 seeds from 7,000,000 ran over several commits, each thousand at one. Eleven failed, and the last column is a rerun at `71b3fa64`. None lost data.
-Two trained on a reply that the agent lacked, and both break a listed [assumption](../docs/assumptions.md).
+Two trained on a reply that the agent lacked, and one still breaks a listed [assumption](../docs/assumptions.md).
 
 | Seed | Check | Cause | Now |
 | --- | --- | --- | --- |
 | 7001418 | `left_out` | An ack of a reply that both an old agent and the new one got masks the new one's later replies | Fails. Fix reverted; [known issue](../docs/known-issues.md) |
 | 7002693 | `progress` | After a starved keeper's hand-over, a move waited for the shard's home to lead, and the home for the move | Passes. Fixed |
 | 7006099 | `exact` | An old agent's quote of a discarded reply made a row of an equal one that was lost | Passes, since a sweep now counts it as `equal_parent`; assumption |
-| 7016627 | `seen` | A request that was given up came late, so `"latest"` trained on its unread reply | Fails. Assumption |
+| 7016627 | `seen` | A request that was given up came late, so `"latest"` trained on its unread reply | Fails. [Fixed](proofs.md) later |
 | 7028295 | `racks` | As a detour expired, the direct way was blamed for a dead relay, so a call waited on it twice | Passes. Fixed |
 | 7028887 | `left_out` | As 7001418, with a reply from the snapshot that only an old key was replayed | Fails. Fix reverted; known issue |
-| 7030195 | `parent` | A quote of a discarded reply was served as `unresolved`, by [the leniency that stays](proofs.md#what-building-it-showed) | Fails. The oracle lacks that rule |
-| 7038271 | `seen` | As 7016627 | Fails. Assumption |
-| 7039969 | `error` | A replay dropped a call's key, and an equal request got a needless 503 `overtaken` | Fails. Known issue |
-| 7045353 | `parent` | As 7030195. Both pass with the leniency switched off | Fails. The oracle lacks that rule |
+| 7030195 | `parent` | A quote of a discarded reply was served as `unresolved`, by [the leniency that stays](proofs.md#what-building-it-showed) | Passes, now that the oracle has that rule |
+| 7038271 | `seen` | As 7016627, but at another worker | Fails. Assumption |
+| 7039969 | `error` | A replay dropped a call's key, and an equal request got a needless 503 `overtaken` | Passes. [Fixed](overtaking.md#with-no-fault) later |
+| 7045353 | `parent` | As 7030195. Both pass with the leniency switched off | Passes, now that the oracle has that rule |
 | 7049451 | `left_out` | A request named one of two equal replies as its parent, and was replayed a call whose link is `ambiguous`. A replay's own link is not kept, so it proved neither | Fails. Known issue |
 
 The fixes for 7001418 and 7028887 each let the new agent's requests count despite such an ack. In other orders, each then trained on replies that the rewarded agent lacked,
 which is worse than masking. [Whose requests count](proofs.md#whose-requests-count) has both orders.
+
+Four later seeds failed at `fda38a4a`, and are [known issues](../docs/known-issues.md).
+
+| Seed | Check | Cause |
+| --- | --- | --- |
+| 8119474 | `progress` | Reading back shares the deadline of a slow recovery, which left it 20 s. Pages were still coming, but the simulated trainer kept giving up a listing after 1.5 s |
+| 8111202 | `adoption` | One retry replaced two equal tries, and a second retry adopted one's unsent tokens. The oracle allows that only if the client saw `call_replaced`, and this one had reset |
+| 8118610, 8120084 | `racks` | A call waited for a new leader, and was then sent to it by a detour through the lost rack, which cost a 2 s timeout |

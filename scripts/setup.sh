@@ -95,3 +95,13 @@ set_up_npm_packages() {
 set_up_python_clients() {
     UV_PROJECT_ENVIRONMENT=.venv uv sync --quiet --locked --inexact --directory tests/clients/python "$@"
 }
+
+# These tests start no cluster and read no clock, so each needs one core and can run beside anything.
+clockless=(tests/{sim,core,wire,fuzz,native})
+
+# test_clockless RUNNERS. The longest go first, and are dealt singly, so that all runners end together.
+test_clockless() {
+    # shellcheck disable=SC2046
+    nice pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{seeds,overload}.py \
+        $(find "${clockless[@]}" -name 'test_*.py')
+}

@@ -1,6 +1,7 @@
 """The test run itself ends, however it was started and whatever a test waits for."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -55,3 +56,11 @@ def test_a_missing_tool_fails_only_in_ci(monkeypatch, ci, outcome):
     with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as raised:
         missing("No such tool.")
     assert raised.type is outcome.Exception
+
+
+def test_nothing_imports_a_test_file():
+    """What two of them share goes in a module beside them."""
+    importing = re.compile(r"^ *(from|import) (tests\b|\.)[\w., ]*\btest_", re.MULTILINE)
+    folder = Path(__file__).parent
+    own = [each for each in folder.rglob("*.py") if {".venv", "node_modules"}.isdisjoint(each.parts)]
+    assert own and not [each for each in own if importing.search(each.read_text())]

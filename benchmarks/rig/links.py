@@ -98,6 +98,10 @@ class Network:
                 _sh(f"tc qdisc add dev {device} parent 1:1 pfifo limit {packets}")
         return machine
 
+    def cut_off(self, number):
+        with self.inside(self._switch):
+            _sh(f"ip route add blackhole {address(number)}; ip link set late{number} down")
+
     def uplink_counts(self):
         with self.inside(self._rack):
             return _sh("tc -s qdisc show dev uplink").splitlines()[1].strip()

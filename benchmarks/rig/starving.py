@@ -12,14 +12,20 @@ KINDS = "host", "worker", "keeper"
 
 
 def starve(host, kind, core, share, since):
-    """Moves them to that core, and takes that share of it, some milliseconds at a time."""
-    os.sched_setaffinity(0, [core])
-    os.nice(-20)
+    """Moves them to that core, and steals from it."""
     sleep_until(since)
     for process in processes.family(host):
         for thread in os.listdir(f"/proc/{process.pid}/task") if kind in ("host", process.kind) else ():
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), [core])
+    steal(core, share, since)
+
+
+def steal(core, share, since):
+    """Takes that share of the core, some milliseconds at a time."""
+    os.sched_setaffinity(0, [core])
+    os.nice(-20)
+    sleep_until(since)
     while True:
         until = time.time() + share * (period_s := random.uniform(0.005, 0.035))
         while time.time() < until:

@@ -11,7 +11,7 @@ first advice was to give up the two sound members.
 
 **Cost.** A change of `workers` takes about 4 s longer to be refused.
 
-**Still open.** A version that has flipped upwards in `seen.json` reads just as a write does that the others have lost, and then the member must keep its data. Only a checksum could tell them apart,
-which is a new stored format, and was not tried.
+**Later.** A version that had flipped upwards in `seen.json` still read just as a write does that the others have lost. The note now has a CRC-32, and counts as absent if that fails.
+An earlier release's note is believed, and gets one as soon as its host has read the run's record.
 
-**Test.** `tests/host/test_etcd_member.py`: `test_a_damaged_note_stops_no_node_whose_peers_are_there`, and `test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out`, which is expected to fail.
+**Test.** `tests/host/test_etcd_member.py`: `test_a_damaged_note_stops_no_node_whose_peers_are_there`, and `test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out`, which flips each bit in turn.

@@ -24,6 +24,8 @@ It does not show:
 **Fix.** None to the system. The drill now reads every checkpoint's unconfirmed calls and rollouts, and checks them. A violation says if its call is among the unconfirmed.
 No excuse was added: with no fault declared, such a run still fails, since a worker that overlooked an acknowledgement would look the same.
 
+**Since.** We [reproduced it](../lost-packets.md). A commit now waits 10 s, and the drill's sockets tell the two cases apart.
+
 **Cost.** Two more listings for each checkpoint, and their checks, after the agents stop. Not measured at this size.
 
 **Test.** `tests/drill/test_evidence.py`, `test_a_held_reply_that_was_taken_and_is_no_row_fails_and_says_if_it_is_unconfirmed`, and `tests/drill/test_scale.py`. [An earlier bug](held-reply-with-a-lost-acknowledgement-is-dropped.md) has the tests of a lost acknowledgement.

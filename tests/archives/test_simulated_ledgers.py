@@ -9,7 +9,7 @@ from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Scope
 from rollbook.core.shard.rules import Decision
-from rollbook.core.shard.state import summary
+from rollbook.core.shard.state import summary, verdicts
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.storage import frames, transfer
 from rollbook.sim import cluster
@@ -66,7 +66,7 @@ def load(rollouts, epoch, rng):
 
 
 def restored(book, rollout, timeline, epoch):
-    branch = book.branch_in(rollout, Scope(timeline, epoch)).restored(epoch)
+    branch = (saved := book.branch_in(rollout, Scope(timeline, epoch))).restored(epoch)
     if branch.deleted_in:
         return branch.ended.ending, branch.deleted_in
     unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
@@ -74,7 +74,7 @@ def restored(book, rollout, timeline, epoch):
     ended = branch.ended
     if ended and timeline > 0:  # An archive adds where the ending was.
         ended = structs.replace(ended, former=facts.FormerPlace(book.numbering(timeline), branch.place))
-    return ended, calls, branch.unkept, branch.lost
+    return ended, calls, branch.unkept, branch.lost, verdicts.judge(saved, epoch)
 
 
 def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):

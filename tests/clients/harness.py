@@ -64,7 +64,7 @@ class Sandbox:
 
     def __init__(self, scene, directory):
         self.scene, self.cluster, self.model = scene, scene.cluster, scene.upstream
-        self.ledger = scene.agent()
+        self.ledger, self.worker = scene.agent(), None
         self.root, self._log = directory / "sandbox", directory / "client.log"
         self.work = self.root / "work"
         for name in "bin", "home", "tmp", "work":
@@ -83,7 +83,7 @@ class Sandbox:
             "HOME": str(self.root / "home"),
             "TMPDIR": str(self.root / "tmp"),
             "LANG": "C.UTF-8",
-            "ROLLOUT_URL": f"{self.cluster.next_worker()}/r/{rollout}",
+            "ROLLOUT_URL": f"{self.worker or self.cluster.next_worker()}/r/{rollout}",
             "ROLLOUT_KEY": self._key,
             "TASK": task,
         }

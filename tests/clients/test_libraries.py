@@ -1,37 +1,10 @@
 """The official SDKs and LiteLLM, each through a tool loop with a checkpoint in the middle."""
 
-import sys
-
 import pytest
 
-from tests.clients.harness import HERE, NODE, VENV, check_line, ids, recipes, token_breaks
-from tests.support.tools import missing
+from tests.clients.harness import check_line, ids, recipes, token_breaks
+from tests.clients.programs import HELD, LAST, REPLIES, TASK, program_for
 
-TASK, HELD, LAST = "Which city has the best weather?", "One more.", "No."
-
-
-def weather(arguments):
-    return {"name": "weather", "arguments": arguments}
-
-
-REPLIES = [
-    {
-        "reasoning": "Two cities.\n",
-        "text": "\n\nLet me look 🌍.\n\n",
-        "calls": [weather('{"days": 1.0,  "city":"Zürich"}'), weather('{"city": "\\u00c5re", "days": 1e1}')],
-    },
-    {"calls": [weather({"city": "Oslo"})]},
-    {"reasoning": "Not yet.", "text": "\n\n", "calls": [weather({"city": "Lima"})]},
-    {"text": HELD, "calls": [weather({"city": 'a "quoted"\\\n one'})]},
-    {"reasoning": "Enough.", "text": "All are sunny.\n"},
-    {"text": LAST},
-]
-
-PROGRAMS = {
-    "python": (sys.executable, HERE / "python/sdk_agent.py"),
-    "node": (NODE, HERE / "node/sdk_agent.js"),
-    "litellm": (VENV / "python", HERE / "python/litellm_agent.py"),
-}
 STYLES = {
     "python chat": "plain dump events helper",
     "python responses": "plain dump events helper previous",
@@ -52,12 +25,6 @@ RESPELLED = {
     "litellm anthropic": [3],  # It leaves out blank text.
 }
 """The calls that are verified although their tokens do not extend their parent's."""
-
-
-def program_for(client):
-    if client == "node" and not NODE:
-        missing("This machine has no Node.js.")
-    return PROGRAMS[client]
 
 
 @pytest.mark.parametrize(

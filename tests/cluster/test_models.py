@@ -194,3 +194,23 @@ def test_the_status_and_the_doctor_cover_every_model(run):
     findings = map(json.loads, command(run, "doctor", "--json").stdout.splitlines())
     checked = {each["subject"]: each["level"] for each in findings if each["check"] == "engine"}
     assert checked == {run.policy.url: "ok", run.judge.url: "ok"}
+
+
+def test_the_runs_version_follows_a_change_of_which_model_is_trained(run, tmp_path):
+    tables, text = tmp_path / "models.toml", TABLES.format(run.policy.url, run.judge.url)
+    tables.write_text(text)
+    with running_cluster(tmp_path / "run", hosts=1, workers=1, options=["--models", tables]) as cluster:
+        book = Rollbook.from_dir(cluster.dir)
+        book.set_weights("p")
+        book.set_weights("j", model="judge")
+        cluster.stop()
+        tables.write_text(
+            text.replace("train = false\n", "").replace("policy]\n", "policy]\ntrain = false\n")
+        )
+        cluster.start()
+        assert book.status().weight_version == "j"
+        for name, kind in ("paused", book.checkpoint), ("rolled", book.rolling):
+            with kind(name):
+                pass
+            taken = book.get_checkpoint(name)
+            assert (taken.weight_version, taken.model_versions) == ("j", {"policy": "p", "judge": "j"})

@@ -1,5 +1,6 @@
 """An operator's quarantine, and what an automatic one does to an SDK. The simulator has the verdicts."""
 
+import shutil
 import subprocess
 import time
 
@@ -7,9 +8,15 @@ import openai
 import pytest
 
 from rollbook import RequestRejected, Rollbook
+from rollbook.drill.races.proxies import running_proxy
+from rollbook.drill.settings import Proxy
+from rollbook.server import auth
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
+from tests.support.tools import missing
 from tests.support.waiting import until
+
+HELLO = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
 
 
 def test_a_host_is_kept_out_through_a_restart_until_it_is_released(own_scene):
@@ -70,8 +77,84 @@ def test_an_sdk_with_one_url_outlives_a_first_quarantine(flapped):
     assert ask_by_sdk(cluster, worker).choices
 
 
-@pytest.mark.xfail(strict=True, raises=openai.InternalServerError, reason="Its retries are spent first.")
-def test_an_sdk_with_one_url_outlives_a_quarantine_that_lasts(tmp_path):
-    with running_cluster(tmp_path / "run", workers=1) as cluster:
+@pytest.fixture(scope="module")
+def lasting(tmp_path_factory):
+    """A cluster, and a worker there that an operator has quarantined."""
+    with running_cluster(tmp_path_factory.mktemp("lasting") / "run", workers=1) as cluster:
         Rollbook(cluster.hosts[0].workers, cluster.token).quarantine_host("h0")
-        assert ask_by_sdk(cluster, cluster.hosts[0].workers[0]).choices
+        yield cluster, cluster.hosts[0].workers[0]
+
+
+def test_an_sdk_with_one_url_outlives_a_quarantine_that_lasts(lasting):
+    assert ask_by_sdk(*lasting).choices
+
+
+def redirect(worker, rollout, key, retry=0):
+    headers = bearer(key) | {"x-stainless-lang": "python", "x-stainless-retry-count": str(retry)}
+    return fetch("POST", f"{worker}/r/{rollout}/v1/chat/completions", HELLO, headers)
+
+
+def test_a_redirect_opens_only_its_own_path_and_shows_no_key(lasting):
+    cluster, worker = lasting
+    for key in cluster.token, Rollbook.from_dir(cluster.dir).key("mine"):
+        url = redirect(worker, "mine", key).headers["Location"]
+        assert key[-20:] not in url and fetch("POST", url, HELLO).ok()
+        others = url.replace("/mine/", "/yours/"), url.replace("chat/", ""), url.replace("pass=", "pass=9")
+        assert {fetch("POST", each, HELLO).error for each in others} == {(401, "invalid_api_key")}
+    assert redirect(worker, "yours", key).error == (401, "invalid_api_key")
+
+
+def test_a_pass_that_has_expired_is_worth_a_retry(lasting, monkeypatch):
+    cluster, _ = lasting
+    monkeypatch.setattr(auth, "PASS_S", -1)
+    target = auth.with_pass(
+        {"x-api-key": cluster.token}, "/r/late/v1/chat/completions", cluster.token, "late"
+    )
+    assert fetch("POST", cluster.hosts[1].workers[0] + target, HELLO).error == (503, "worker_quarantined")
+
+
+def test_a_redirect_does_not_serve_an_agent_that_a_rewind_replaced(lasting):
+    cluster, worker = lasting
+    book = Rollbook.from_dir(cluster.dir)
+
+    def ask(key):
+        return fetch("POST", redirect(worker, "rewound", key).headers["Location"], HELLO)
+
+    ask(old := book.key("rewound")).ok()
+    with book.checkpoint("before"):
+        pass
+    [rewound] = book.rewind({"rewound": 1}, to="before")
+    assert ask(old).error == (410, "agent_replaced") and ask(rewound.key).ok()
+
+
+def test_a_retry_is_redirected_to_another_worker(lasting):
+    cluster, worker = lasting
+    answers = [redirect(worker, "r", cluster.token, retry) for retry in (0, 0, 1)]
+    first, again, retry = (each.headers["Location"].partition("/r/")[0] for each in answers)
+    assert first == again and {worker, first, retry} == set(cluster.workers)
+
+
+def test_an_sdk_that_follows_no_redirect_still_retries(lasting):
+    cluster, worker = lasting
+    plain = openai.DefaultHttpxClient(follow_redirects=False)
+    sdk = openai.OpenAI(base_url=f"{worker}/r/r/v1", api_key=cluster.token, http_client=plain, max_retries=1)
+    with sdk, pytest.raises(openai.APIStatusError, match="is quarantined") as raised:
+        sdk.chat.completions.create(**HELLO)
+    assert raised.value.request.headers["x-stainless-retry-count"] == "1"
+
+
+async def test_no_redirect_leads_an_agent_around_nginx(lasting, tmp_path):
+    cluster, worker = lasting
+    if not shutil.which("nginx"):
+        missing("This machine has no nginx.")
+    async with running_proxy(Proxy("nginx"), tmp_path / "proxy", [worker]) as url:
+        answer = redirect(url, "r", cluster.token)
+    assert answer.error == (503, "worker_quarantined") and "Location" not in answer.headers
+
+
+@pytest.mark.parametrize("sign", [{"Connection": "close"}, {"X-Forwarded-For": "127.0.0.1"}])
+def test_nor_around_a_proxy_that_names_the_worker_as_the_host(lasting, sign):
+    cluster, worker = lasting
+    headers = bearer(cluster.token) | {"x-stainless-lang": "python"} | sign
+    answer = fetch("POST", f"{worker}/r/r/v1/chat/completions", HELLO, headers)
+    assert answer.error == (503, "worker_quarantined")

@@ -89,8 +89,9 @@ class Run(Shard):
     ):
         steps = step("tools", b"none") + (step("assistant", after.encode().ljust(4)) if after else b"")
         fingerprint = Fingerprint((request or id).encode(), after and mark(after), steps)
+        seen = {"in_pause": in_pause, "unwritten": shows.pop("unwritten", ())}
         asked = CallRequest("r", fingerprint, key, retry, **shows)
-        return self.ask(commands.Arrive(id, asked, epoch or self.epoch, in_pause=in_pause))
+        return self.ask(commands.Arrive(id, asked, epoch or self.epoch, **seen))
 
     def call(self, id, request=None, after=None, *, outcome=TAKEN, held=False, cause="test", **more):
         answer = self.arrive(id, request, after, **more)

@@ -4,7 +4,7 @@ import pytest
 
 from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
-from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.lineage import Fingerprint, Link, Mark
 from rollbook.core.request import CallRequest
 from tests.core.story import Story
 
@@ -123,3 +123,21 @@ def test_a_row_is_refused_if_its_call_was_never_given_those_tokens(shard):
     shard.arrive("b")
     told = commands.Generate(None, adopts=commands.Orphan("a", "h0/w0"))
     assert shard.permit("b", told).code == "ledger_lost"
+
+
+@pytest.mark.parametrize(
+    "forked",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Adoption needs an equal link"))],
+)
+def test_a_retry_of_token_ids_adopts_though_another_branch_was_answered_meanwhile(shard, forked):
+    """Once another prompt has gone on from the parent, a worker reads the same ids as unresolved."""
+    linked = Fingerprint(b"ids", QUOTE, follows="parent")
+    unresolved = Fingerprint(b"ids", None, follows="parent", unresolved=Link("unresolved", reason="no_match"))
+    shard.arrive("parent")
+    shard.permit("parent")
+    shard.leave("parent", None, TAKEN, "")
+    shard.ask(commands.Arrive("a", CallRequest("r", linked, b"key", 0), 1))
+    assert shard.leave("a")
+    retry = CallRequest("r", unresolved if forked else linked, b"key", 1)
+    adopts = shard.ask(commands.Arrive("b", retry, 1)).adopts
+    assert (adopts and adopts.call) == "a"

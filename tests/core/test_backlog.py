@@ -71,3 +71,12 @@ def test_a_fleet_that_is_slow_to_start_is_taken_for_an_overload_and_two_retries_
     arrivals = [20] * 80 + [0] * 600
     assert any(through_a_queue(arrivals, goes_on=True)[0])
     assert not any(through_a_queue(arrivals, retries=2, goes_on=True)[0])
+
+
+def test_a_clump_that_comes_a_moment_early_does_not_put_off_the_refusals():
+    def first_refused(arrivals):
+        return next(tenth for tenth, failed in enumerate(through_a_queue(arrivals)[0]) if failed)
+
+    even = ([400] + [0] * 9) * 12
+    early = [*even[:29], 399, 1, *even[31:]]
+    assert first_refused(early) == first_refused(even) == 50

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import pytest
 
 from rollbook.core import commands
+from rollbook.core.call import CUT, UNKNOWN
 from tests.core.agents import CHANGES, KINDS, Agent, TurnedAway, World
 from tests.core.shard import Run, proofs
 
@@ -72,8 +73,23 @@ def next_life(old):
     return new, exact and not survives
 
 
+def next_life_with_an_ack(old):
+    """The checkpoint has its last reply as unconfirmed, and the trainer acks that for the copy."""
+    world, run, rng = old.world, old.world.run, old.rng
+    old.wander()
+    old.use(old.ask(rng.choice([CUT, UNKNOWN])))
+    go_back(run, run.seal(), rng)
+    new = copy.copy(old)
+    new.sender, new.sent_back_by_key = old.sender and world.key(), frozenset()
+    for act in rng.sample([run.seal, new.compact, run.seal], rng.randint(0, 3)):
+        act()
+    assert isinstance(run.declare(ack=new.last), commands.Declared)
+    new.step(), new.wander()
+    return new, True
+
+
 @cache
-def play(kind, change, seed, *, recur=False, travel="ledger"):
+def play(kind, change, seed, *, recur=False, travel="ledger", next_life=next_life):
     world = World(run := Run(travel), rng := Random(f"{kind} {change} {seed}"), recur=recur)
     agent, alone = Agent(world, kind, change, world.key() if seed % 5 else None), True
     agent.step(), agent.wander()
@@ -110,9 +126,10 @@ def play(kind, change, seed, *, recur=False, travel="ledger"):
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
-def test_nothing_that_the_rewarded_agent_lacked_is_trained_on(kind, change, travel):
+@pytest.mark.parametrize("next_life", [next_life, next_life_with_an_ack])
+def test_nothing_that_the_rewarded_agent_lacked_is_trained_on(kind, change, travel, next_life):
     for seed in SEEDS:
-        assert not play(kind, change, seed, travel=travel).lacked, seed
+        assert not play(kind, change, seed, travel=travel, next_life=next_life).lacked, seed
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
@@ -123,7 +140,8 @@ def test_where_replies_recur_only_a_twin_of_one_that_it_had_may_take_its_place(k
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
-def test_every_reply_with_a_proof_is_trained_on(kind, change, travel):
-    stories = [play(kind, change, seed, travel=travel) for seed in SEEDS]
+@pytest.mark.parametrize("next_life", [next_life, next_life_with_an_ack])
+def test_every_reply_with_a_proof_is_trained_on(kind, change, travel, next_life):
+    stories = [play(kind, change, seed, travel=travel, next_life=next_life) for seed in SEEDS]
     assert sum(len(story.proven) for story in stories) > len(SEEDS)
     assert [seed for seed in SEEDS if stories[seed].proven - stories[seed].trained] == []

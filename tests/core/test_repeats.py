@@ -371,8 +371,10 @@ def test_a_retry_ends_its_own_stream_that_has_begun_beside_a_later_one(shard):
     assert "given up" not in open_calls(shard)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The replay drops the key, but not the watch.")
-def test_a_sample_with_no_key_is_not_taken_for_the_lost_try_of_a_keyed_call(run):
+@pytest.mark.parametrize("replayed", [False, True])
+def test_a_sample_with_no_key_is_not_taken_for_the_lost_try_of_a_keyed_call(run, replayed):
+    if replayed:
+        run.call("first", "q", key=b"key", retry=0, outcome=CUT)
     run.call("x", "q", key=b"key", retry=1, outcome=CUT)
     run.arrive("replay", "q", retry=0)
     assert isinstance(run.arrive("another sample", "q", retry=0), commands.Generate)

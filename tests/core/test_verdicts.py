@@ -205,11 +205,87 @@ def test_two_new_keys_are_two_agents(run, last_call):
 def test_a_quote_makes_another_keys_threads_count_only_if_it_cannot_be_chance(run, reply):
     run.call("first")
     run.round_trip()
-    answer(run, "x", reply, sender=key(run, "a"))
     thread(run, "a", sender=key(run, "a"))
+    answer(run, "x", reply, sender=key(run, "a"))
     run.call("b", after=reply, sender=key(run, "b"))
     run.declare(ending="finished", ack="b")
     assert run.trained() == {"x", "b", *["a1"] * (reply != "ok")}
+
+
+@pytest.mark.parametrize("proof", SHOWING_X)
+@pytest.mark.parametrize("has_a_key", [False, True])
+@pytest.mark.parametrize("used", [(), ("first", "x")])
+def test_what_an_agent_does_after_it_was_copied_does_not_count_for_the_copy(run, proof, has_a_key, used):
+    run.call("before")
+    run.round_trip()
+    run.call("first", sender=key(run, "a"))
+    run.call("x", after="first", sender=key(run, "a"))
+    thread(run, "a", sender=key(run, "a"))
+    run.call("b", sender=key(run, "b") if has_a_key else None, **SHOWING_X[proof])
+    run.declare(ending="finished", ack="b", used=used)
+    for _ in range(2):
+        assert run.trained() == {"first", "x", "b"}
+        run.round_trip()
+
+
+@pytest.mark.parametrize("last_call", [None, "last"])
+def test_an_agent_that_was_copied_keeps_its_later_threads_if_it_made_the_last_call(run, last_call):
+    run.call("before")
+    run.round_trip()
+    run.call("x", sender=key(run, "a"))
+    run.call("b", after="x", sender=key(run, "b"))
+    run.call("last", sender=key(run, "a"))
+    thread(run, "a", sender=key(run, "a"))
+    run.declare(ending="finished", ack=last_call, used=("x",))
+    assert run.trained() == ({"x", "last", "a1"} if last_call else {"x"})
+
+
+@pytest.mark.parametrize("replayed", [False, True])
+@pytest.mark.parametrize("word", [{"ack": "b", "used": ("first",)}, {"used": ("first", "b")}])
+def test_an_ack_of_one_keys_reply_brings_none_of_its_later_threads_to_another(run, replayed, word):
+    """b is a copy of a, and shows no reply that a alone asked for."""
+    run.call("before")
+    run.round_trip()
+    run.call("first", sender=key(run, "a"))
+    for id, name in [("x", "a"), ("replay", "b")] * replayed:
+        run.call(id, "q", key=b"key", sender=key(run, name))
+    thread(run, "a", sender=key(run, "a"))
+    run.call("b", after="x" if replayed else None, sender=key(run, "b"))
+    run.declare(ending="finished", **word)
+    for _ in range(2):
+        assert run.trained() == {"first", "b", *["x"] * replayed}
+        run.round_trip()
+
+
+@pytest.mark.parametrize(
+    "asks_again",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Any second key may be a copy"))],
+)
+def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run, asks_again):
+    run.call("before")
+    run.round_trip()
+    run.call("a", sender=key(run, "a"))
+    run.call("acked", sender=key(run, "b"))
+    if asks_again:
+        run.arrive("again", sender=key(run, "a"))
+    thread(run, "b", sender=key(run, "b"))
+    run.declare(ending="finished", used=("acked",))
+    for _ in range(2):
+        assert run.trained() == ({"acked"} if asks_again else {"acked", "b1"})
+        run.round_trip()
+
+
+@pytest.mark.parametrize("has_a_key", [False, True])
+def test_a_last_call_that_a_copy_has_too_brings_in_no_later_thread(run, has_a_key):
+    run.call("before")
+    run.round_trip()
+    run.call("x", sender=key(run, "a"))
+    run.call("b", after="x", sender=key(run, "b") if has_a_key else None, outcome=CUT)
+    thread(run, "a", sender=key(run, "a"))
+    run.declare(ending="finished", ack="x")
+    for _ in range(2):
+        assert run.trained() == {"x"}
+        run.round_trip()
 
 
 @pytest.mark.parametrize("restored_before", [False, True])
@@ -231,25 +307,49 @@ def test_a_url_that_names_the_timeline_tells_the_copy_from_the_old_agent(run):
     assert run.trained() == {"new1"}
 
 
-WARY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ack may be the old agent's.")
-BOTH = [pytest.param(order, marks=WARY) for order in ("old new", "new old")]
-
-
-@pytest.mark.parametrize("got_it", ["old", "new", *BOTH])
-def test_an_ack_speaks_against_the_new_agent_only_if_an_old_one_alone_got_the_reply(run, got_it):
+def both_agents_run(run, got_it, **shows):
+    """Those in `got_it` are sent x in that order, and it is acked."""
     run.call("first")
     run.round_trip()
     agents = {"old": {}, "new": {"timeline": run.run.timeline}}
     for id, agent in zip(("x", "replay"), got_it.split(), strict=False):
         run.call(id, "q", key=b"key", **agents[agent])
-    for name, request in agents.items():
-        thread(run, name, **request)
+    thread(run, "old")
+    thread(run, "new", **agents["new"], **shows)
     run.declare(ack="x")
+
+
+@pytest.mark.parametrize("got_it", ["old", "new"])
+def test_an_ack_speaks_against_the_new_agent_if_an_old_one_alone_got_the_reply(run, got_it):
+    both_agents_run(run, got_it)
     assert run.trained() == ({"x"} if got_it == "old" else {"x", "new1"})
 
 
-@in_one_cluster
-@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=WARY)])
+@pytest.mark.parametrize("proof", SHOWING_X)
+@pytest.mark.parametrize("got_it", ["old new", "new old"])
+def test_an_ack_of_a_reply_that_the_new_agent_shows_leaves_it_its_proofs(run, got_it, proof):
+    both_agents_run(run, got_it, **SHOWING_X[proof])
+    for _ in range(2):
+        assert run.trained() == {"x", "new1"}
+        run.round_trip()
+
+
+MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server can tell whose ack it is.")
+
+
+@pytest.mark.parametrize("rewarded", ["old", pytest.param("new", marks=MASKED)])
+@pytest.mark.parametrize("got_it", ["old new", "new old"])
+def test_an_ack_of_a_reply_that_both_were_sent_counts_the_new_agent_just_if_it_is_rewarded(
+    run, got_it, rewarded
+):
+    """Both sockets took it. Only the rewarded agent read it, and neither sent it back."""
+    both_agents_run(run, got_it)
+    for _ in range(2):
+        assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
+        run.round_trip()
+
+
+@pytest.mark.parametrize("replayed", [False, True])
 def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, replayed):
     run.call("x", "q")
     run.round_trip()
@@ -260,12 +360,70 @@ def test_an_ack_of_a_reply_in_the_snapshot_leaves_the_new_agent_its_proofs(run, 
     assert run.trained() == {"x", "new1"}
 
 
-def test_an_ack_speaks_against_a_new_agent_that_asked_for_the_reply_and_was_sent_none(run):
+@pytest.mark.parametrize("replayed", [False, True])
+def test_an_ack_speaks_against_a_new_agent_that_asked_for_the_reply_and_was_sent_none(run, replayed):
+    """The old agent has it from the reopening, or from a replay."""
     run.call("x", "q", key=b"key", held=True)
     run.round_trip()
     assert isinstance(run.arrive("unsent", "q", key=b"key", timeline=run.run.timeline), commands.Replay)
     run.settle("unsent", UNSENT)
-    assert isinstance(run.call("the old agent's", "q", key=b"key"), commands.Replay)
+    if replayed:
+        assert isinstance(run.call("the old agent's", "q", key=b"key"), commands.Replay)
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    for _ in range(2):
+        assert run.trained() == {"x"}
+        run.round_trip()
+
+
+@pytest.mark.parametrize(
+    ("outcome", "acked"), [(TAKEN, True), (TAKEN, False), (CUT, False), (UNKNOWN, False)]
+)
+def test_an_ack_of_a_held_reply_that_the_new_agent_was_sent_leaves_it_its_proofs(run, outcome, acked):
+    run.call("x", "q", key=b"key", held=True)
+    run.round_trip()
+    if acked:
+        run.declare(ack="x")
+    run.call("replay", "q", key=b"key", timeline=run.run.timeline, outcome=outcome)
+    thread(run, "new", timeline=run.run.timeline)
+    run.declare(ack="x")
+    for _ in range(2):
+        assert run.trained() == {"x", "new1"}
+        run.round_trip()
+
+
+@pytest.mark.parametrize("outcome", [TAKEN, CUT])
+def test_an_ack_speaks_against_a_new_agent_that_quoted_its_twin_and_was_replayed_its_child(run, outcome):
+    run.call("first")
+    run.round_trip()
+    new = {"timeline": run.run.timeline}
+    answer(run, "x", "same", request="q", key=b"old")
+    run.call("child", "next", after="same", outcome=CUT)
+    answer(run, "twin", "same", request="q", key=b"new", **new)
+    assert isinstance(run.call("replay", "next", after="same", outcome=outcome, **new), commands.Replay)
+    thread(run, "new", **new)
+    run.declare(ack="x", abandon=True)
+    for _ in range(2):
+        assert run.trained() == {"x"}
+        run.round_trip()
+
+
+def test_an_ack_of_a_reply_that_no_old_agent_was_sent_leaves_the_new_one_its_proofs(run):
+    both_agents_run(run, "new")
+    assert isinstance(run.arrive("the old agent's", "q", key=b"key"), commands.Replay)
+    run.settle("the old agent's", UNSENT)
+    scope = run.seal()
+    run.call("its retry", "q", key=b"key")
+    assert (run.trained(scope), run.trained()) == ({"x", "new1"}, {"x"})
+    run.restore(scope)
+    assert run.trained() == {"x", "new1"}
+
+
+def test_an_ack_of_a_held_reply_from_before_proofs_speaks_against_the_new_agent(run):
+    run.call("x", "q", key=b"key", held=True)
+    for book in run.book, run.follower:
+        book.branch("r").calls["x"].asked = ()
+    run.round_trip()
     thread(run, "new", timeline=run.run.timeline)
     run.declare(ack="x")
     assert run.trained() == {"x"}
@@ -275,8 +433,12 @@ ORDERS = [*permutations(("ack", "seal", "thread")), *permutations(("ack", "seal"
 
 
 @pytest.mark.parametrize("order", ORDERS, ids=" ".join)
-def test_an_ack_of_a_held_reply_that_only_an_old_key_got_speaks_against_the_new_agent(run, order):
-    run.call("x", "q", key=b"key", held=True)
+@pytest.mark.parametrize("resent", [False, True])
+def test_an_ack_of_a_held_reply_that_only_an_old_key_got_speaks_against_the_new_agent(run, order, resent):
+    if resent:
+        run.call("x", "q", key=b"key", outcome=UNKNOWN)
+        run.seal()
+    run.call("retry" if resent else "x", "q", key=b"key", held=True)
     run.round_trip()
     steps = {
         "replay": lambda: run.call("the old agent's", "q", key=b"key"),
@@ -292,7 +454,7 @@ def test_an_ack_of_a_held_reply_that_only_an_old_key_got_speaks_against_the_new_
     assert run.trained() == {"x"}
 
 
-@pytest.mark.parametrize("shown_by", ["a quote", "a later call", pytest.param("nothing", marks=WARY)])
+@pytest.mark.parametrize("shown_by", ["a quote", "a later call", "nothing"])
 def test_an_ack_of_a_call_that_spanned_a_checkpoint_leaves_the_new_agent_its_proofs(run, shown_by):
     run.arrive("x")
     run.seal()
@@ -321,9 +483,6 @@ def test_with_no_last_call_the_new_agent_counts_just_if_it_is_rewarded(run, rewa
     assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
 
 
-MASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server can tell whose ack it is.")
-
-
 @pytest.mark.parametrize("rewarded", ["old", pytest.param("new", marks=MASKED)])
 def test_an_ack_of_an_unconfirmed_reply_counts_the_new_agent_just_if_it_is_rewarded(run, rewarded):
     """The snapshot lacks the reply and the old key is rewarded, or it has it and the new agent is."""
@@ -350,10 +509,7 @@ def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(ru
     assert run.trained() == set(used)
 
 
-DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A replay's own link is not kept.")
-
-
-@pytest.mark.parametrize("replayed", [False, pytest.param(True, marks=DROPPED)])
+@pytest.mark.parametrize("replayed", [False, True])
 def test_a_request_that_names_one_of_two_twins_proves_it_even_if_it_is_replayed(run, replayed):
     for id in "ab":
         answer(run, id, "same", request="q", key=id.encode())
@@ -362,6 +518,17 @@ def test_a_request_that_names_one_of_two_twins_proves_it_even_if_it_is_replayed(
     run.round_trip()
     run.call("named", "next", after="same", parent="a", sender=key(run, "new"))
     assert run.trained() == {"a"}
+
+
+def test_a_replay_that_names_one_of_two_twins_leaves_their_parent_its_proof(run):
+    run.call("root")
+    for id in "ab":
+        answer(run, id, "same", request="q", after="root", key=id.encode())
+    run.call("ambiguous", "next", after="same")
+    run.round_trip()
+    assert isinstance(run.call("an old agent's", "next", after="same", parent="a"), commands.Replay)
+    run.declare(ending="finished", ack="ambiguous")
+    assert run.trained() == {"root", "ambiguous"}
 
 
 # The trainer's word
@@ -407,6 +574,43 @@ def test_latest_is_refused_if_the_last_to_arrive_may_have_been_given_up_earlier(
         run.call(f"a{turn + 1}", after=f"a{turn}")
     run.call("held up", after="a0")
     assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+@pytest.mark.parametrize("shows", [{"after": "x"}, *SHOWING_X.values()], ids=["linked", *SHOWING_X])
+@pytest.mark.parametrize(("late", "after"), [("x", None), ("x", "a"), ("another", "a")])
+def test_latest_is_refused_however_the_agent_went_on_from_a_retry_or_a_sibling(run, late, after, shows):
+    run.call("a")
+    run.call("x", after=after)
+    run.call("y", **shows)
+    run.call("held up", late, after=after)
+    assert run.declare(ending="finished", latest=True).code == "latest_unknown"
+
+
+@pytest.mark.parametrize("restores", [0, 2])
+@pytest.mark.parametrize("settled", [False, True])
+@pytest.mark.parametrize("unwritten", [(), ("x",)], ids=["in turn", "overlapping"])
+def test_latest_is_refused_just_if_a_worker_had_its_request_before_a_write(run, unwritten, settled, restores):
+    run.arrive("x")
+    run.record("x", Stamp(1), reply="x")
+    if settled:
+        run.settle("x", TAKEN)
+    run.call("y", unwritten=unwritten)
+    run.settle("x", TAKEN)
+    for _ in range(restores):
+        run.round_trip()
+    answer = run.declare(ending="finished", latest=True, one_agent=True)
+    expected = ("latest_unknown", set()) if unwritten else (None, {"y"})
+    assert (getattr(answer, "code", None), run.trained()) == expected
+
+
+def test_an_unwritten_try_does_not_overlap_what_follows_its_replay(run):
+    run.arrive("x", "q", key=b"key")
+    run.record("x", Stamp(1), reply="x")
+    run.settle("x", UNKNOWN)
+    assert isinstance(run.call("retry", "q", key=b"key"), commands.Replay)
+    run.call("y", unwritten=("x", "never arrived"))
+    run.declare(ending="finished", latest=True)
+    assert run.trained() == {"y"}
 
 
 LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both runs send the same.")
@@ -536,7 +740,6 @@ def test_an_old_key_shows_a_restore_to_have_touched_a_rollout_that_had_never_cal
     assert at_the_users_risk(run) == (set() if old else {"a"})
 
 
-@pytest.mark.xfail(strict=True, reason="An archive does not keep that a row was once unconfirmed.")
 def test_an_archive_keeps_the_proofs_that_follow_an_ack_of_an_unconfirmed_reply(run):
     run.call("x", outcome=UNKNOWN)
     run.round_trip()
@@ -546,3 +749,32 @@ def test_an_archive_keeps_the_proofs_that_follow_an_ack_of_an_unconfirmed_reply(
     assert run.trained() == {"x", "new1"}
     run.round_trip()
     assert run.trained() == {"x", "new1"}
+
+
+def test_of_equal_requests_that_became_no_rows_a_restore_keeps_the_earliest(run):
+    run.call("a")
+    run.call("cut", "q", outcome=CUT)
+    run.arrive("dropped", parent="a")
+    run.call("x")
+    assert isinstance(run.call("again", "q", parent="a", outcome=CUT), commands.Replay)
+    run.declare(abandon=True)
+    run.round_trip()
+    run.declare(ending="finished", ack="x")
+    assert run.trained() == {"a", "x"}
+
+
+@pytest.mark.parametrize("order", [("quoted", "marked"), ("marked", "quoted")], ids=" ".join)
+def test_a_likely_reply_makes_no_other_keys_threads_count_in_any_order(run, order):
+    run.call("first")
+    run.round_trip()
+    thread(run, "a", sender=key(run, "a"))
+    answer(run, "x", "ok", sender=key(run, "a"))
+    for proof in order:
+        run.call(proof, **SHOWING_X[proof])
+    run.arrive("no row", parent=order[0], sender=key(run, "b"))
+    run.call("b", parent=order[1], sender=key(run, "b"))
+    run.call("last", sender=key(run, "b"))
+    run.declare(ending="finished", ack="last")
+    for _ in range(2):
+        assert run.trained() == {"x", "quoted", "marked", "last"}
+        run.round_trip()

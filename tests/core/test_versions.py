@@ -1,10 +1,11 @@
 """Each model's weights in the run's record, as a cluster's tables change."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.run import Checkpoint, Rolling, Run
-from rollbook.core.cluster.versions import by_name, opening_of, set_weights, weights_of
+from rollbook.core.cluster.run import Checkpoint, Pause, Rolling, Run
+from rollbook.core.cluster.versions import by_name, opening_of, set_weights, under, weights_of
 from rollbook.core.models import ONLY, Role
 
 POLICY, JUDGE = Role("policy"), Role("judge", trained=False, only=False)
@@ -52,7 +53,29 @@ def test_a_roll_has_the_weights_of_its_opening_and_its_restore_brings_them_back(
     assert by_name(run) == {"policy": "1", "judge": "j1"} and weights_of(run, POLICY).served_as == "lora-1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only `set_weights` tells the record of roles.")
-def test_the_runs_version_is_that_of_a_renamed_policy():
-    run = after((POLICY, "1"))
-    assert run.weight_version == weights_of(run, Role("renamed")).version
+@pytest.mark.parametrize(
+    ("former", "policy", "version"),
+    [
+        (POLICY, POLICY, "1"),
+        (POLICY, ONLY, "1"),
+        (ONLY, POLICY, "1"),
+        (POLICY, Role("renamed"), None),
+        (POLICY, Role("judge"), "j"),
+        (ONLY, Role("judge"), "j"),
+        (POLICY, None, None),
+        (ONLY, None, None),
+    ],
+)
+def test_the_runs_version_is_that_of_the_present_policy(former, policy, version):
+    run = after((former, "1", "lora-1"), (JUDGE, "j"))
+    weights, asked = under(run, policy), Checkpoint("step", "preparing", 1, 1)
+    assert weights.weight_version == version
+    for attempt in Pause(asked, 28, "refuse"), Rolling(replace(asked, rolling=True), 600):
+        begun = barrier.begin(run, None, attempt, weights).run
+        ended, taken, _ = barrier.advance(begun, replace(begun.attempt, state="committed"), weights)
+        assert (taken.weight_version, by_name(taken)["judge"]) == (version, "j")
+        assert taken.newest_weight_version == (version if taken.rolling else None)
+        assert weights_of(ended, former) == weights_of(run, former)
+        if policy:
+            back, before = weights_of(barrier.restore(ended, taken).run, policy), weights_of(run, policy)
+            assert (back.version, back.served_as) == (version, before.served_as)

@@ -11,8 +11,8 @@ import time
 import pytest
 
 from rollbook.drill.traffic.connection import Connection, Response
+from tests.drill.support import ANSWER
 
-ANSWER = b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhello"
 CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nhel\r\n2\r\nlo\r\n0\r\n\r\n"
 
 

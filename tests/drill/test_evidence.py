@@ -174,6 +174,37 @@ def test_an_unconfirmed_call_does_not_return_without_evidence(story):
     assert story.violations() == {"phantom", "reappeared"}
 
 
+@pytest.mark.parametrize(("marked", "violations"), [(True, set()), (False, {"phantom", "reappeared"})])
+def test_a_lost_clusters_client_confirms_an_earlier_reply_only_by_its_mark(story, marked, violations):
+    story.call("b", "a", fate="abandoned", reset=True, marked=marked)
+    story.checkpoint(unconfirmed=["b"])
+    story.call("lost", "b")
+    confirmed = story.rows["b"]
+    confirmed.fate = "delivered"
+    story.restore("a")
+    story.record.restores[-1].new_cluster = True
+    story.call("stale", "lost", role="stale")
+    story.rows["b"], story.rows["stale"].parent = confirmed, Link("unresolved", reason="no_match")
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize("miss", [None, "unmarked", "same cluster", "too late", "other branch"])
+def test_a_replay_is_owed_unless_a_lost_clusters_client_first_showed_the_replys_mark(story, miss):
+    story.call("b", "a", marked=miss != "unmarked")
+    story.checkpoint()
+    story.call("lost", "a" if miss == "other branch" else "b")
+    story.restore("a", "b")
+    story.record.restores[-1].new_cluster = miss != "same cluster"
+    if miss != "too late":
+        story.call("stale", "lost", role="stale")
+    request = next(each.request for each in story.record.attempts if each.call == "b")
+    story.call("again", "a")
+    story.record.attempts[-1].request = request
+    if miss == "too late":
+        story.call("stale", "lost", role="stale")
+    assert ("not replayed" in story.violations()) == bool(miss)
+
+
 def test_an_unconfirmed_call_is_not_replayed(story):
     restored_unconfirmed(story)
     story.call("b", "a")
@@ -348,3 +379,15 @@ def test_only_an_ending_disowns_a_reply_that_an_old_agent_read_and_reset(story, 
         story.tell("finish", "a")
     story.checkpoint()
     assert ("missing" in story.violations()) == wrong
+
+
+def test_a_client_may_be_cancelled_long_after_its_reply_came(story):
+    call = story.call("b", "a", read=False, left="cancel")
+    call.gave_up = call.ended = call.arrived + 15
+    assert story.violations() == set()
+
+
+def test_a_checker_that_crashes_fails_the_run_and_hides_no_other_verdict(story, monkeypatch):
+    monkeypatch.setattr(exact, "check", lambda _: max(()))
+    story.call("b", "a", fate="abandoned")
+    assert story.violations() == {"its checker crashed", "taken but not delivered"}

@@ -95,8 +95,8 @@ class Splitting(Reciter):
             body["input_ids"] = PROMPT + ids[: -1 if self.retokenises else None]
         elif body.get("input_ids"):
             self.unconstrained += "response_format" not in body and body.get("tools") != STRICT
-        answer = json.loads(self.answer(body, chat=True).body)
+        answer = json.loads((given := self.answer(body, chat=True)).body)
         if body.get("input_ids") and "tools" in body:
             [choice] = answer["choices"]
             choice["message"] = markup.parse(choice["message"]["content"])
-        return web.json_response(answer)
+        return web.json_response(answer, status=given.status)

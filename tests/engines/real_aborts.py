@@ -47,6 +47,7 @@ def cases(engine):
         "no limit": (chat, counting | {"max_tokens": None}),
         "stop": (chat, counting | {"stop": ["three four five six seven ei"]}),
         "split characters": (chat, repeating("🦊🦉🐙 狐狸和猫头鹰 🦊🦉🐙")),
+        "split stop": (chat, repeating("🦊🦉🐙 狐狸和猫头鹰 🦊🦉🐙") | {"stop": ["头鹰 🦊"]}),
         "tool call": (chat, repeating(CALL) | {"tools": TOOLS}),
         "two calls": (chat, repeating(SHORT_CALL + CALL[11:] * 2) | {"tools": TOOLS, "max_tokens": 120}),
         "thought": (chat, repeating(THOUGHT + "It is a fox, as you can see.")),

@@ -123,6 +123,8 @@ class Reciter:
         return self.answer(await request.json(), chat="chat" in request.path)
 
     def answer(self, body, *, chat):
+        if body.get("user") == "rollbook-saving":
+            return web.json_response(answer_of(tokens=[10], finish_reason="length"))
         if self.cap:
             body["max_tokens"] = min(body.get("max_tokens") or CONTEXT, self.cap)
         if body.get("min_tokens", 0) > (most := body.get("max_tokens") or CONTEXT):

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-import time
+import math
 
 import pytest
 from aiohttp import web
@@ -12,7 +12,9 @@ from rollbook.doctor.engine import tokens
 from rollbook.engines.upstream import Upstreams
 from rollbook.stub import LogNormal, Model, generate
 from rollbook.stub.answers import Engine as Stub
+from rollbook.stub.ranks import Capacity, Ranks
 from rollbook.stub.server import make_app
+from rollbook.stub.streams import Stream
 from rollbook.wire.engine_answer import ASK_FOR
 from rollbook.wire.parsing.jsontext import dumps
 from tests.archives.support import client, listing, loaded, moved, save
@@ -55,8 +57,8 @@ async def test_a_call_that_is_lost_after_any_tokens_changes_nothing(name, route,
     assert lost >= len(places) / 2
 
 
-def stub(name, hindrance=None):
-    app = make_app(Model(latency_s=LogNormal(0, 0)), engine=Stub(name == "sglang"))
+def stub(name, hindrance=None, ranks=None):
+    app = make_app(Model(latency_s=LogNormal(0, 0)), engine=Stub(name == "sglang"), ranks=ranks)
     app.middlewares.extend([web.middleware(hindrance)] if hindrance else [])
     return serving(app)
 
@@ -92,11 +94,27 @@ async def test_a_seeded_reply_is_left_alone_if_it_would_come_out_otherwise():
     assert greedy.chunks and not drawn.chunks
 
 
-@pytest.mark.xfail(strict=True, reason="Only an abort shows its tokens, and may fall inside the grammar")
-async def test_every_long_reply_is_saved():
-    async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
-        await (saves := Saves()).during(hello(upstreams, 0.4, response_format={"type": "json_object"}))
+@pytest.mark.xfail(strict=True, reason="Neither engine takes up a grammar or a presence penalty part way")
+@either_engine
+@pytest.mark.parametrize("fields", [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1}])
+async def test_every_long_reply_is_saved(name, fields):
+    async with asking(stub(name), save_every_s=0.1) as upstreams:
+        await (saves := Saves()).during(hello(upstreams, 0.4, **fields))
     assert saves.chunks
+
+
+async def test_a_long_reply_that_no_stream_could_save_costs_later_calls_nothing():
+    paths = []
+
+    async def note(request, handler):
+        paths.append(request.path)
+        return web.Response(status=404) if "render" in request.path else await handler(request)
+
+    async with asking(stub("vllm", note), save_every_s=0.4) as upstreams:
+        await Saves().during(hello(upstreams, 1, tools=TOOLS))
+        paths.clear()
+        await Saves().during(hello(upstreams, 0))
+    assert not [path for path in paths if "render" in path]
 
 
 async def refuse(request, handler):
@@ -116,20 +134,36 @@ async def test_a_server_that_aborts_no_request_still_gives_its_reply(name, caplo
     assert (made.restarts, saves.chunks) == (0, []) and "--enable-scale-out" in caplog.text
 
 
-async def test_a_request_keeps_its_place_in_a_full_servers_queue():
-    paths, room_at = [], time.monotonic() + 0.6
+@pytest.mark.parametrize("name, hidden", [("vllm", None), ("sglang", None), ("sglang", "/generate")])
+async def test_each_reply_of_a_full_server_is_saved_as_it_goes(name, hidden):
+    """Only where it cannot be streamed does it lose its slot more than once."""
 
-    async def queue(request, handler):
-        paths.append((request.path, time.monotonic() < room_at))
-        await asyncio.sleep((room_at - time.monotonic()) * request.path.endswith("completions"))
-        return await handler(request)
+    async def gateway(request, handler):
+        return web.Response(status=404) if request.path == hidden else await handler(request)
 
-    async with asking(stub("vllm", queue), save_every_s=0.1) as upstreams:
-        await Saves().during(hello(upstreams, 0.5))
-    assert {early for path, early in paths if "abort" in path} == {False}
+    ranks, all_saves = Ranks(Capacity(slots=1)), [Saves() for _ in range(3)]
+    async with asking(stub(name, gateway, ranks), save_every_s=0.3) as upstreams:
+        upstreams.tally.count_saving = (counted := []).append
+        replies = await asyncio.gather(*(each.during(hello(upstreams, 2)) for each in all_saves))
+    expected = generate(HELLO | {"stub": {"tokens": 100}}).token_ids
+    assert [(made.token_ids, made.restarts) for made in replies] == [(expected, 0)] * 3
+    assert min(len(each.chunks) for each in all_saves) >= 4
+    assert counted.count("interrupted") >= 12 if hidden else counted.count("interrupted") == 3
 
 
-@pytest.mark.xfail(strict=True, reason="A break would send it to the back of the queue")
+async def test_a_prompt_that_takes_longer_to_read_than_a_save_is_read_in_the_end():
+    slow = Ranks(Capacity(prefill_per_s=len(generate(HELLO).prompt_token_ids) / 0.3))
+    async with asking(stub("vllm", ranks=slow), save_every_s=0.1) as upstreams:
+        made = await asyncio.wait_for(Saves().during(hello(upstreams, 0)), 30)
+    assert not made.restarts and slow.each["0"].counts["requests"] > 1
+
+
+async def test_the_answer_to_a_break_is_no_sign_that_its_server_is_well():
+    async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
+        await Saves(lost_after=1).during(hello(upstreams, 30))
+        assert [member.replied for member in upstreams.pool.members.values()] == [-math.inf]
+
+
 async def test_a_reply_is_saved_on_time_while_others_queue():
     async def queue(request, handler):
         await asyncio.sleep(2.1 * (b"rollbook-saving" in await request.read()))
@@ -168,14 +202,18 @@ async def test_a_call_goes_on_from_its_own_tokens_when_its_server_is_lost():
 
 SAVING = "--save-every=0.3"
 LONG = {"latency_s": 3, "tokens": 300, "vary": True}
+SAVE_TOKENS = 30
 
 
 def saved_twice(agent, **options):
-    """Sends a long call. Returns it, and the prompt of its third request, which follows two saves."""
-    requests = agent.upstream.requests[agent.rollout]
-    before, exchange = len(requests), agent.send(**options)
-    until(lambda: len(requests) > before + 3, "three breaks")
-    return exchange, requests[before + 2].get("prompt") or requests[before + 2]["input_ids"]
+    """Sends a long call. Returns it, and its prompt with the tokens of at least two saves."""
+    streamed = agent.upstream.streamed
+    before, exchange = len(streamed), agent.send(**options)
+    [so_far] = until(
+        lambda: [each for each in [*streamed.values()][before:] if len(each.token_ids) >= 3 * SAVE_TOKENS],
+        "three saves' worth",
+    )
+    return exchange, so_far.prompt_ids() + so_far.token_ids[:SAVE_TOKENS]
 
 
 def row_of(agent, answer):
@@ -193,7 +231,16 @@ def goes_on(agent, begun, headers=None, **options):
 
 @pytest.fixture(scope="module", params=ENGINES)
 def scene(request, tmp_path_factory):
-    with running_scene(tmp_path_factory.mktemp("saving"), request.param, SAVING) as scene:
+    async def send(stream, so_far, versions, send=Stream.send):
+        scene.upstream.streamed[stream] = so_far
+        await send(stream, so_far, versions)
+
+    with (
+        running_scene(tmp_path_factory.mktemp("saving"), request.param, SAVING) as scene,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        scene.upstream.streamed = {}
+        patch.setattr(Stream, "send", send)
         yield scene
 
 

@@ -7,7 +7,8 @@ from random import Random
 
 import pytest
 
-from rollbook.drill.matrix.disks import Disk, shim_environment
+from rollbook.drill.cluster import shim_environment
+from rollbook.drill.matrix.disks import Disk
 
 WRITER = """
 import asyncio, os, sys

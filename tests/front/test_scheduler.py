@@ -240,11 +240,15 @@ async def test_a_costly_rollout_rests_as_long_again_and_then_waits_behind_a_reop
     assert parsed == ["other", "costly"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Retries overtake those that were admitted.")
-async def test_a_fleet_that_is_too_large_for_its_worker_is_refused_at_once():
-    """It has 30 s of work, and each agent calls again as soon as it is answered."""
+async def refusals_of_a_fleet(agents, request_s, reply_s=0):
+    """How long each took. An agent calls again as soon as it is answered."""
     clock, refused_after_s = [0.0], []
     shared = Scheduler(lambda: clock[0])
+
+    async def rest(seconds):
+        until = clock[0] + seconds
+        while clock[0] < min(until, 90):
+            await asyncio.sleep(0)
 
     async def agent():
         retry = False
@@ -253,18 +257,35 @@ async def test_a_fleet_that_is_too_large_for_its_worker_is_refused_at_once():
             if not (after_s := shared.refusal_s(retry=retry)):
                 try:
                     await shared.for_request(retry=retry)
-                    clock[0] += 0.1
+                    clock[0] += request_s
                 except ApiError as error:
                     after_s = error.retry_after_s or 1
-                    refused_after_s.append(clock[0] - asked)
-            retry, until = bool(after_s), clock[0] + after_s
-            while clock[0] < min(until, 90):
-                await asyncio.sleep(0)
+            if retry := bool(after_s):
+                refused_after_s.append(clock[0] - asked)
+                await rest(after_s)
+            elif reply_s:
+                await rest(3)
+                await shared.for_reply()
+                clock[0] += reply_s
 
     async def time_passes():
         while clock[0] < 90:
             clock[0] += 0.001
             await asyncio.sleep(0)
 
-    await asyncio.gather(time_passes(), *(agent() for _ in range(300)))
-    assert max(refused_after_s, default=0) < 2
+    await asyncio.gather(time_passes(), *(agent() for _ in range(agents)))
+    return refused_after_s
+
+
+async def test_a_fleet_that_is_too_large_for_its_worker_is_refused_at_once():
+    assert max(await refusals_of_a_fleet(300, 0.1)) < 2
+
+
+@pytest.mark.parametrize("costs_s", [(0.1, 0), (0.05, 0.05)])
+async def test_a_fleet_that_only_just_fits_its_worker_is_never_refused(costs_s):
+    assert not await refusals_of_a_fleet(160, *costs_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No reply has yet shown what it will cost.")
+async def test_a_fleet_whose_replies_are_half_of_its_work_is_refused_at_once():
+    assert max(await refusals_of_a_fleet(300, 0.05, 0.05)) < 2

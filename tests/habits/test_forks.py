@@ -6,7 +6,7 @@ from rollbook import Rollbook
 from tests.engines.support import samples
 from tests.habits.parrot import call as ask
 from tests.habits.parrot import user
-from tests.habits.test_quotes import go_on, last_sent, prefilled, references
+from tests.habits.support import go_on, last_sent, prefilled, references
 
 
 def go_on_in_a_child(agent, at):
@@ -34,9 +34,30 @@ def test_a_child_refers_to_the_items_of_every_reply_in_its_prefix(scene):
     assert ask(agent, "responses", input=items[:4]).error == (400, "item_not_found")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A prefix knows the ids of only the replies that verified links lead to"
-)
+def test_a_child_finds_just_the_items_that_a_pruned_history_kept(scene):
+    """Two replies were merged into one turn, which lacks their reasoning and their first tool calls."""
+    agent, kept, pruned = scene.agent(), [], []
+    for turn in range(2):
+        function = {"name": "run", "arguments": "{}"}
+        used = [{"id": f"t{turn}{each}", "type": "function", "function": function} for each in "ab"]
+        said = {"content": f"Löök {turn}.", "reasoning_content": "Hm.", "tool_calls": used}
+        items = references(ask(agent, "responses", input=[user(f"Go {turn}.")], say=said).ok())
+        pruned += items[::2]
+        kept += items[1::2]
+    items = [user("[pruned]"), {"role": "assistant", "content": "So: "}, *kept, user("More.")]
+    reply = ask(agent, "responses", input=items, instructions="Be brief.").ok()
+    merged = last_sent(agent)[2]
+    assert merged["content"] == "So: Löök 0.Löök 1."
+    assert [each["id"] for each in merged["tool_calls"]] == ["t0b", "t1b"]
+    for first in "[pruned]", "[pruned]", "[pruned again]", "[pruned again]":
+        go_on_in_a_child(agent, reply["id"])
+        items = [user(first), *items[1:], *references(reply), user("More.")]
+        reply = ask(agent, "responses", input=items, instructions="Be brief.").ok()
+        assert last_sent(agent)[2] == merged
+    for item in pruned:
+        assert ask(agent, "responses", input=[user("Go."), item, *items]).error == (400, "item_not_found")
+
+
 def test_a_child_refers_to_items_from_before_its_parents_history_changed(scene):
     agent, items = scene.agent(), [user("Go.")]
     for _ in range(2):

@@ -5,23 +5,10 @@ import pytest
 from rollbook.core.shard.state.call_index import SCANNED_CALLS
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
-from tests.habits.support import CAT, DOG, picture
+from tests.habits.support import CAT, DOG, GO_ON, go_on, last_sent, picture, prefilled, references
 from tests.support.scene import RETRY
 
-GO_ON = {"continue_final_message": True, "add_generation_prompt": False}
 STOP = {"stop": ["</act>"], "say": "<act>ls</act> and more"}
-
-
-def prefilled(agent, start, **fields):
-    return agent.delivered(messages=[*agent.messages, assistant(start)], **GO_ON, **fields)
-
-
-def go_on(agent, reply, content="Next."):
-    agent.messages = [*agent.messages, assistant(reply), user(content)]
-
-
-def last_sent(agent):
-    return agent.upstream.requests[agent.rollout][-1]["messages"]
 
 
 def test_a_prefill_on_every_turn_is_one_sample_that_trains_on_no_prefill(scene):
@@ -106,10 +93,6 @@ def test_one_that_the_model_did_not_write_may_not(scene, said, echo):
     go_on(agent, echo)
     answer = agent.delivered()
     assert agent.rows()[answer.id]["parent"]["detail"] == "reply_edited"
-
-
-def references(response):
-    return [{"type": "item_reference", "id": item["id"]} for item in response["output"]]
 
 
 def test_items_of_every_kind_are_looked_up_over_several_turns(scene):

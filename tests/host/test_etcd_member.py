@@ -276,7 +276,6 @@ async def test_a_damaged_note_stops_no_node_whose_peers_are_there(cluster, file)
     assert await keys_at(cluster, "h0") == {"after an election"}
 
 
-@pytest.mark.xfail(strict=True, raises=ControlUnavailable, reason="The note has no checksum.")
 async def test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out(tmp_path):
     config, run = make_config(tmp_path, 20_000, 3), Run("cluster", HOSTS, 1, serial=4)
     (wal := config.host_dir("h0") / "etcd/member/wal").mkdir(parents=True)
@@ -285,8 +284,22 @@ async def test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out(tmp_pat
     with beside(keep_note(config, "h0", view)):
         await eventually(lambda: last_seen(config, "h0"))
     note = wal.with_name("seen.json")
-    note.write_bytes(note.read_bytes().replace(b'"serial":4', b'"serial":6'))
-    Member(config, "h0", "etcd", -1)._require_no_loss(run)
+    whole = note.read_bytes()
+    for bit in range(8 * len(whole)):
+        note.write_bytes((int.from_bytes(whole) ^ 1 << bit).to_bytes(len(whole)))
+        Member(config, "h0", "etcd", -1)._require_no_loss(run)
+
+
+async def test_an_earlier_releases_note_still_shows_lost_writes_and_gets_a_checksum(tmp_path):
+    config, run = make_config(tmp_path, 20_000, 3), Run("cluster", HOSTS, 1, serial=4)
+    (wal := config.host_dir("h0") / "etcd/member/wal").mkdir(parents=True)
+    (wal / "0.wal").touch()
+    wal.with_name("seen.json").write_bytes(b'{"cluster":"cluster","serial":4,"stamp":0}')
+    with pytest.raises(ControlUnavailable, match="lack version 4"):
+        Member(config, "h0", "etcd", -1)._require_no_loss(Run("cluster", HOSTS, 1, serial=3))
+    (view := View(Mock(), Random())).run = run
+    with beside(keep_note(config, "h0", view)):
+        await eventually(lambda: last_seen(config, "h0").crc)
 
 
 @pytest.mark.parametrize(("moved", "stopped"), [(3, 3), (3, 1), (2, 3)])

@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from rollbook.drill.matrix.disks import shim_environment
+from rollbook.drill.cluster import shim_environment
 from tests.independent.checks import judge
 from tests.independent.checks_forks import FORKS
 from tests.independent.checks_lives import LIVES
@@ -135,6 +135,7 @@ def line_by_line(options, folder):
         "crowds",
         "rolling",
         "saved",
+        "redirects",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):

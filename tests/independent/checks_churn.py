@@ -80,6 +80,21 @@ def compacted(h):
         yield not h.leftovers, h.leftovers[:2]
 
 
+def reasons_to_lack(h, c, call, last):
+    """A checkpoint keeps an ended rollout's unconfirmed calls unlisted, so the clients must show a cause."""
+    if call in c["unconfirmed"]:
+        return ["unconfirmed"]
+    tags = {a["tag"] for a in h.receipts if a["id"] == call}
+    if last and not tags:  # No client got its id, and a row with no reply does not name its request.
+        own = (tag for tag, request in h.requests.items() if request["rollout"] == last["rollout"])
+        tags = {tag for tag in own if h.tag(last) in (None, tag)}
+    tries = (a for tag in tags for a in h.by_tag[tag] if a["began"] < c["c1"])
+    unsure = (a for a in tries if not a["id"] or (a["id"] == call and h.unknowable(a)))
+    rollouts = {h.requests[a["tag"]]["rollout"] for a in unsure} - {r["rollout"] for r in c["rollouts"]}
+    ended = any(h.was_ended(rollout, c["timeline"], c["c1"]) for rollout in rollouts)
+    return [*LEFT_OUT, "unconfirmed"] if ended else LEFT_OUT
+
+
 @check("explain: agrees with the checkpoint's rows, and gives back the request")
 def explained(h):
     rows = {c["name"]: {row["id"]: row for row in c["rows"]} for c in h.committed}
@@ -96,7 +111,8 @@ def explained(h):
             yield e["status"] == 404 and not row and (deleted or not last), e
             continue
         verdict = told["checkpoint"]
-        yield verdict["holds"] == bool(row) and verdict["reason"] in ([row["kind"]] if row else LEFT_OUT), e
+        reasons = [row["kind"]] if row else reasons_to_lack(h, h.named[e["name"]], e["call"], last)
+        yield verdict["holds"] == bool(row) and verdict["reason"] in reasons, e
         if told["fate"] == "deleted" or verdict["reason"] == "deleted":
             yield deleted or not last, e
         elif last and told["fate"] != "open":

@@ -11,6 +11,7 @@ from tests.independent.checks import brief
 from tests.independent.checks_rolls import NEVER, grouped
 from tests.independent.engine import END, ids_of
 from tests.independent.forgeries import Checklist
+from tests.independent.mortal import SHOWING
 
 TOOL_ID = r"call_[0-9a-f]{10}_\d"
 
@@ -205,14 +206,14 @@ def lose_a_reply(h):
     t["rows"] = [row for row in t["rows"] if row["id"] != call]
 
 
-def keeping_apart(named, text):
+def keeping_apart(named, text, fate="unconfirmed"):
     def keep_apart(h):
         t = h.closed[-1]
         used = (e["memory"]["used"] for e in h.rewarded if e["timeline"] == t["number"])
         call = next(call for calls in used for call in calls if h.got[call][0]["timeline"] != t["number"])
         t["rows"] = [row for row in t["rows"] if row["id"] != call]
         reply = {"content": text or h.got[call][0]["reply"]["text"]}
-        t["unlisted"][call] = {"fate": "unconfirmed", "reply": reply}
+        t["unlisted"][call] = {"fate": fate, "reply": reply}
         for c in h.named.values():
             c["unconfirmed"] = [line for line in c["unconfirmed"] if line["id"] != call] + [
                 {"id": call}
@@ -223,6 +224,7 @@ def keeping_apart(named, text):
 
 forgery(keeping_apart(named=False, text=None))
 forgery(keeping_apart(named=True, text="another"))
+forgery(keeping_apart(named=True, text=None, fate="deleted"))
 
 
 @forgery
@@ -345,6 +347,13 @@ def resume_from_an_older_checkpoint(h):
     h.timelines[1]["from"] = "later"
 
 
+def lost_its_prefix(h, a, end):
+    """It goes on from its fork point, and a restore has undone that fork. A rewind undoes none."""
+    f = next(f for f in reversed(h.forks) if a["rollout"] in f["again"] and f["began"] < a["ended"])
+    undone = "old_keys" not in end and h.named[end["from"]]["opened"] < f["began"] < end["began"]
+    return undone and a["parent"] == f["at"]
+
+
 def must_be_refused(h, a):
     """Its life was over, and its key is refused, or it shows a reply that is gone."""
     if a["began"] < (end := h.end_of(a))["ended"]:
@@ -352,9 +361,11 @@ def must_be_refused(h, a):
     after = h.end_of(
         a | ({"life": a["life"] + 1} if "old_keys" in end else {"timeline": end["number"], "life": 1})
     )
-    shows = a["shape"] in ("appends", "edits, names its parent") and a["parent"] not in h.kept(end["from"])
-    shows = shows and not h.is_foreign(a["parent"], a["rollout"])
-    shows = shows and any(b["ended"] < end["began"] for b in h.got[a["parent"]])
+    if h.is_foreign(parent := a["parent"], a["rollout"]):
+        gone = lost_its_prefix(h, a, end)
+    else:
+        gone = parent not in h.kept(end["from"]) and any(b["ended"] < end["began"] for b in h.got[parent])
+    shows = gone and a["shape"] in SHOWING
     return a["ended"] < after["began"] and (shows or end.get("old_keys") == "refuse")
 
 
@@ -374,6 +385,11 @@ def turned_away(h):
 @forgery
 def serve_an_old_agent(h):
     next(a for a in h.attempts if must_be_refused(h, a))["status"] = 200
+
+
+@forgery
+def serve_a_child_whose_fork_is_undone(h):
+    next(a for a in h.attempts if a["key"].startswith("late"))["status"] = 200
 
 
 @forgery

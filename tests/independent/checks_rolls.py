@@ -5,7 +5,7 @@ The close was asked for at `p0` and answered at `p1`, and the reopening at `c0` 
 
 import functools
 from collections import Counter, defaultdict
-from itertools import groupby, pairwise
+from itertools import groupby, pairwise, takewhile
 
 from tests.independent.checks import archives, brief, label_at, labels_allowed
 from tests.independent.engine import END, STOP, ids_of
@@ -121,6 +121,17 @@ class History:
             if cut["p0"] < end and start < cut.get("c1", 0)
         )
         return max([30, *limits])
+
+    def kept_since(self, c, cut):
+        """When the hold began, or the wait of a reply that an earlier hold kept and that is still unsent."""
+        rows, starts = self.rows.get(c["timeline"], {}), [cut["p0"]]
+        earlier = [e for e in c["holds"] if e["rollout"] == cut["rollout"] and e["p0"] < cut["p0"]]
+        for call in cut["before"]:
+            sent = any(a["at"] < cut["p1"] for a in self.got.get((c["timeline"], call), ()))
+            if not sent and (parts := self.parts(rows.get(call, {}))):
+                ready = max(parts[-1]["end"], rows[call]["arrived_at"])
+                starts += [max(ready, e["p0"]) for e in earlier if ready < e.get("c1", e["p1"])]
+        return min(starts)
 
     def omitted(self, c):
         asked = {
@@ -319,7 +330,7 @@ def refused(h):
         for cut in c["holds"]:
             if cut["state"] == "lapsed" and cut["ok"]:
                 yield (
-                    cut["c1"] - cut["p0"] > c.get("hold_limit_s", 28) - 1
+                    cut["c1"] - h.kept_since(c, cut) > c.get("hold_limit_s", 28) - 1
                     or h.faults_in(cut["p0"] - 10, cut["c1"]),
                     ("lapsed early", cut),
                 )
@@ -483,13 +494,18 @@ def went_on(h):
         if len(tries) == 1 and not h.faults_in(a["began"] - 10, a["at"]):
             yield sum(not piece["before"] for piece in h.made[a["tag"]]) == 1, (a, h.made[a["tag"]])
         asked = since = min(b["began"] for b in tries)
-        for piece, answered in zip(
-            parts, [*(later["start"] for later in parts[1:]), a["ended"]], strict=True
-        ):
-            allowed = labels_allowed(h, since, piece, answered)
+        bounds = []
+        for at, piece in enumerate(parts):
+            starts = [*(later["start"] for later in parts[at + 1 :]), a["ended"]]
+            # A chunk of a stream may have only a bound, if the version changed during its request.
+            rest = [piece, *takewhile(lambda later: later.get("streamed"), parts[at + 1 :])]
+            whole = labels_allowed(h, since, piece | {"end": rest[-1]["end"]}, starts[len(rest) - 1])
+            bounds = (bounds if piece.get("streamed") else []) + [label for label in whole if not label[0]]
+            allowed = labels_allowed(h, since, piece, starts[0]) + bounds
             for roll in restored_rolls(h, a["timeline"], a["id"], piece):
                 allowed = after_restore(h, roll, asked, allowed)
-            yield label_at(row, piece["before"]) in allowed, (allowed, row["weight_versions"], piece)
+            labels = {label_at(row, piece["before"] + token) for token in range(len(piece["made"]) or 1)}
+            yield labels <= {*allowed}, (allowed, row["weight_versions"], piece)
             since = piece["end"]
 
 

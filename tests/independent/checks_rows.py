@@ -82,9 +82,9 @@ def timed(h):
         yield is_rising(asked - TICK_S, arrived, started if len(tries) == 1 else got), why
         if h.save_every and len(tries) > 1:  # Saved tokens were another call's work.
             # A retry may adopt that call, which works on until a fault parts them.
-            parted = any(f["began"] < started and arrived < f.get("mended", NEVER) for f in h.faults)
-            since = max(arrived, started - ROUNDING_S) if parted else arrived
-            parts = [piece for piece in parts if piece["start"] > since] or parts[-1:]
+            parted = parts[0]["start"] < arrived < started and h.faults_in(arrived, started)
+            since, saved_by = started - ROUNDING_S if parted else arrived, started + ROUNDING_S
+            parts = [p for p in parts if p["start"] > since or p["end"] > saved_by] or parts[-1:]
         yield is_rising(asked, started, parts[0]["start"], parts[-1]["end"], started + took, got), why
 
 
@@ -95,6 +95,32 @@ def is_rising(*moments):
 for field in FIELDS[:3]:
     changing(field, lambda seconds: seconds + 100)
     changing(field, lambda seconds: seconds - 100)
+
+
+def starting_late(moment):
+    """Beside a fault, so only the pieces show that no adoption explains it."""
+
+    def forge(h):
+        retries = ((row, parts) for row, tries, parts, _ in h.witnessed() if h.save_every and tries[1:])
+        row, parts = next((row, parts) for row, parts in retries if parts[1:] and moment(row, parts[0]))
+        started = moment(row, parts[0])
+        row.update(started_at=started, generated_s=row["started_at"] + row["generated_s"] - started)
+        h.faults.append({"began": row["arrived_at"], "mended": started})
+
+    forge.__name__ = f"start_{moment.__name__}"
+    ROWS.forgery(forge)
+
+
+def after_its_own_piece(row, piece):
+    return row["arrived_at"] < piece["start"] < piece["end"] - TICK_S and piece["end"]
+
+
+def inside_an_adopted_piece(row, piece):
+    return piece["start"] < row["arrived_at"] < piece["end"] - 2 * TICK_S and piece["end"] - TICK_S
+
+
+starting_late(after_its_own_piece)
+starting_late(inside_an_adopted_piece)
 
 
 @ROWS.check("no replay, checkpoint, restore or archive changes them")

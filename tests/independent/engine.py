@@ -47,13 +47,21 @@ class Fleet:
             server.server_close()
 
     def generate(self, url, prompt, request, connection):
-        """The piece, or None if the worker hung up or the server crashed."""
-        number, aborts, crashes = next(self.numbers), self.aborts, self.crashes
+        """A piece for each chunk. They end early if the worker hangs up or the server crashes."""
+        made, aborts, crashes = "", self.aborts, self.crashes
+        while piece := self.piece(url, prompt + made, made, request, connection, aborts, crashes):
+            yield piece
+            if not piece["goes_on"]:
+                return
+            made += piece["made"]
+
+    def piece(self, url, prompt, streamed, request, connection, aborts, crashes):
+        number, goes_on = next(self.numbers), False
         name = ("chatcmpl-{}" if "messages" in request else "cmpl-{}-0").format(request.get("request_id"))
         asked, _, before = prompt.rpartition(USER)[2].partition(END + ASSISTANT)
         tag, length, seconds, stop_at = asked.split()
         piece = {"tag": tag, "url": url, "start": time.time(), "end": None, "before": len(before)}
-        piece |= {"prompt": prompt, "made": "", "finish": None}
+        piece |= {"prompt": prompt, "made": "", "finish": None, "streamed": len(streamed)}
         self.pieces[str(number)] = piece
         while not piece["finish"]:
             at = len(before) + len(piece["made"])
@@ -66,12 +74,16 @@ class Fleet:
                 return None
             letter = dict(enumerate(STOP, int(stop_at))).get(at) or random.choice(string.ascii_lowercase)
             piece["made"] += END if at == int(length) - 1 else letter
-            if piece["made"].endswith((END, *(request.get("stop") or ()))):
+            if (streamed + piece["made"]).endswith((END, *(request.get("stop") or ()))):
                 piece["finish"] = "stop"
-            elif len(piece["made"]) == request.get("max_tokens", request.get("max_completion_tokens")):
+            elif len(streamed + piece["made"]) == request.get(
+                "max_tokens", request.get("max_completion_tokens")
+            ):
                 piece["finish"] = "length"
+            elif request.get("stream") and len(piece["made"]) == request["stream_interval"]:
+                piece["finish"], goes_on = "abort", True  # It can be gone on from, as after an abort.
         piece["end"] = time.time()
-        return piece | {"logprobs": [-number / 1024] * len(piece["made"])}
+        return piece | {"logprobs": [-number / 1024] * len(piece["made"]), "goes_on": goes_on}
 
 
 class Server(ThreadingHTTPServer):
@@ -117,13 +129,28 @@ class Handler(model.Handler):
             self.answer(404, {})
 
     def complete(self, prompt, request):
+        pieces = self.server.fleet.generate(self.server.url, prompt, request, self.connection)
         if request.get("user") == "rollbook-saving":
-            piece = {"made": "a", "logprobs": [-1.0], "finish": "length"}
-        elif not (piece := self.server.fleet.generate(self.server.url, prompt, request, self.connection)):
+            pieces = iter([{"prompt": prompt, "made": "a", "logprobs": [-1.0], "finish": "length"}])
+        if request.get("stream"):
             self.close_connection = True
-            return
+            self.send_response(200)
+            self.send_header("Content-Type", "text/event-stream")
+            self.end_headers()
+            for piece in pieces:
+                chunk = self.completion(piece | ({"finish": None} if piece["goes_on"] else {}), request)
+                chunk["choices"][0] |= {"text": piece["made"].removesuffix(END), "prompt_token_ids": None}
+                self.wfile.write(b"data: %b\n\n" % json.dumps(chunk).encode())
+                self.wfile.flush()
+        elif piece := next(pieces, None):
+            self.answer(200, self.completion(piece, request))
+        else:
+            self.close_connection = True
+
+    def completion(self, piece, request):
+        prompt = piece["prompt"]
         tokens, logprobs = ids_of(piece["made"]), piece["logprobs"]
-        stop = STOP if piece["finish"] == "stop" and piece["made"].endswith(STOP) else None
+        stop = STOP if piece["finish"] == "stop" and not piece["made"].endswith(END) else None
         text = text_from(tokens).removesuffix(stop or "")
         choice = {"index": 0, "finish_reason": piece["finish"], "stop_reason": stop, "token_ids": tokens}
         usage = {"prompt_tokens": len(prompt), "completion_tokens": len(tokens)}
@@ -138,4 +165,4 @@ class Handler(model.Handler):
             scores |= {"top_logprobs": [{} for _ in tokens], "text_offset": list(range(len(tokens)))}
             choice |= {"text": text, "logprobs": scores, "prompt_token_ids": ids_of(prompt)}
             answer["object"] = "text_completion"
-        self.answer(200, answer)
+        return answer

@@ -21,7 +21,7 @@ FORKS = ["--only", "forks", "--duration", "150", "--agents", "48"]
 PROBES = [
     ("etcd", 1, "seen|idle|stale"),
     ("sqlite", 1, "engines|saved"),
-    ("etcd", 1, "rolling|adoption|receipts|failover"),
+    ("etcd", 1, "rolling|adoption|receipts|failover|redirects"),
     ("etcd", 2, "draining"),
     ("etcd", 2, "retention|hosts|verify|archives"),
     ("sqlite", 2, "retention|hosts|disks"),

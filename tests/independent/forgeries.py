@@ -317,6 +317,19 @@ def explain_a_row_away(h):
 
 
 @forges("explain")
+def explain_a_later_call_as_unconfirmed(h):
+    e = explanation(h, lambda told: told["checkpoint"]["reason"] == "after_close")
+    e["told"] |= {"arrived_at": 1, "rollout": "ended"}
+    e["told"]["checkpoint"] = {"holds": False, "reason": "unconfirmed"}
+
+
+@forges("explain")
+def explain_an_unconfirmed_call_as_later(h):
+    e = explanation(h, lambda told: told["checkpoint"]["reason"] == "after_close")
+    h.named[e["name"]]["unconfirmed"].append(e["call"])
+
+
+@forges("explain")
 def forget_a_call_that_a_checkpoint_holds(h):
     explanation(h, lambda told: told["checkpoint"]["holds"])["status"] = 404
 

@@ -89,6 +89,13 @@ def commit_with_rollouts_uncut(h):
     next(c for c in h.committed if c["rolling"])["early"].append({"state": "committed"})
 
 
+@forges("5 refused: a roll")
+def lapse_with_no_long_wait(h):
+    short = (cut for c, cut, _, _ in cut_rows(h, "delivered") if cut["c1"] - h.kept_since(c, cut) < 4)
+    calm = next(cut for cut in short if not h.faults_in(cut["p0"] - 10, cut["c1"]))
+    h.holds[calm["id"]]["state"] = "lapsed"
+
+
 @forges("5 refused: no call")
 def hold_a_reply_too_long(h):
     h.receipts[-1]["at"] += 100

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from tests.independent.faults import KINDS
 from tests.independent.lives import Lives
-from tests.independent.mortal import TAGS, Memory, Mortal
+from tests.independent.mortal import SHAPES, SHOWING, TAGS, Memory, Mortal
 
 
 class Erring(Mortal):
@@ -96,11 +96,12 @@ class Forks(Lives):
             self.cluster.new_head(), memory.history[:turns], self.draw.choice([asking, asking, None])
         )
 
-    def fork(self, phase="in fork"):
+    def fork(self, phase="in fork", shapes=SHAPES):
         """The parent's agent may be an old one, whose calls are discarded."""
         with self.forking:
             draw, recent = self.draw, [(a, a.memory) for a in self.everyone[-2 * self.size :]]
-            if self.over or not (recent := [(agent, memory) for agent, memory in recent if memory.history]):
+            recent = [(agent, memory) for agent, memory in recent if memory.history and agent.shape in shapes]
+            if self.over or not recent:
                 return
             (agent, memory), into = draw.choice(recent), []
             turns = draw.choice([len(memory.history), draw.randint(1, len(memory.history))])
@@ -132,6 +133,8 @@ class Forks(Lives):
             path = f"rollouts/{forks[0]['parent']}"
             note = {"timeline": self.timeline, "rollout": forks[0]["parent"]}
             note["rows"] = self.cluster.rows(f"{path}/calls?include=reply")
+            endings = (e for e in own["endings"] if e["rollout"] == note["rollout"])
+            note["unlisted"] = self.unlisted(endings, note["rows"])
             note |= {"samples": self.cluster.rows(f"{path}/samples"), "began": time.time()}
             if self.cluster.ask("DELETE", f"/v1/{path}?timeline={self.timeline}").code != "sending":
                 note |= {"ended": time.time(), "again": self.ask_to_fork(forks[0], list(forks[0]["again"]))}
@@ -146,13 +149,26 @@ class Forks(Lives):
             super().close_timeline()
             note = self.record["timelines"][-1]
             note["endings"], note["idle"], self.idle = list(self.endings()), self.idle, []
-            for key in ("rows", "samples"):
-                note[key] += [line for d in self.of_this_timeline("deletions") for line in d[key]]
+            for d in self.of_this_timeline("deletions"):
+                note["rows"] += d["rows"]
+                note["samples"] += d["samples"]
+                note["unlisted"] |= d["unlisted"]
 
     def resume(self, preempted=False):
         with self.forking:
             self.fork(phase="")
+            self.fork(phase="", shapes=SHOWING)  # For `start_late`.
+            before = self.present
             super().resume(preempted)
             self.freed = [
                 child for child in self.record["timelines"][-2]["idle"] if child not in self.present
             ]
+            for child in self.freed * (not preempted):
+                self.start_late(before[child])
+
+    def start_late(self, agent):
+        """A freed child's old agent makes its first call. One that may be served would take the id."""
+        at = next(f["at"] for f in reversed(self.record["forks"]) if agent.rollout in f["again"])
+        if agent.shape in SHOWING and [reply["id"] for _, reply in agent.memory.history[-1:]] == [at]:
+            agent.relayed = False
+            agent.insist(f"q{(number := next(TAGS))} 0 0 0", f"late{number}")

@@ -254,9 +254,13 @@ class Lives(Run):
         note |= {"read_at": began, "samples": self.cluster.rows("samples")}
         note["rows"] = self.cluster.rows("calls?include=reply")
         endings = (e for e in list(self.record["endings"]) if e["timeline"] == note["number"])
+        note["unlisted"] = self.unlisted(endings, note["rows"])
+
+    def unlisted(self, endings, rows):
+        """What the cluster says of each reply that these agents used, and that is no row."""
         used = {call for e in endings if e["status"] == 200 for call in e["memory"]["used"]}
-        unlisted = used - {row["id"] for row in note["rows"]}
-        note["unlisted"] = {id: self.cluster.get(f"calls/{id}?include=messages").json for id in unlisted}
+        unlisted = used - {row["id"] for row in rows}
+        return {id: self.cluster.get(f"calls/{id}?include=messages").json for id in unlisted}
 
     def resume(self, preempted=False):
         draw, cluster, (source, snapshots) = self.random, self.cluster, self.usable[-1]

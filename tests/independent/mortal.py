@@ -18,6 +18,7 @@ from tests.independent.wire import Exchange
 TAGS = itertools.count()
 MOVES = {"goes on": 30, "reads late": 6, "retries": 3, "misses it": 3, "draws twice": 3, "compacts": 3}
 SHAPES = ["appends", "appends", "has a clock", "slides", "edits", "edits, names its parent"]
+SHOWING = ["appends", "edits, names its parent"]  # These always show which call they go on from.
 
 
 @dataclass(frozen=True)

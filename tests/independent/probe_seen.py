@@ -7,6 +7,7 @@ from tests.independent.probe import probe
 from tests.independent.probe_archives import transfer
 from tests.independent.probe_overtaking import trained
 from tests.independent.probe_retention import restart
+from tests.independent.wire import Exchange, request_body
 
 IDLE_S = 135  # A shard keeps an idle rollout in memory for two minutes.
 
@@ -228,3 +229,46 @@ def idle(b):
     transfer(b, name, "load", archive)
     b.step(name, "restore")
     look("in a new cluster")
+
+
+@probe("seen: a copy under another key is not trained on what its original does afterwards")
+def copied(b):
+    def say(rollout, turns, head):
+        call, text = b.cluster.call(rollout, request_body("chat", turns), head=head).done().reply
+        b.settled(rollout, call)
+        return call, [*turns, text, f"{b.fresh()} rare"]
+
+    begun = {goes_on: (r := b.fresh(), *episode(b, r, list, 1)) for goes_on in (True, False)}
+    go_back(b)
+    want = {}
+    for goes_on, (r, turns, read) in begun.items():
+        original, copy = b.cluster.new_head(), b.cluster.new_head()
+        shared, turns = say(r, [*turns, f"{b.fresh()} rare"], original)
+        say(r, say(r, [f"{b.fresh()} rare"], original)[1], original)
+        last, _ = say(r, turns if goes_on else [b.fresh()], copy)
+        want[r] = sorted([*read, shared, last])
+        b.equal(finish(b, r, last, used=[shared] * (not goes_on)), want[r], f"{goes_on=}")
+    go_back(b)
+    b.equal({r: sorted(trained(b, r)) for r in want}, want, "after another restore")
+
+
+@probe(
+    "seen: a held reply whose packets are lost for 5 s is a row, and one that never arrives is unconfirmed"
+)
+def lossy(b):
+    calls = {(r := b.fresh()): b.generating(r, r) for _ in range(2)}
+    (back, gone), name = calls, b.fresh()
+    b.equal(b.step(name, "prepare"), (200, "prepared"), "prepare")
+    for held, (r, exchange) in enumerate(calls.items(), 1):
+        exchange.lose_data()
+        b.release(r, held)
+    commit = Exchange(b.cluster.urls[0], "POST", f"/v1/checkpoints/{name}/commit", b.cluster.token)
+    until(lambda: calls[back].dropped, "the reply on its way", 20)
+    b.equal(b.send(other := b.fresh(), [other]).done(5).status, 200, "another call while the commit waits")
+    b.equal(commit.wait(commit.sent + 5 - time.time()), False, "the commit did not wait")
+    calls[back].come_back()
+    call, _ = calls[back].done().reply
+    b.equal(commit.done().json.get("state"), "committed", "commit")
+    calls[gone].close(reset=True)
+    b.equal([listed(b, name, "calls", r) for r in calls], [[call], []], "rows")
+    b.equal([len(listed(b, name, "unconfirmed", r)) for r in calls], [0, 1], "unconfirmed")

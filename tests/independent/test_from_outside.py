@@ -62,7 +62,7 @@ def test_a_roll_with_safe_points_and_saved_tokens_is_restored_exactly(capsys):
     assert any(line.startswith("kept") and "safe points" in line for line in output.splitlines()), output
 
 
-@pytest.mark.parametrize("commit", ["09acfcb", "85cd057", "0f3e9b8"])
+@pytest.mark.parametrize("commit", ["09acfcb", "85cd057", "0f3e9b8", "9df9051"])
 def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
     with port_block() as port:
         unpack(commit, tmp_path, port)

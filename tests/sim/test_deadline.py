@@ -57,29 +57,27 @@ def meeting_the_longest_pause(outcome):
     return script
 
 
-def test_a_call_outlasts_any_pause_unless_it_was_far_behind_and_then_is_refused_early():
+def test_a_call_outlasts_any_pause_unless_it_was_far_behind_and_then_is_refused_in_time():
     outcome = {}
     script = meeting_the_longest_pause(outcome)
     assert perform(script, 1, late_by(1)) is None and outcome["reached"]
-    assert perform(script, 1, late_by(5)) is None and outcome["error"] == "worker_busy"
-    early_s = outcome["took_s"]
-    patient = Plant(Attempt._wait_at_gate, "if not fits", "if False", late_by(5))
-    perform(script, 1, patient, clock_skew=0)  # Another worker's fast clock would end the pause in time.
-    assert outcome["error"] == "not_admitted"
-    assert (early_s + 5) / timing.OVERLOADED < 1.2 < (outcome["took_s"] + 5) / timing.OVERLOADED
+    # Another worker's fast clock would end the pause in time.
+    assert perform(script, 1, late_by(5), clock_skew=0) is None
+    assert outcome["error"] == "not_admitted" and outcome["took_s"] + 5 < 30
 
 
 async def a_pause_ends_in_time_for_a_call_that_was_far_behind(stage):
     prepared = await stage.prepare(stage.workers[0], "c")
     call = stage.send(stage.workers[1])
     call.generate_s = 2 * timing.OVERLOADED
-    await asyncio.sleep(1)
+    await asyncio.sleep(22)
     await stage.requests.commit("c", prepared.epoch)
     await call.over
     assert call.exchange.read
 
 
-def test_a_call_that_was_far_behind_has_no_limit_once_it_is_admitted():
+def test_a_call_that_was_far_behind_outlasts_a_long_pause_and_then_has_no_limit():
     script = a_pause_ends_in_time_for_a_call_that_was_far_behind
-    assert perform(script, 1, late_by(5)) is None
-    assert perform(script, 1, Plant(Attempt._wait_at_gate, "timer.cancel", "bool", late_by(5)))
+    assert perform(script, 1, late_by(5), clock_skew=0) is None
+    undone = Plant(Attempt._admit, "self._shared.admissions.lift(self)", "pass", late_by(5))
+    assert perform(script, 1, undone, clock_skew=0)

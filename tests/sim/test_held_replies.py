@@ -17,9 +17,9 @@ from rollbook.protocol.workers.hold import Hold
 from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
+from tests.sim.rolling_steps import committed, opened, state_of_hold, with_a_held_reply
 from tests.sim.stage import Scripts, perform
 from tests.sim.support import generating_until
-from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
 
@@ -57,6 +57,21 @@ async def a_held_reply_is_read_and_its_acknowledgement_is_lost(stage):
     assert await commit() == (0, 1, 0), "It is simply out."
     [row] = await stage.requests.calls(connection.exchange.prompt.rollout)
     assert connection.exchange.read and row.fate == "in_doubt"
+
+
+@script(Plant(Send._is_given_up, "+ longer_s", ""), "given up")
+async def a_held_replys_acknowledgement_is_lost_for_seconds(stage):
+    connection, commit = await held_in_a_pause(stage)
+    hear = connection._hear_ack
+    connection._hear_ack = lambda left: stage.world.scheduler.after(8, hear, left)
+    assert await commit() == (1, 0, 0), "It was given up."
+
+
+@script(Plant(Send.look, "or self._held_up:", ":"), "ran out")
+async def a_held_reply_is_lost_for_longer_than_a_lease(stage):
+    connection, commit = await held_in_a_pause(stage)
+    connection.lost_s = 2 * timing.SEND_LEASE
+    assert await commit() == (1, 0, 0), "Its lease ran out."
 
 
 @script(Plant(Send._is_given_up, "+ timing.TAKING", ""), "cut off")

@@ -7,10 +7,10 @@ import pytest
 
 from rollbook.protocol.ports import Presence
 from rollbook.sim.history import NEVER, Prompt, Start
+from tests.sim.rolling_steps import committed, opened, state_of_hold
 from tests.sim.stage import KnownBug
 from tests.sim.storage_steps import checkpoint
 from tests.sim.support import play
-from tests.sim.test_rolling import committed, opened, state_of_hold
 
 KNOWN = pytest.mark.xfail(raises=KnownBug, strict=True, reason="The other run looks the same to the ledger.")
 

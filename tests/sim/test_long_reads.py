@@ -65,7 +65,7 @@ def test_reads_that_nobody_waits_for_leave_the_queue(jobs):
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(every(calls_of(session, each.prompt.rollout) for each in calls), 1)
         await asyncio.sleep(JOB_S * len(calls))
-        assert 0 < len(jobs) <= 3
+        assert 0 < len(jobs) <= 2
 
     play(work)
 

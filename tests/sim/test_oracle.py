@@ -3,21 +3,27 @@
 import asyncio
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.fates import Ruling
+from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import verdicts
+from rollbook.protocol import timing
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.hold import Hold
+from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Rewind, Start
 from rollbook.sim.oracle import calls, rewinds, samples
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.plants import Plant
+from rollbook.sim.world import digest
+from tests.sim.rolling_steps import committed, opened, state_of_hold, with_a_held_reply
 from tests.sim.stage import perform
 from tests.sim.storage_steps import checkpoint
-from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 
 async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
@@ -247,6 +253,60 @@ def test_a_quote_may_be_unresolved_if_its_last_mark_is_of_an_equal_reply():
     play = partial(perform, an_agent_acts_on_a_part_of_a_reply_that_equals_the_one_before, 1)
     assert play() is None
     assert play(Plant(calls._points_at_an_equal_reply, "if not (", "if True or (")).check == "parent"
+
+
+async def an_old_agent_quotes_a_discarded_reply(stage, giver):
+    """`giver` says which other call has had the same reply."""
+    world, worker, history = stage.world, stage.workers[0], stage.world.history
+    world.habits |= {"equal_replies"}
+
+    async def call(prompt, timeline):
+        await (connection := stage.fleet.send(prompt, timeline, worker, marked=False, pinned=False)).over
+        await asyncio.sleep(0.1)
+        return connection.exchange
+
+    async def draw(prompt, timeline, same=True):
+        """The model's reply depends on the request's digest alone, if that starts with an odd byte."""
+        while not prompt.digest[0] % 2 or same == bool(digest(prompt.digest, b"")[2] % 3):
+            prompt = stage.fleet.rerun(prompt)
+        return await call(prompt, timeline)
+
+    def hang_up(connection, _):
+        connection._after(0, connection._end, "gone")
+        return False
+
+    first = await draw(stage.fleet.first_prompt(), 1, same=False)
+    following = stage.fleet.next_prompt(first)
+    changed = following._replace(parent=None, quote=replace(following.quote, chain=digest(b"changed")))
+    other = stage.fleet.rerun(first.prompt if giver == "shorter" else changed)
+    if giver == "restored":
+        await draw(other, 1)
+    await stage.requests.read_checkpoint(base := await checkpoint(stage, "c"))
+    discarded = await draw(following, 1)
+    history.starts[await stage.requests.restore("c")] = Start(base, world.now)
+    if giver == "unsent":
+        with patch.object(Connection, "write", hang_up):
+            assert (await draw(other, 2)).ready_at < NEVER
+        await asyncio.sleep(timing.PEER)
+    elif giver != "restored":
+        given = await draw(other, 2, same=giver != "none")
+    if giver == "quoted":
+        await draw(stage.fleet.next_prompt(given), 2, same=False)
+    await call(stage.fleet.next_prompt(discarded), 2)
+    await stage.requests.calls(None)
+
+
+def test_a_quote_of_a_discarded_reply_may_be_served_if_a_changed_history_ends_in_the_same():
+    play = partial(perform, partial(an_old_agent_quotes_a_discarded_reply, giver="changed"), 1)
+    assert play() is None
+    assert play(Plant(calls._was_given_again, "if not parent", "if True")).check == "parent"
+
+
+@pytest.mark.parametrize("giver", ["none", "shorter", "restored", "quoted", "unsent"])
+def test_no_other_call_excuses_serving_a_quote_of_a_discarded_reply(giver):
+    play = partial(perform, partial(an_old_agent_quotes_a_discarded_reply, giver=giver), 1)
+    assert play() is None
+    assert play(Plant(parents._quoted, "if again else", "if True else")).check == "parent"
 
 
 def test_only_a_stall_hides_that_a_rewind_has_ended_a_life():

@@ -16,10 +16,10 @@ from rollbook.protocol.keepers.space import watch_space
 from rollbook.protocol.messages import Listen
 from rollbook.protocol.news import tell
 from rollbook.protocol.view import View
-from rollbook.sim.history import Exchange, History, Pause, Prompt, Start, Word
+from rollbook.sim.history import Exchange, History, Pause, Prompt, Word
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
-from tests.sim.storage_steps import checkpoint
+from tests.sim.storage_steps import stale_after_two_restores
 
 SEEDS = range(1, 41)
 
@@ -61,38 +61,6 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     unchecked = Plant(_leave_timeline, "require_kept(checkpoint, stored)", "pass")
     failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
     assert any("restored after it was deleted" in str(failure) for failure in failures)
-
-
-def stale_after_two_restores(early, late, outcomes, shown_by="quote"):
-    """`b` is restored, then `c`. The checkpoints in `early` are deleted before the second restore."""
-
-    async def script(stage):
-        async def go_back(name):
-            await stage.requests.read_checkpoint(pauses[name])
-            timeline = await stage.requests.restore(name)
-            stage.world.history.starts[timeline] = Start(pauses[name], stage.world.now)
-
-        async def delete(names):
-            for name in names:
-                await stage.requests.delete_checkpoint(pauses[name])
-            await asyncio.sleep(3)
-
-        pauses = {name: await checkpoint(stage, name) for name in "ab"}
-        discarded = await stage.call(stage.workers[0])
-        await go_back("b")
-        await delete(early)
-        pauses["c"] = await checkpoint(stage, "c")
-        await go_back("c")
-        await delete(late)
-        prompt = stage.fleet.next_prompt(discarded)
-        if shown_by == "mark":
-            prompt = prompt._replace(quote=None, parent=None, marks=(discarded.call,))
-        stale = stage.fleet.send(prompt, 3, stage.workers[0], marked=False, pinned=False)
-        await stale.over
-        await stage.requests.calls(None)
-        outcomes.append(stale.exchange.error)
-
-    return script
 
 
 @pytest.mark.parametrize(("early", "late"), [("", ""), ("a", ""), ("b", "a"), ("", "abc"), ("ab", "")])

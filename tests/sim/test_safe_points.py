@@ -13,8 +13,8 @@ from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from rollbook.sim.rolls import RollRequests
+from tests.sim.rolling_steps import bystander, committed, state_of_hold
 from tests.sim.stage import perform
-from tests.sim.test_rolling import bystander, committed, state_of_hold
 
 
 async def in_a_tool(stage, hold_limit_s=None, wait_s=10):

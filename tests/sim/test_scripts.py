@@ -636,6 +636,33 @@ async def a_retry_that_must_wait_for_a_send_brings_a_receipt(stage):
     check_books(stage.world, stage.cluster)
 
 
+@script(Plant(Attempt._arrive, "= self._unwritten", "= ()"), "took an unread reply")
+async def a_request_that_was_given_up_comes_between_the_last_replys_permission_and_its_write(stage):
+    worker, loop = stage.workers[0], stage.cluster.lives[stage.workers[0]].loop
+    ledger, permissions = stage.program(worker).session.ledger, []
+    tell = ledger.tell
+
+    def keep_permission(shard, command, timeline, then, patience):
+        def keep(answer):
+            permissions.append(partial(then, answer))
+
+        return tell(shard, command, timeline, keep if type(command) is commands.Record else then, patience)
+
+    ledger.tell = keep_permission
+    last = stage.send(worker)
+    await stage.until(lambda: permissions)
+    ledger.tell = tell
+    late = stage.send(worker, stage.fleet.first_prompt(rollout := last.exchange.prompt.rollout))
+    late.leave("hidden")
+    await stage.until(lambda: late.exchange.call)
+    loop.call_soon(*permissions)
+    await stage.until(lambda: last.exchange.read and late.exchange.written_at < NEVER)
+    word = stage.requests.word("finish", rollout)
+    word.latest = last.exchange.call
+    await stage.requests.say(word)
+    assert word.refusal == "latest_unknown", "It took an unread reply for the last."
+
+
 @script.each()
 def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in SEEDS:

@@ -34,7 +34,14 @@ from rollbook.sim.disk import Mount, OpenFile
 from rollbook.sim.history import Prompt
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.storage_steps import checkpoint, followers, log_on, some_calls, trim_past
+from tests.sim.storage_steps import (
+    an_id_with_no_call_is_remembered_for_so_many_rollouts,
+    checkpoint,
+    followers,
+    log_on,
+    some_calls,
+    trim_past,
+)
 from tests.sim.support import SEEDS, SEEDS_WITHOUT_FIX, recover_from
 
 script = Scripts()
@@ -595,22 +602,9 @@ async def a_deleted_rollout_is_turned_away_by_copies_that_have_only_the_log(stag
     assert late.exchange.error == "rollout_ended", "It was admitted."
 
 
-@script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")
-async def an_id_with_no_call_is_remembered_for_so_many_rollouts(stage):
-    """Meanwhile, a late copy of the trainer's request does nothing."""
-
-    async def remembered():
-        await trim_past(stage, log_on(stage, stage.leader).end)  # Compaction has looked at every rollout.
-        return bool(log_on(stage, stage.leader).book.shelf.card("r"))
-
-    upkeep.TOMBSTONE_ROLLOUTS = 4  # `play` puts it back.
-    await some_calls(stage, 1)
-    await stage.requests.declare("abandon", "r")
-    await asyncio.sleep(1)
-    await some_calls(stage, 3)
-    assert await remembered(), "It was forgotten too soon."
-    await some_calls(stage, 1)
-    assert not await remembered()
+script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")(
+    an_id_with_no_call_is_remembered_for_so_many_rollouts
+)
 
 
 @script(Plant(Quorum.count, "_END, copies))[-needed]", "_END, copies))[-1]"), "lost")

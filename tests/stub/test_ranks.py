@@ -1,6 +1,7 @@
 import asyncio
 
 from rollbook.stub.ranks import Capacity, Rank
+from rollbook.stub.updates import Updates
 
 
 def test_only_what_is_not_cached_under_that_salt_takes_time():
@@ -16,7 +17,7 @@ async def test_a_request_waits_for_a_slot():
     rank, running = Rank(Capacity(slots=2)), []
 
     async def generate():
-        async with rank.slot():
+        async with rank.slot(Updates().abortable(None)):
             running.append(rank.counts["running"])
             await asyncio.sleep(0)
 

@@ -6,11 +6,12 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
-from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
+from rollbook.client.asynchronous import AsyncRollbook
 from rollbook.client.attempt import Attempt
 from rollbook.client.base import ClientBase
 from rollbook.client.records import Checkpoint
 from rollbook.client.rolling import Roll
+from rollbook.client.steps import OnDoubt
 from rollbook.client.threads import private_loop, run_apart
 from rollbook.client.transport import Rows
 

@@ -17,6 +17,13 @@ AT_ONCE = 64
 @dataclass
 class Patience:
     deadline: float
+    limit: asyncio.Timeout | None = None
+    """Of the try that is under way."""
+
+    def allow(self, seconds: float) -> None:
+        """Give this try so long from now. Later ones gain nothing, or a failure could repeat for ever."""
+        if self.limit and not self.limit.expired():
+            self.limit.reschedule(asyncio.get_running_loop().time() + seconds)
 
     @property
     def left_s(self) -> float:
@@ -69,8 +76,10 @@ class Lane:
                 timer.cancel()
                 extend()
                 limit.reschedule(loop.time() + patience.left_s)
+                patience.limit = limit
                 yield
         finally:
+            patience.limit = None
             timer.cancel()
 
 

@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager, suppress
 from copy import copy
 from dataclasses import dataclass
 from numbers import Integral
-from typing import TYPE_CHECKING, Any, Literal, Self, cast, get_args
+from typing import Any, Self, cast, get_args
 from uuid import UUID
 
 from rollbook.client import cancellation
@@ -19,10 +19,8 @@ from rollbook.client.attempt import Attempt
 from rollbook.client.cancellation import despite_cancellation, is_cancelling
 from rollbook.client.errors import CheckpointRefused, RollbookError
 from rollbook.client.records import Checkpoint, Hold
+from rollbook.client.steps import CheckpointSteps, OnDoubt, When
 from rollbook.threads import in_new_thread
-
-if TYPE_CHECKING:
-    from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
 
 logger = logging.getLogger("rollbook")
 
@@ -37,7 +35,6 @@ WAIT_S = 120.0
 LONGEST_ASK_S = 20.0
 """The most of that which one request may wait."""
 FAILURES_LOGGED = 20
-When = Literal["now", "in_call"]
 Snapshot = Callable[[str], Any]
 """Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
 
@@ -77,13 +74,13 @@ class Roll(Attempt):
 
     def __init__(
         self,
-        book: "AsyncRollbook",
+        book: CheckpointSteps,
         name: str,
         *,
         metadata: Any = None,
         limit_s: float = ROLL_LIMIT_S,
         hold_limit_s: float | None = None,
-        on_doubt: "OnDoubt" = "refuse",
+        on_doubt: OnDoubt = "refuse",
         wait_saved: bool = False,
         opened: Checkpoint | None = None,
     ) -> None:

@@ -32,6 +32,12 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     echoed: tuple[str, ...] = ()
     replay: bool = False
     """It did not make its call. A call from an earlier release has only such requests."""
+    base: int = 0
+    """The epoch of the checkpoint that its life began from, if any. Frame format 8 did not keep it."""
+    unlinked: bool = False
+    """After a restore or a rewind, it was replayed a call whose parent its own link does not name."""
+    overlaps: tuple[str, ...] = ()
+    """The calls whose replies were permitted before its `tick`, but unwritten when their worker got it."""
 
     @property
     def life_name(self) -> LifeName:
@@ -44,7 +50,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     @property
     def undated(self) -> "Asked":
         """Equal for two requests of which the later adds nothing."""
-        return replace(self, epoch=0, tick=0, replay=False)
+        return replace(self, epoch=0, tick=0, replay=False, overlaps=())
 
     @property
     def certain(self) -> tuple[str, ...]:

@@ -37,6 +37,8 @@ class Backlog:
         self._since = self._last = -math.inf
         self._new = 0
         self._per_s = self._pressure_s = self._calm_s = self._idle_s = 0.0
+        self._spare = self._evened_s = 0.0
+        """The last sample's calls beyond those that count, and the pressure with the sample before's too."""
         self._was_full = False
         self._lull_s = CALM_S
         """A shorter silence may be chance, in a queue that serves few calls."""
@@ -48,7 +50,7 @@ class Backlog:
         since it was last asked, this one included, and leaves out retries.
         """
         if moment - self._last > self._lull_s:
-            self.stands, self._pressure_s = False, 0
+            self._ease()
             span_s, done = moment - self._since, max(self.served, self.replied)
             if done and waited_s > span_s:  # Calls waited all through the lull, so it shows the pace.
                 self._pace(done / span_s, span_s, full=True)
@@ -66,6 +68,11 @@ class Backlog:
             return max(1, math.ceil(min(work_s - self._short_s, LONGEST_S)))
         return 0
 
+    @property
+    def cost_s(self) -> float:
+        """What a call takes at its recent pace, or 0 if it has none."""
+        return 1 / self._per_s if self._per_s else 0
+
     def _begin(self, moment: float) -> None:
         self._since, self._new, self.served, self.replied = moment, 0, 0, 0
 
@@ -75,13 +82,26 @@ class Backlog:
             return
         self._calm_s = 0 if self._new > _OUTRUN * done else self._calm_s + span_s
         if self._calm_s >= CALM_S:
-            self.stands, self._pressure_s = False, 0
+            self._ease()
         self._idle_s = 0 if done else self._idle_s + span_s
         if self._idle_s < _STALL * self._lull_s:
-            grown_s = min(span_s, GROWING_S / 2) * min(1, self._new / (done or 1) - _OUTRUN)
-            self._pressure_s = min(max(0, self._pressure_s + grown_s), GROWING_S)
+            self._grow(min(span_s, GROWING_S / 2), done or 1)
             self._pace(done / span_s, span_s, full=full)
         self._begin(moment)
+
+    def _ease(self) -> None:
+        self.stands = False
+        self._pressure_s = self._spare = self._evened_s = 0
+
+    def _grow(self, span_s: float, done: int) -> None:
+        """One sample may get the next one's clump of calls. That dip is no relief, if the flood goes on."""
+        most = (_OUTRUN + 1) * done
+        before_s = self._evened_s if self._new >= most else self._pressure_s
+        self._pressure_s, self._evened_s = (
+            min(max(0, before_s + span_s * min(1, new / done - _OUTRUN)), GROWING_S)
+            for new in (self._new, self._new + self._spare)
+        )
+        self._spare = max(0, self._new - most)
 
     def _pace(self, per_s: float, span_s: float, *, full: bool) -> None:
         """Only a queue in which calls wait shows the most that it can do. Otherwise try a little more."""

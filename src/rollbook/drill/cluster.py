@@ -23,7 +23,6 @@ from msgspec.structs import replace
 from rollbook.client import AsyncRollbook, RollbookError
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
-from rollbook.drill.matrix.disks import shim_environment
 from rollbook.drill.record import JUDGE
 from rollbook.drill.settings import Settings
 from rollbook.host.local_config import CONFIG_NAME, STUB_OFFSET
@@ -218,3 +217,12 @@ def free_ports(count: int) -> int:
             atexit.register(claims.pop_all().close)
             return first
     raise DrillError(f"Found no {count} free ports in a row between 20000 and 32000.")
+
+
+def shim_environment(cluster: Path, segment_kib: int = 0) -> dict[str, str]:
+    paths = [str(Path(__file__).with_name("shim")), os.environ.get("PYTHONPATH")]
+    return {
+        "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+        "ROLLBOOK_DRILL_DISKS": str(cluster / "disks"),
+        "ROLLBOOK_DRILL_SEGMENT_KIB": str(segment_kib),
+    }

@@ -173,6 +173,8 @@ def _row(call: Call) -> Row:
         judged=call.served_by == JUDGE,
         train=call.train,
     )
+    if not call.kind:
+        row.arrived_at, row.started_at, row.cause = call.arrived_at, call.started_at, call.cause
     if call.reply:
         row.reply = reply_digest(call.reply)
         usage = (call.usage.prompt_tokens, call.usage.completion_tokens) if call.usage else None

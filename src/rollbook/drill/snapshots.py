@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from msgspec import Struct
 
 from rollbook.client import AsyncRollbook, Checkpoint, Hold, Roll
-from rollbook.client.rolling import When
+from rollbook.client.steps import When
 from rollbook.drill import record
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import Fleet

@@ -62,16 +62,15 @@ class Tally:
 class RetryLog:
     """Of one call."""
 
-    def __init__(self, tally: Tally, rollout: str) -> None:
-        self._tally, self._rollout = tally, rollout
+    def __init__(self, tally: Tally, rollout: str, tokens: Callable[[], int]) -> None:
+        """The reply goes on from so many `tokens`, whatever becomes of a try."""
+        self._tally, self._rollout, self._tokens = tally, rollout, tokens
         self.restarts = 0
         """How many of them may have lost tokens."""
-        self.has_tokens = False
-        """The reply goes on from some, whatever becomes of a try."""
 
     def restart(self, server: str, why: str) -> None:
         """An aborted reply's tokens are thrown away."""
-        self.restarts, self.has_tokens = self.restarts + 1, False
+        self.restarts += 1
         self._tally.restarted(server, self._rollout, why)
 
     @contextmanager
@@ -83,7 +82,7 @@ class RetryLog:
             self._tally.count("unreached")
             raise
         except Setback as setback:
-            if setback.loses_tokens and not self.has_tokens:
+            if setback.loses_tokens and not self._tokens():
                 if isinstance(setback, Aborted):
                     self.restart(server, "unsupported")
                 else:

@@ -8,7 +8,7 @@ from collections.abc import Awaitable
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.resume.continuation import CHAT
-from rollbook.engines.servers.engine_http import Answer
+from rollbook.engines.servers.engine_http import Answer, Reader
 from rollbook.engines.servers.questions import KNOWN_S
 from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.protocol.waiting import now
@@ -48,10 +48,18 @@ class Untrained(Upstreams):
         return made
 
     def _send(
-        self, url: str, path: bytes, body: bytes, more: bytes, name: bytes, rollout: str, rank: int | None
+        self,
+        url: str,
+        path: bytes,
+        body: bytes,
+        more: bytes,
+        name: bytes,
+        rollout: str,
+        rank: int | None,
+        reader: Reader | None,
     ) -> Awaitable[Answer]:
         if path != CHAT or b'"return_token_ids":' in settings_of(body):
-            return super()._send(url, path, body, more, name, rollout, rank)
+            return super()._send(url, path, body, more, name, rollout, rank, reader)
         return self.pool.generate(url, path, body, bare=True)
 
     def _read(self, answer: bytes, *, chat: bool, experts_from: int | None) -> Generation:

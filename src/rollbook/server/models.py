@@ -77,6 +77,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
 def watch(models: Models, config: Config, worker: Worker) -> None:
     """Keep each in step with the run's record, and look after its servers."""
     process, tables = worker.process, config.tables()
+    process.policy = next((model.role for model in models if model.role.only), None)
     for model in models:
         name = model.role.name
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)

@@ -63,10 +63,7 @@ class Engine:
         if isinstance(prompt, bytes):
             prompt = msgspec.Raw(prompt)
         token_ids = sampled.token_ids if request.return_token_ids else None
-        edges = (0, tokens) if versions[0] == versions[1] else (0, tokens // 2, tokens)
-        spans = [
-            {"version": v, "start": a, "end": b} for v, a, b in zip(versions, edges, edges[1:], strict=False)
-        ]
+        spans = self.spans(versions, tokens)
         if self.sglang:
             if prompt:
                 choice |= {
@@ -88,6 +85,13 @@ class Engine:
         if self.routed_experts:
             choice["routed_experts"] = _npy(_experts(sampled, request.routed_experts_prompt_start))
         return answer
+
+    @staticmethod
+    def spans(versions: tuple[str, str], tokens: int) -> list[dict[str, Any]]:
+        edges = (0, tokens) if versions[0] == versions[1] else (0, tokens // 2, tokens)
+        return [
+            {"version": v, "start": a, "end": b} for v, a, b in zip(versions, edges, edges[1:], strict=False)
+        ]
 
     def _message(self, request: Request, sampled: Sampled) -> dict[str, Any]:
         message = (

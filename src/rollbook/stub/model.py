@@ -54,6 +54,7 @@ class Request(Struct, dict=True):
     max_completion_tokens: Annotated[int, Meta(ge=1)] | None = None
     n: int | None = None
     stream: bool | None = None
+    stream_interval: Annotated[int, Meta(ge=1)] = 1
     logprobs: bool | int | None = None
     return_token_ids: bool | None = None
     return_tokens_as_token_ids: bool | None = None

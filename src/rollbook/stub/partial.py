@@ -5,7 +5,9 @@ import os
 import struct
 import tempfile
 import weakref
+from collections.abc import Sequence
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,7 +36,8 @@ class Rests:
         weakref.finalize(self, os.close, self._file)
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
         self._read = 0
-        self._known: LRUCache[bytes, Rest] = LRUCache(2**16)
+        self._known: LRUCache[bytes, tuple[Rest, int]] = LRUCache(2**18)
+        """A reply, and how many of its tokens have been given."""
 
     def after(self, prompt: list[int], limit: int | None) -> Rest | None:
         """What the model was about to write after these tokens, if it was stopped there."""
@@ -42,10 +45,13 @@ class Rests:
             [size] = _SIZE.unpack(head)
             if len(record := os.pread(self._file, size, self._read + _SIZE.size)) < size:
                 break  # Another process is still writing it.
-            key, rest = msgspec.msgpack.decode(record, type=tuple[bytes, Rest])
-            self._known[key], self._read = rest, self._read + _SIZE.size + size
-        if not self._known or not (found := self._known.get(_key(prompt))):
+            ends, reply = msgspec.msgpack.decode(record, type=tuple[dict[bytes, int], Rest])
+            self._known.update((key, (reply, end)) for key, end in ends.items())
+            self._read += _SIZE.size + size
+        if not self._known or not (known := self._known.get(sha256(_listed(prompt)).digest())):
             return None
+        (sampled, latency_s), given = known
+        found = Rest(self.part(sampled, slice(given, None)), latency_s * (1 - given / len(sampled.token_ids)))
         whole = found.sampled._replace(prompt=msgspec.json.encode(prompt), prompt_tokens=len(prompt))
         if not limit or limit >= len(whole.token_ids):
             return Rest(whole, found.latency_s)
@@ -54,15 +60,22 @@ class Rests:
 
     def cut(self, whole: Sampled, latency_s: float, tokens: int, why: str) -> Sampled:
         """Its first tokens. The others are kept for `after`."""
-        start, rest = self._part(whole, slice(tokens)), self._part(whole, slice(tokens, None))
-        key = _key(whole.prompt_ids() + start.token_ids)
-        left_s = latency_s * len(rest.token_ids) / len(whole.token_ids)
-        record = msgspec.msgpack.encode((key, Rest(rest._replace(prompt=b""), left_s)))
-        if tokens:
-            os.write(self._file, _SIZE.pack(len(record)) + record)
+        self.remember(whole, latency_s, [tokens] if tokens else [])
+        start = self.part(whole, slice(tokens))
         return start._replace(finish_reason=why, message=parse(start.text))
 
-    def _part(self, whole: Sampled, part: slice) -> Sampled:
+    def remember(self, whole: Sampled, latency_s: float, ends: Sequence[int]) -> None:
+        """A request may go on from it after any of these numbers of tokens."""
+        digest, keys = sha256(_listed(whole.prompt_ids())), {}
+        for start, end in pairwise([0, *ends]):
+            digest.update(_listed(whole.token_ids[start:end]))
+            keys[digest.digest()] = end
+        record = msgspec.msgpack.encode(
+            (keys, Rest(self.part(whole, slice(None))._replace(prompt=b""), latency_s))
+        )
+        os.write(self._file, _SIZE.pack(len(record)) + record)
+
+    def part(self, whole: Sampled, part: slice) -> Sampled:
         ids = whole.token_ids[part]
         text = self._vocabulary.decode(ids)
         return whole._replace(
@@ -74,5 +87,5 @@ class Rests:
         )
 
 
-def _key(tokens: list[int]) -> bytes:
-    return sha256(msgspec.json.encode(tokens)).digest()
+def _listed(tokens: list[int]) -> bytes:
+    return msgspec.json.encode(tokens)[1:-1] + b","

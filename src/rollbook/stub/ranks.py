@@ -4,7 +4,7 @@ import asyncio
 import sys
 from collections import OrderedDict
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AbstractContextManager, asynccontextmanager
 from itertools import cycle
 from typing import NamedTuple
 
@@ -31,13 +31,20 @@ class Rank:
         self.counts = {"requests": 0, "running": 0, "prompt_tokens": 0, "cached_tokens": 0}
 
     @asynccontextmanager
-    async def slot(self) -> AsyncIterator[None]:
-        async with self._slots:
-            self.counts["running"] += 1
+    async def slot(self, abortable: AbstractContextManager[asyncio.Future[bool]]) -> AsyncIterator[bool]:
+        """Gives False, and no slot, if it is aborted in the queue."""
+        taking: asyncio.Future[bool] = asyncio.create_task(self._slots.acquire())
+        try:
+            with abortable as aborted:
+                await asyncio.wait([taking, aborted], return_when=asyncio.FIRST_COMPLETED)
+            self.counts["running"] += (runs := taking.done())
             try:
-                yield
+                yield runs
             finally:
-                self.counts["running"] -= 1
+                self.counts["running"] -= runs
+        finally:
+            if not taking.cancel():
+                self._slots.release()
 
     def progress(self) -> int:
         """It rises while there is work, as an engine's count of tokens does."""

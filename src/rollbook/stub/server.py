@@ -9,6 +9,7 @@ import signal
 import socket
 import struct
 import time
+from contextlib import nullcontext
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ from rollbook.stub.model import CONTEXT_TOKENS, Model, Request
 from rollbook.stub.outline import Outline
 from rollbook.stub.partial import Rest, Rests
 from rollbook.stub.ranks import Rank, Ranks
+from rollbook.stub.streams import Stream, as_text_completion
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
@@ -67,8 +69,7 @@ def make_app(
             return _json(
                 engine.error(400, f"data_parallel_rank is out of range [0, {len(ranks.each)})."), 400
             )
-        async with rank.slot():
-            return await _answer(model, engine, updates, rests, http, turn, counts, rank)
+        return await _answer(model, engine, updates, rests, http, turn, counts, rank)
 
     async def complete(http: web.Request) -> web.StreamResponse:
         counts.add("requests")
@@ -79,6 +80,9 @@ def make_app(
             if response.status == 200:
                 outcome = "completed"
             return response
+        except ConnectionResetError:  # A stream's client has left.
+            outcome = "cancelled"
+            return web.Response()
         except asyncio.CancelledError:
             outcome = "cancelled"
             raise
@@ -100,6 +104,8 @@ def make_app(
     app = web.Application(client_max_size=MAX_BODY_BYTES)
     app.router.add_post("/v1/chat/completions", complete)
     app.router.add_post("/v1/completions", complete)
+    if engine.sglang:
+        app.router.add_post("/generate", complete)
     app.router.add_get("/v1/models", models)
     app.router.add_get("/stats", stats)
     app.router.add_get("/health", health)
@@ -129,15 +135,17 @@ async def _answer(
     async with turn:  # A crowd is read first, or its wait for this process would seem to be the sender's.
         await asyncio.sleep(0)
     try:
-        request = _request_decoder.decode(body)
+        request = _request_decoder.decode(
+            as_text_completion(body, CONTEXT_TOKENS) if http.path == "/generate" else body
+        )
     except (msgspec.DecodeError, UnicodeError, RecursionError) as problem:
         return error(400, str(problem))
-    if (http.path == "/v1/completions") != bool(request.prompt):
+    if (http.path == "/v1/chat/completions") == bool(request.prompt):
         return error(
             400, "/v1/completions takes a `prompt` of token ids, and the chat route takes `messages`."
         )
-    if request.stream:
-        return error(400, "The stub does not stream. Call it through rollbook, which does.")
+    if request.stream and not request.prompt:
+        return error(400, "The stub does not stream a chat. Call it through rollbook, which does.")
     if request.n not in (None, 1):
         return error(400, "The stub generates one choice: `n` must be 1.")
     if request.prompt:
@@ -150,22 +158,41 @@ async def _answer(
     version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
     if request.user == "rollbook-saving":  # A worker's look at the queue, which takes an engine one step.
         latency_s = 0
-    if rank:
-        latency_s += rank.prefill(request.cache_salt, sampled.prompt_ids(), sampled.token_ids)
-    began = time.monotonic()
-    counts.add("generating")
-    try:
-        finished = await updates.generate(latency_s, request.rid if engine.sglang else request.request_id)
-    finally:
-        counts.add("generating", -1)
+    name, prefill_s = request.rid if engine.sglang else request.request_id, 0.0
+    if stream := Stream(engine, rests, request) if request.stream else None:
+        await stream.response.prepare(http)
+    async with rank.slot(updates.abortable(name)) if rank else nullcontext(True) as runs:
+        if rank and runs:
+            version = updates.version
+            prefill_s = rank.prefill(request.cache_salt, sampled.prompt_ids(), sampled.token_ids)
+        began = time.monotonic() + prefill_s
+        counts.add("generating")
+        following = (
+            asyncio.create_task(stream.follow(sampled, began, latency_s, updates))
+            if stream and runs
+            else None
+        )
+        try:
+            finished = runs and await updates.generate(prefill_s + latency_s, name)
+        finally:
+            counts.add("generating", -1)
+            if following:
+                following.cancel()
     if request.stub and request.stub.status != 200:
         return error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
     if not finished:
+        runs &= time.monotonic() >= began
         tokens = len(sampled.token_ids)
         reached = int(tokens * (time.monotonic() - began) / latency_s) if latency_s else 0
-        sampled = rests.cut(sampled, latency_s, min(max(1, reached), tokens - 1), "abort")
-    late_s = max(0.0, time.monotonic() - received - latency_s)
-    answer = engine.answer(request, sampled, (version, updates.version if finished else version), late_s)
+        sampled = rests.cut(
+            sampled, latency_s, min(max(1, reached, stream.sent if stream else 0), tokens - 1) * runs, "abort"
+        )
+    versions = version, updates.version if finished else version
+    if stream:
+        await stream.send(sampled, versions)
+        return stream.response
+    late_s = max(0.0, time.monotonic() - received - prefill_s - latency_s)
+    answer = engine.answer(request, sampled, versions, late_s)
     if isinstance(sampled.prompt, Outline) and request.return_token_ids:
         return await _send_in_pieces(http, answer, sampled.prompt)
     return _json(answer)

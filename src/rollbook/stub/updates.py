@@ -4,8 +4,8 @@ import asyncio
 import mmap
 import multiprocessing
 import re
-from collections.abc import AsyncIterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from aiohttp import web
@@ -55,20 +55,31 @@ class Updates:
             await asyncio.sleep(_POLL_S)
         return self._state[_NEW] == _SERVE
 
-    async def generate(self, seconds: float, name: str | None = None) -> bool:
-        """Takes that long, or longer if it is frozen. False means that it was aborted."""
-        loop = asyncio.get_running_loop()
-        finished: asyncio.Future[bool] = loop.create_future()
-        timer = loop.call_later(seconds, _settle, finished, True)
+    @contextmanager
+    def abortable(self, name: str | None) -> Iterator[asyncio.Future[bool]]:
+        """An abort sets this to False."""
+        finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._running[finished] = name
         try:
-            await finished
+            yield finished
         finally:
-            timer.cancel()
             del self._running[finished]
-        while finished.result() and self._state[_FROZEN]:
-            await asyncio.sleep(_POLL_S)
+
+    async def generate(self, seconds: float, name: str | None = None) -> bool:
+        """Takes that long, or longer if it is frozen. False means that it was aborted."""
+        with self.abortable(name) as finished:
+            timer = asyncio.get_running_loop().call_later(seconds, _settle, finished, True)
+            try:
+                await finished
+            finally:
+                timer.cancel()
+        if finished.result():
+            await self.thawed()
         return finished.result()
+
+    async def thawed(self) -> None:
+        while self._state[_FROZEN]:
+            await asyncio.sleep(_POLL_S)
 
     async def watch(self, _: web.Application) -> AsyncIterator[None]:
         async def abort_when_told() -> None:
@@ -152,6 +163,6 @@ def _settle(future: asyncio.Future[bool], result: bool) -> None:
 
 async def _fields(http: web.Request) -> dict[str, Any]:
     try:
-        return dict(await http.json()) if http.can_read_body else {}
+        return dict(await http.json()) if http.body_exists else {}
     except (TypeError, ValueError):
         raise web.HTTPBadRequest(text="The body must be a JSON object.") from None

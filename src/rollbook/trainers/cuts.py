@@ -9,7 +9,7 @@ from typing import get_args
 
 from rollbook.client import AsyncRollbook, TimelineEnded
 from rollbook.client.records import Checkpoint
-from rollbook.client.rolling import When
+from rollbook.client.steps import When
 from rollbook.trainers.saved import Progress
 from rollbook.trainers.tasks import SharedPause, Task
 

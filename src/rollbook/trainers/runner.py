@@ -16,7 +16,7 @@ from typing import Any, Self, TypeVar
 
 from rollbook import paths
 from rollbook.client import AsyncRollbook
-from rollbook.client.rolling import When
+from rollbook.client.steps import When
 from rollbook.client.threads import private_loop, run_apart
 from rollbook.trainers import saved
 from rollbook.trainers.cuts import Snapshots

@@ -18,7 +18,11 @@ QUOTED = "rollbook_quoted_bytes"
 """After a parent that ended at a stop string, the length of its text as quoted, which may have that."""
 REPLIES = "rollbook_replies"
 """In a fork's prefix, the place of each earlier call's reply among the messages."""
-OWN_KEYS = INSTRUCTED, AFTER_TURN, QUOTED, REPLIES
+ITEMS = "rollbook_items"
+"""In a row with its whole history, the `ItemPlaces` of what the request named by `item_reference`."""
+ItemPlaces = dict[str, dict[str, tuple[int, str, int, int]]]
+"""By call and then by item: the index of a message, one of its fields, and a slice of that."""
+OWN_KEYS = INSTRUCTED, AFTER_TURN, QUOTED, REPLIES, ITEMS
 """Of the stored request only."""
 _NOT_SAMPLING = {
     *("model", "messages", "tools", "functions", "documents", "chat_template", "input_ids", "prediction"),

@@ -111,7 +111,7 @@ async def unchanged_by_an_abort(server, fields, *, token_in=False):
 
 
 async def unchanged_by_lost_workers(server, fields, *, token_in):
-    """Each worker is lost at its first save, and a new one goes on from there."""
+    """Each worker is lost at its first save, and a new one goes on from there. Then one is not lost."""
     async with server.worker(token_in=token_in) as upstreams:
         await ask(upstreams, fields | {"max_tokens": 1})
         began = time.monotonic()
@@ -123,9 +123,16 @@ async def unchanged_by_lost_workers(server, fields, *, token_in):
             if made := await saves.during(ask(upstreams, fields)):
                 break
     assert saves.chunks and not saves.drawing.inherits
-    assert (made.token_ids, made.restarts, called(made)) == (whole.token_ids, 0, called(whole))
-    assert len({each.completion["choices"][0]["message"]["content"] or "" for each in (made, whole)}) == 1
-    assert made.logprobs == pytest.approx(whole.logprobs, abs=0.01)
+    async with server.worker(token_in=token_in, save_every_s=every_s) as upstreams:
+        lasted = await Saves().during(ask(upstreams, fields))
+    for each in made, lasted:
+        assert (each.token_ids, each.restarts, called(each)) == (whole.token_ids, 0, called(whole))
+        assert _content(each) == _content(whole) and each.spans == whole.spans
+        assert each.logprobs == pytest.approx(whole.logprobs, abs=0.01)
+
+
+def _content(made):
+    return made.completion["choices"][0]["message"]["content"] or ""
 
 
 async def shares_prefixes_only_within_a_salt(server, *, token_in):

@@ -7,7 +7,8 @@ import asyncio
 import logging
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, Self
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
@@ -28,6 +29,13 @@ class Seen(Struct):
     cluster: str
     serial: int
     stamp: int
+    crc: int | None = None
+    """Without it, as in an earlier release's note, a flipped bit reads as a write that the others lost."""
+
+    @classmethod
+    def of(cls, version: "Run | Seen") -> Self:
+        fields = version.cluster, version.serial, version.stamp
+        return cls(*fields, crc32(msgspec.json.encode(fields)))
 
     def led_to(self, run: Run) -> bool:
         return run.cluster == self.cluster and run.follows(self.serial, self.stamp)
@@ -40,17 +48,18 @@ def _file(config: Config, host: str) -> Path:
 
 def last_seen(config: Config, host: str) -> Seen | None:
     with suppress(OSError, UnicodeError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
-        return msgspec.json.decode(_file(config, host).read_bytes(), type=Seen)
+        seen = msgspec.json.decode(_file(config, host).read_bytes(), type=Seen)
+        if seen.crc in (None, Seen.of(seen).crc):
+            return seen
     return None
 
 
 async def keep_note(config: Config, host: str, view: View) -> NoReturn:
     def note(run: Run) -> None:
-        if not (seen := last_seen(config, host)) or (seen.serial < run.serial and seen.led_to(run)):
+        seen, latest = last_seen(config, host), Seen.of(run)
+        if not seen or (seen != latest and seen.led_to(run)):
             with suppress(FileNotFoundError):  # This host has no member just now.
-                write_private(
-                    _file(config, host), msgspec.json.encode(Seen(run.cluster, run.serial, run.stamp))
-                )
+                write_private(_file(config, host), msgspec.json.encode(latest))
 
     trouble = Trouble(logger, "Noting the control store's version beside etcd's data")
     while True:

@@ -25,6 +25,19 @@ def by_name(record: Run | Checkpoint) -> dict[str, str | None]:
     )
 
 
+def under(run: Run, policy: Role | None) -> Run:
+    """The run as it is shown and checkpointed, where `policy` is now the only trained model, if one is.
+
+    The record itself changes only when weights are set, since workers with the former file may still run.
+    """
+    now = weights_of(run, policy) if policy else Weights()
+    if now.only:
+        return run
+    own = policy and policy.name
+    models = {name: replace(each, only=name == own) for name, each in run.models.items()}
+    return replace(run, weight_version=now.version, served_as=now.served_as, models=models)
+
+
 def _is_named(record: Run | Checkpoint) -> bool:
     return any(each.only for each in record.models.values())
 

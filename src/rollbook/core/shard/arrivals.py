@@ -44,7 +44,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if isinstance(shown := proofs.shown(entry.book, request, parent), Refused):
         return shown
 
-    replaces, evicted = None, False
+    replaces, evicted, unlinked = None, False, False
     index, equal = branch.indexed(), branch.equal_to(request)
     if certain := shown.quoted + shown.marked:  # It is no retry of a call whose reply it has.
         equal = [call for call in equal if call.id not in certain]
@@ -73,6 +73,12 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             if not request.key:
                 entry.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
             return _OVERTAKEN
+        unlinked = action is Action.REPLAY and earlier.parent.id not in (None, parent.id)
+        if action is Action.REPLAY and parent.id and parent.id != earlier.parent.id:
+            # The call keeps its own link, so the request must keep all that it shows beyond that one.
+            if isinstance(shown := proofs.shown(entry.book, request, earlier.parent), Refused):
+                return shown
+            certain = shown.quoted + shown.marked
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
         redraws.note_retry(entry, earlier, command)
         entry.evict(
@@ -92,7 +98,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     fingerprint, replays = request.fingerprint, repeat and repeat.action is Action.REPLAY
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
-    asked = senders.asked(entry.book, request, epoch, shown, replay=bool(replays))
+    asked = senders.asked(entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked)
     senders.note_key(entry, request)
     if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
         starts.keep_proofs(entry, request.rollout, asked, parent)
@@ -125,7 +131,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             came_back=expected and not replaces,
             source=request.source,
             arrived_ms=command.arrived_ms,
-            unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
+            unseen_tries=0 if request.key else unseen_tries(request, repeat, equal, expected=expected),
         )
     )
     if command.in_pause:

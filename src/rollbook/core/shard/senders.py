@@ -8,7 +8,7 @@ import sys
 
 from rollbook.core import facts
 from rollbook.core.asked import Asked
-from rollbook.core.commands import Refused
+from rollbook.core.commands import Arrive, Refused
 from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.inference.proofs import Shown
 from rollbook.core.shard.state.book import Book
@@ -39,14 +39,24 @@ def note_key(entry: Entry, request: CallRequest) -> None:
         entry.add(facts.Rekeyed(request.rollout))
 
 
-def asked(book: Book, request: CallRequest, epoch: int, shown: Shown, *, replay: bool) -> Asked:
+def asked(book: Book, arrival: Arrive, epoch: int, shown: Shown, *, replay: bool, unlinked: bool) -> Asked:
+    request = arrival.request
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
     had_a_life = name and request.sender and not _is_present(book, branch, request.sender)
     key = None if not had_a_life and _is_first_life(book, request.rollout) else sys.intern(name)
+    base = start.base_epoch if (start := branch.rewound or book.present.base) else 0
+    sole, unlinked = _is_sole(book, branch, request), unlinked and base > 0
+    overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
     return Asked(
-        epoch, shard.ticks, shard.timeline, branch.life, _is_sole(book, branch, request), key, *shown, replay
+        epoch, shard.ticks, shard.timeline, branch.life, sole, key, *shown, replay, base, unlinked, overlaps
     )
+
+
+def _overlaps(branch: Branch, unwritten: tuple[str, ...]) -> tuple[str, ...]:
+    """Only a call's one send counts. If it has had another claim, that may have brought the reply earlier."""
+    calls = (branch.calls[attempt] for attempt in unwritten if attempt in branch.calls)
+    return tuple(call.id for call in calls if call.maybe_received and not (call.trail or call.went_back))
 
 
 def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:

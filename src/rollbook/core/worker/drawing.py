@@ -35,6 +35,8 @@ class Drawing:
     """The name that its request was given in place of the agent's or the file's, if any."""
     sent_name: str | None = None
     """The one that its last tokens were asked for under, if that has replaced it since."""
+    strict: bool = False
+    """One of its tools is."""
     saves: Saves | None = None
     inherits: bool = False
     """An earlier generation, which is not among the `draws`, may have saved tokens. Going on clears this."""

@@ -218,12 +218,31 @@ def _check_replays(
             continue
         if answers[0].call in (held or calls):
             replayed += bool(held)
+        elif all(
+            _stale_client_went_on_from(history, call, timeline, since, answers[0]) for call in held or calls
+        ):
+            verdict.count("replies that a lost cluster's client went on from")
         else:
             verdict.violate(
                 "not replayed", f"{sorted(held or calls)} was due: {history.describe(answers[0])}"
             )
     verdict.count("held replies replayed", replayed)
     verdict.count("held replies not asked for", sum(row.kind == "held" for row in base.values()) - replayed)
+
+
+def _stale_client_went_on_from(
+    history: History, call: str, timeline: int, since: float, repeat: Attempt
+) -> bool:
+    """A new cluster serves a lost one's client. Its mark proves the reply used, so no replay is owed."""
+    is_new = any(each.new_cluster and each.timeline == timeline for each in history.record.restores)
+    return (is_new and history.first_receipt[call].marked) and any(
+        each.role == "stale"
+        and each.call
+        and since < each.sent
+        and each.arrived < repeat.sent
+        and call in history.ancestry(each.parent)
+        for each in history.attempts[timeline]
+    )
 
 
 def _check_stale_words(history: History, restore: Restore, verdict: Verdict) -> None:

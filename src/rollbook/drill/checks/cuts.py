@@ -5,14 +5,25 @@ gets a `Pause` of its own, and the checkers judge it as they judge a pause of th
 """
 
 from collections import defaultdict
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
-from rollbook.drill.record import Hold, Pause
+from rollbook.drill.record import Attempt, Hold, Pause, Row
 
-if TYPE_CHECKING:
-    from rollbook.drill.checks.history import History
+
+class _Indexes(Protocol):
+    """Those of `History` that cuts are worked out from."""
+
+    origins: dict[int, Pause | None]
+    checkpoints: dict[str, dict[str, Row]]
+    of_rollout: dict[str, list[Attempt]]
+
+    def base(self, timeline: int) -> dict[str, Row]: ...
+
+    def listed(self, pause: Pause | None) -> dict[str, str | None]: ...
+
+    def surely_arrived(self, attempt: Attempt, before: float) -> bool: ...
 
 
 def as_pause(roll: Pause, hold: Hold) -> Pause:
@@ -26,7 +37,7 @@ def as_pause(roll: Pause, hold: Hold) -> Pause:
 class Cuts:
     """Of one roll."""
 
-    def __init__(self, history: "History", roll: Pause, holds: list[Hold]) -> None:
+    def __init__(self, history: _Indexes, roll: Pause, holds: list[Hold]) -> None:
         self._history, self._roll, self.holds = history, roll, holds
         self.cut = {hold.rollout: hold for hold in holds if hold.ok and hold.outcome == "cut"}
         """The hold that counts, for each rollout that has one."""

@@ -44,7 +44,7 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
         elif row.fate != "delivered" and unconfirmed.may_be_undelivered(moment, attempt):
             verdict.count("replies found, of which the cluster has no proof")
         elif row.fate != "delivered":
-            verdict.violate("taken but not delivered", f"{row.fate}: {history.describe(attempt)}")
+            verdict.violate("taken but not delivered", f"{row.fate}: {history.explain(attempt)}")
         else:
             verdict.count("replies found")
             verdict.count("found after a later fault", attempt.arrived < last_fault < audited)

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.losses import unacknowledged
 from rollbook.drill.record import Attempt, Pause, Word
 
 
@@ -53,7 +54,7 @@ class Moment:
     def surely_taken(self, rollout: str) -> list[Attempt]:
         """Those whose reply the cluster must have seen acknowledged."""
         until = self._until(rollout)
-        taken = (each for each in self.attempts(rollout) if each.taken and not each.reset)
+        taken = (a for a in self.attempts(rollout) if a.taken and not unacknowledged(self.history, a))
         return [
             each
             for each in taken

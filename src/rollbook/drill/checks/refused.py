@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from rollbook.drill.checks import rolls
+from rollbook.drill.checks import losses, rolls
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause
@@ -38,10 +38,18 @@ def check(history: History) -> Verdict:
         elif _worker_was_cut_off(history, attempt):
             verdict.count("long waits on a worker that was cut off")
         else:
-            verdict.violate(
-                "waited too long", f"{history.wait_s(attempt):.1f} s: {history.describe(attempt)}"
-            )
+            _check_long_wait(history, attempt, verdict)
     return verdict
+
+
+def _check_long_wait(history: History, attempt: Attempt, verdict: Verdict) -> None:
+    """The promise runs from the arrival of a request's last byte."""
+    left_s = history.wait_s(losses.as_its_worker_had_it(history, attempt))
+    story = f"{history.wait_s(attempt):.1f} s, of which {left_s:.1f} count: {history.explain(attempt)}"
+    if left_s > LONGEST_WAIT_S:
+        verdict.violate("waited too long", story)
+    else:
+        verdict.excuse("long waits for lost packets", story)
 
 
 def _doomed_at(history: History, pause: Pause) -> float | None:
@@ -94,7 +102,7 @@ def _check_admitted_between(history: History, first: Pause, second: Pause, verdi
     if not (first.prepared and first.released and second.released):
         return
     for attempt in history.attempts[second.timeline]:
-        queued = first.prepared < attempt.sent < first.released - slack_s
+        queued = first.prepared < attempt.sent < first.released - slack_s - attempt.stuck_s
         ready = first.ended + attempt.latency_s + slack_s < second.released
         if queued and ready and attempt.taken and not attempt.reset and attempt.arrived > second.released:
             if attempt.call in history.checkpoints.get(second.name, ()):

@@ -2,6 +2,7 @@
 stays so, through checkpoints and restores, until there is evidence."""
 
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.losses import unacknowledged
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause
@@ -17,6 +18,8 @@ def check(history: History, pause: Pause, verdict: Verdict) -> None:
             verdict.violate("wrongly unconfirmed", f"{pause.name} has {call} of {rollout}, which is proven")
         elif call not in inherited and not _is_unknowable(history, pause, call, rollout):
             why = "whose client did not reset or go silent before the close"
+            tries = [each for each in history.of_rollout.get(rollout, ()) if each.call in (None, call)]
+            why += "".join(f". {history.explain(each)}" for each in tries if each.sent < pause.ended)
             verdict.violate("wrongly unconfirmed", f"{pause.name} has {call} of {rollout}, {why}")
     for call, rollout in inherited.items():
         if pause.name in history.registers and call not in rows and call not in listed:
@@ -60,7 +63,7 @@ def _is_unknowable(history: History, pause: Pause, call: str, rollout: str) -> b
         if made and attempt.request != made.request:
             continue
         gone = attempt.left and (attempt.gave_up or attempt.ended) < pause.ended
-        if gone or attempt.reset or _lost_its_worker(history, pause, attempt):
+        if gone or unacknowledged(history, attempt) or _lost_its_worker(history, pause, attempt):
             return True
         if _was_replayed_after_a_lost_release(history, whole, attempt, call):
             return True
@@ -110,7 +113,18 @@ def may_be_discarded(moment: Moment, call: str, rollout: str) -> bool:
 def confirmable(moment: Moment) -> set[str]:
     """The calls that were restored as unconfirmed, and that an agent may since have shown to have."""
     inherited = moment.history.unconfirmed(moment.history.origins.get(moment.timeline))
-    return {call for call, rollout in inherited.items() if call in moment.claimed(rollout)}
+    return {
+        call
+        for call, rollout in inherited.items()
+        if call in moment.claimed(rollout) or _stale_client_showed_mark(moment, call, rollout)
+    }
+
+
+def _stale_client_showed_mark(moment: Moment, call: str, rollout: str) -> bool:
+    """A new cluster serves a lost one's client, and a mark is proof from anywhere in its history."""
+    made = moment.history.first_receipt.get(call)
+    served = (each for each in moment.attempts(rollout) if each.role == "stale" and each.call)
+    return bool(made and made.marked) and any(call in moment.history.ancestry(each.parent) for each in served)
 
 
 def disowned(moment: Moment, taken: Attempt) -> bool:
@@ -123,8 +137,10 @@ def disowned(moment: Moment, taken: Attempt) -> bool:
 
 
 def may_be_undelivered(moment: Moment, taken: Attempt) -> bool:
-    """Whether a reply that was read may lack the evidence for it: its client reset, and nothing proves it."""
+    """Whether a reply that was read may lack the evidence for it: no acknowledgement, and no proof."""
     rollout = taken.rollout
-    quoted = any(each.parent == taken.call and each.call for each in moment.attempts(rollout))
+    quotes = (each for each in moment.attempts(rollout) if each.parent == taken.call and each.call)
+    # A quote that fits two equal replies proves neither. No agent resets one of those on purpose.
+    quoted = any(taken.reset or moment.history.is_plain(each) for each in quotes)
     unproven = not quoted and taken.call not in moment.acked(rollout, surely=True)
-    return (unproven and taken.reset) or disowned(moment, taken)
+    return (unproven and unacknowledged(moment.history, taken)) or disowned(moment, taken)

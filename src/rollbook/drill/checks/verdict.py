@@ -2,6 +2,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 EXAMPLES_PER_KIND = 5
+EXCUSES_PER_KIND = 500
 
 
 @dataclass
@@ -12,6 +13,8 @@ class Verdict:
     counts: Counter[str] = field(default_factory=Counter)
     violations: Counter[str] = field(default_factory=Counter)
     examples: list[str] = field(default_factory=list)
+    excused: list[str] = field(default_factory=list)
+    """The evidence for each call that would be a violation but for lost packets."""
 
     @property
     def outcome(self) -> str:
@@ -21,6 +24,11 @@ class Verdict:
 
     def count(self, what: str, amount: int = 1) -> None:
         self.counts[what] += amount
+
+    def excuse(self, what: str, evidence: str) -> None:
+        self.count(what)
+        if self.counts[what] <= EXCUSES_PER_KIND:
+            self.excused.append(f"{what}: {evidence}")
 
     def violate(self, kind: str, evidence: str) -> None:
         self.violations[kind] += 1

@@ -1,4 +1,4 @@
-"""What can happen to a host's disk: damage to its files, and bad behaviour through `shim/`."""
+"""What can happen to a host's disk: damage to its files, and bad behaviour through `drill/shim/`."""
 
 import asyncio
 import fcntl
@@ -12,15 +12,6 @@ from typing import NamedTuple
 
 _KEPT = "node.log"
 Spans = dict[str, range]
-
-
-def shim_environment(cluster: Path, segment_kib: int = 0) -> dict[str, str]:
-    paths = [str(Path(__file__).with_name("shim")), os.environ.get("PYTHONPATH")]
-    return {
-        "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-        "ROLLBOOK_DRILL_DISKS": str(cluster / "disks"),
-        "ROLLBOOK_DRILL_SEGMENT_KIB": str(segment_kib),
-    }
 
 
 def _start(log: Path) -> int:

@@ -39,7 +39,20 @@ def _checkpoints(history: History) -> Entries:
         else:
             stall_s = figures.stall_by_stub_s(history, pause)
             what += f": stall {stall_s:.3f} s, {pause.counts['held']:,} held, prepare"
-        yield pause.began, f"{what} {opening_s:.3f} s, commit {commit_s:.3f} s"
+        what += f" {opening_s:.3f} s, commit {commit_s:.3f} s"
+        yield pause.began, "\n    ".join([what, *pause.rounds, *_last_calls(history, pause)])
+
+
+def _last_calls(history: History, pause: Pause) -> Iterator[str]:
+    kinds, released = defaultdict(list), pause.released or 0
+    for at, kind, attempt in () if pause.rolling else figures.reopening(history, pause):
+        kinds[kind].append((1000 * (at - released), attempt.worker, released - attempt.sent))
+    for kind, calls in sorted(kinds.items()):
+        spread, (last, worker, sent_s) = Spread.of([each[0] for each in calls]), max(calls)
+        yield (
+            f"{len(calls):,} {kind}, in ms from the commit's start: p50 {spread.p50:.0f}, "
+            f"p99 {spread.p99:.0f}, last {last:.0f} at {worker}, sent {sent_s:.2f} s before"
+        )
 
 
 def _steps(history: History) -> Entries:

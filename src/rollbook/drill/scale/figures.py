@@ -92,11 +92,19 @@ def _hold_s(pause: Pause) -> float:
 
 def stall_by_stub_s(history: History, pause: Pause) -> float:
     """As `stall_s`, but a queued call counts only until the stub says that it had it."""
-    last, released, rows = pause.ended, pause.released or 0, history.checkpoints.get(pause.name, {})
+    last = max([pause.ended, *(at for at, _, _ in reopening(history, pause))])
+    return last - pause.began - _hold_s(pause)
+
+
+def reopening(history: History, pause: Pause) -> Iterator[tuple[float, str, Attempt]]:
+    """When each call that was open at the reopening stopped waiting for the pause, and what kind it is."""
+    released, rows = pause.released or 0, history.checkpoints.get(pause.name, {})
     for attempt in history.attempts[pause.timeline]:
         if attempt.sent < released < attempt.arrived and attempt.taken:
-            last = max(last, attempt.arrived if attempt.call in rows else _admitted(history, attempt))
-    return last - pause.began - _hold_s(pause)
+            if attempt.call in rows:
+                yield attempt.arrived, "held", attempt
+            elif (at := _admitted(history, attempt)) > released:
+                yield at, "replayed or adopted" if at == attempt.arrived else "queued", attempt
 
 
 def _admitted(history: History, attempt: Attempt) -> float:

@@ -26,6 +26,8 @@ class _Parsed(dict[bytes, Any]):
             self[line] = row = self._decode(line)
         except msgspec.ValidationError:  # It is the listing's last line.
             return msgspec.json.decode(line)
+        if row.kind:
+            row.arrived_at = row.started_at = None
         return row
 
 

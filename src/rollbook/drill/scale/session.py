@@ -12,7 +12,7 @@ import msgspec
 
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record
-from rollbook.drill.checks import PROMISES, History, Verdict
+from rollbook.drill.checks import PROMISES, History, check
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
 from rollbook.drill.scale import chronicle, figures, followed
@@ -70,7 +70,7 @@ def judge(directory: Path) -> dict[str, Any]:
     (directory / CHRONICLE_FILE).write_text(told)
     failure = found.end.failure if found.end else "The run was interrupted."
     failure = failure or next(followed.problems(found), None) or next(_refusals_with_no_fault(history), None)
-    checkers, room = [partial(_check, history, promises) for promises in CHECKERS], room_for_forks()
+    checkers, room = [partial(check, history, PROMISES[some]) for some in CHECKERS], room_for_forks()
     waits = [in_a_fork(checker) for checker in checkers[:room]]
     measured = {name: round(value, 3) for name, value in figures.measure(history)}
     (directory / FIGURES_FILE).write_text("".join(f"{name} {value}\n" for name, value in measured.items()))
@@ -91,7 +91,3 @@ def _refusals_with_no_fault(history: History) -> Iterator[str]:
     for pause in history.record.pauses:
         if pause.state != "committed" and history.slack_s(pause.began, pause.ended) is not None:
             yield f"{pause.name} was {pause.state} with no fault near: {pause.reason}: {pause.detail}"
-
-
-def _check(history: History, promises: slice) -> list[Verdict]:
-    return [promise.check(history) for promise in PROMISES[promises]]

@@ -17,6 +17,9 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
+from rollbook.drill.record import Unheard
+from rollbook.drill.traffic.losses import ReplyWatch, RequestWatch
+
 CONNECT_TIMEOUT_S = 3.0
 IDLE_S = 5.0
 _SO_ATTACH_FILTER, _SO_TIMESTAMPNS = 26, 35
@@ -85,6 +88,8 @@ class Connection:
         self._deaf = self._withholding = False
         self._connecting: asyncio.TimerHandle | None = None
         self._on_done: Callable[[], None] = lambda: None
+        self._reply_watch: ReplyWatch | None = None
+        self.watch: RequestWatch | None = None
         self.response = Response()
         self.error: str | None = None
         self.written: float | None = None
@@ -96,7 +101,7 @@ class Connection:
 
     def send(self, request: bytes, on_done: Callable[[], None], *, read: bool = True) -> None:
         self.response, self._unsent, self._on_done = Response(), memoryview(request), on_done
-        self._deaf = not read
+        self._deaf, self.watch = not read, RequestWatch(self._socket, lambda: bool(self._unsent))
         if self._address:
             code, self._address = self._socket.connect_ex(self._address), None
             if code not in (0, errno.EINPROGRESS):
@@ -182,8 +187,16 @@ class Connection:
 
     def _unwatch(self) -> None:
         self._stop_connect_timer()
+        if self.watch:
+            self.watch.stop()
         self._loop.remove_reader(self._fd)
         self._loop.remove_writer(self._fd)
+
+    def watch_reply(self, unheard: Unheard, tell: Callable[[Unheard], None]) -> None:
+        """Tells of each sign that the worker's kernel lacks the acknowledgement of the whole answer."""
+        if self._reply_watch:
+            self._reply_watch.heard()
+        self._reply_watch = ReplyWatch(self._socket, self.response.arrived, unheard, tell)
 
     def reusable(self) -> bool:
         if not self.response.whole or self._unsent or self.response.headers.get("connection") == "close":
@@ -212,6 +225,8 @@ class Connection:
         program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
         self._take_what_came()
+        if self._reply_watch:
+            self._reply_watch.cut()
 
     def close(self) -> None:
         """Leave with a FIN. The kernel answers anything that comes later with a reset."""
@@ -219,7 +234,7 @@ class Connection:
             with contextlib.suppress(OSError):  # Not connected.
                 self._socket.shutdown(socket.SHUT_RDWR)
             self._take_what_came()
-            self._socket.close()
+            (self._reply_watch or self._socket).close()
 
     def reset(self) -> None:
         self.go_silent()

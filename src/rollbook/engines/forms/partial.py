@@ -6,6 +6,7 @@ input, so whatever it counts or matches in its output has to be made up for here
 
 import re
 from collections import Counter
+from itertools import accumulate
 from typing import Any
 
 from msgspec.structs import replace
@@ -84,6 +85,34 @@ def may_be_json(text: str) -> bool:
     return text.lstrip().startswith(("{", '"', "[{", '["', "[\n"))
 
 
+def unbegun(*, sglang: bool) -> Generation:
+    """It stands for an engine's answer, where all that matters is which engine that is."""
+    choice: Json = {
+        "message": {},
+        "finish_reason": "abort",
+        "matched_stop" if sglang else "stop_reason": None,
+    }
+    return Generation({"choices": [choice]}, b"", [], [])
+
+
+def without_tokens(made: Generation) -> Generation:
+    """As if it had been aborted before its first."""
+    choice = made.completion["choices"][0]
+    listed: Json = {key: [] for key in _LISTS if key in (choice.get("logprobs") or ())}
+    choice = choice | {"message": {}, "text": "", "finish_reason": "abort", "logprobs": listed}
+    return Generation(made.completion | {"choices": [choice]}, made.prompt, [], [])
+
+
+def _text_logprobs(entries: list[Json]) -> Json:
+    names = [entry["token"] for entry in entries]
+    return {
+        "tokens": names,
+        "token_logprobs": [entry["logprob"] for entry in entries],
+        "top_logprobs": [{top["token"]: top["logprob"] for top in each["top_logprobs"]} for each in entries],
+        "text_offset": [*accumulate(map(len, names), initial=0)][:-1],
+    }
+
+
 class Partial:
     def __init__(self, request: Json, first: Generation, text: str) -> None:
         """`first` is the aborted answer to `request`, and `text` is what its tokens say."""
@@ -128,6 +157,8 @@ class Partial:
         self.choice, start = piece.completion["choices"][0], len(self.token_ids)
         for span in piece.spans or (Span(None, 0, len(piece.token_ids)),):
             begins, ends = start + span.start, start + span.end
+            if span.start < 0:  # The end of a stream names the weights of its earlier pieces too.
+                self._keep_spans_to(begins)
             if self._spans and (self._spans[-1].version, self._spans[-1].since) == (span.version, span.since):
                 begins = self._spans.pop().start
             if begins < ends:
@@ -147,6 +178,9 @@ class Partial:
                 new = Experts(new.dtype, (old.shape[0] + new.shape[0], *new.shape[1:]), old.data + new.data)
             self.experts = new
 
+    def _keep_spans_to(self, count: int) -> None:
+        self._spans = [replace(s, end=min(s.end, count)) for s in self._spans if s.start < count]
+
     def _list(self, logprobs: Json) -> None:
         """Keeps them as the first piece's endpoint lists them."""
         most = self._request.get("top_logprobs") or 0
@@ -154,6 +188,8 @@ class Partial:
             logprobs = {"content": [*chat_logprobs(logprobs, most)]}
         elif "content" in self._listed and most == 0:  # vLLM's route for ids lists one even so.
             logprobs = {"content": [entry | {"top_logprobs": []} for entry in logprobs["content"] or ()]}
+        elif "tokens" in self._listed and "content" in logprobs:
+            logprobs = _text_logprobs(logprobs["content"])
         if (offsets := self._listed.get("text_offset")) and offsets[-1] >= 0:
             shift = offsets[-1] + len(self._listed["tokens"][-1])
             logprobs["text_offset"] = [shift + offset for offset in logprobs.get("text_offset") or ()]
@@ -171,6 +207,11 @@ class Partial:
         """The tokens from `start` on that may be special, with their spellings."""
         named = zip(self.token_ids[start:], self.names(start), strict=False)
         return {token: name for token, name in named if _MARKUP.fullmatch(name)}
+
+    def hidden_among(self, tokens: list[int]) -> list[str]:
+        """The spellings of those that the text lacks."""
+        hidden = self._hidden.intersection(tokens)
+        return [name for token, name in self.markup(0).items() if token in hidden] if hidden else []
 
     @property
     def shown_ids(self) -> list[int]:
@@ -205,7 +246,7 @@ class Partial:
             self.experts = self.experts.rows(0, self.experts.shape[0] - len(self.token_ids) + count)
         for listed in *self._listed.values(), self.token_ids, self._logprobs:
             del listed[count:]
-        self._spans = [replace(s, end=min(s.end, count)) for s in self._spans if s.start < count]
+        self._keep_spans_to(count)
         self.text = text
         self.choice = self.choice | {"finish_reason": "length" if stop is None else "stop"}
         self.choice["matched_stop" if self.sglang else "stop_reason"] = stop

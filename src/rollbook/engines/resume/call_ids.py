@@ -46,6 +46,7 @@ class CallIds:
             body = {"model": model, "messages": questions.GREETING, "max_tokens": 256, **_FORCED, **ASK_FOR}
             if made := await questions.generated(server, body):
                 self.learn(server, made)
-        if self._meaningful.get(server) is not False:
+        # A model that always thinks may not get to that call, but this reply shows whether it writes ids.
+        if self._meaningful.setdefault(server, bool(written)):
             raise CannotContinue("no_parser")
         return calls

@@ -9,9 +9,11 @@ import re
 import secrets
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from rollbook.core.errors import ApiError
+from rollbook.engines.forms import sglang_generate
 from rollbook.engines.forms.engine_tokens import Conversation
 from rollbook.engines.forms.partial import (
     ADDED_PENALTIES,
@@ -19,6 +21,7 @@ from rollbook.engines.forms.partial import (
     CannotContinue,
     Partial,
     counts_tokens,
+    ends_within,
     forces_a_call,
     has_grammar,
     may_be_json,
@@ -29,6 +32,7 @@ from rollbook.engines.resume.call_ids import CallIds
 from rollbook.engines.resume.chunks import Piece
 from rollbook.engines.resume.default_penalty import DefaultPenalty
 from rollbook.engines.resume.last_step import LastSteps
+from rollbook.engines.resume.streams import BY_ID, SglangStream, Stream
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.probe import is_counting
 from rollbook.engines.servers.questions import Server
@@ -42,14 +46,18 @@ from rollbook.wire.parsing.fields import Json, mapping
 from rollbook.wire.parsing.jsontext import dumps, loads
 from rollbook.wire.tool_use import tool_use
 
-Generate = Callable[[bytes, bytes, int], Awaitable[Generation]]
-"""Given a body, its path, and how many more rows of routed experts to leave out."""
+Generate = Callable[[bytes, bytes, Stream | None, int], Awaitable[Generation]]
+"""Given a body, its path, the stream that it asks for, and how many more rows of routed experts to skip."""
 CHAT, TEXT = b"/chat/completions", b"/completions"
+ONE_TOKEN = {"max_tokens": 1, "max_completion_tokens": None, "min_tokens": 0}
 
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
 _NO_SEED = -1
 _TAIL_TOKENS = 8
+_BIASED_TOKENS = 1024
+"""vLLM admits a request with more, and then raises an error in its model runner."""
+_CHUNKS_A_SAVE = 16
 _STEPPING_S = 10.0
 """How long a reply may go on one token at a time. On a full server each token waits in the queue."""
 _STEP_S = 0.5
@@ -101,6 +109,9 @@ class Continuation:
         self._unexpanded: list[int] | None = None
         self._penalty_checked = self._text_is_parsed = self._plain = False
         self._steps_s = self._longest_step_s = 0.0
+        self.save_every_s = 0.0
+        """With this, the rest is streamed where it can be."""
+        self._stream_failed = self._made_grammar = self._streamed = False
 
     @property
     def tokens(self) -> int:
@@ -137,6 +148,8 @@ class Continuation:
             if to_the_end := bool(self._request.get("presence_penalty")):
                 self._check_pace()
             self._stepped = self._torn or reply.may_be_in_stop() or to_the_end
+            if self._outgrows_bias(reply, []):
+                raise CannotContinue("sampling")
             await self._check_penalty(server, reply)
             piece = self._extend(server, reply, generate, 1 if self._stepped else left)
             await (_unless_queued(server, piece) if to_the_end else piece)
@@ -146,31 +159,64 @@ class Continuation:
         self._ended = True
         if reply.aborted:  # Its very last token came with an abort.
             reply.end(len(reply.token_ids), reply.text, None)
+        if self._streamed and reply.sglang and isinstance(reply.stop, str):
+            await self._cut_at_stop(server, reply)
         if self._experts and not reply.has_experts:
             raise CannotContinue("unsupported")
         return await self._as_chat(server, reply) if self._chat else reply.whole()
 
+    async def _cut_at_stop(self, server: Server, reply: Partial) -> None:
+        """SGLang streams the start of a stop string, if a chunk ends inside one of its characters."""
+        text: str | None = reply.text
+        if reply.stop not in reply.text and reply.may_be_in_stop():
+            text = await self._text_of(server, reply.token_ids)
+        if text is None:
+            raise CannotContinue("unsupported")
+        if found := reply.to_first_stop(text, 0):
+            reply.text = found[0]
+
     async def require_it_goes_on_anywhere(self, server: Server) -> None:
         """Raises `CannotContinue` unless the request's reply could go on, at full speed, after any token.
 
-        Its one piece need only be the server's answer to some request of the same kind.
+        Its one piece need only be the server's answer to some request of the same kind, or `unbegun`.
         """
         if self._keeps_tools:
             raise self._needs_more_than_ids()
         reply, request = await self._begin(server), self._request
         if self._grammar:
             raise CannotContinue("grammar")
-        if counts_tokens(request):  # A bias stands in for that, and has limits of its own.
+        # A bias stands in for a frequency penalty, and vLLM limits its size.
+        if request.get("presence_penalty") or (counts_tokens(request) and not reply.sglang):
             raise CannotContinue("sampling")
         if await self._needs_new_seed(server, reply):  # It would come out otherwise each time.
             raise CannotContinue("sampling")
         await self._check_penalty(server, reply)
-        if await self._text_of(server, reply.token_ids) is None:
+        if await self._text_of(server, reply.token_ids or [0]) is None:
             raise CannotContinue("unsupported")
         if self._chat and not reply.sglang and reply_parsers.may_call(request):
             settled = await split_chat.settled(server, _given(request), reply.token_ids)
             if not settled or split_chat.grammar_of(settled):
                 raise CannotContinue("grammar")
+
+    async def needs_stream_throughout(self, server: Server) -> bool:
+        """Whether it is vLLM, and could go on from some of the reply's tokens but not surely from all."""
+        request = self._request
+        if token_limit(request) == 1:
+            return False
+        asked = request if self._chat else {"model": request.get("model")}
+        if (
+            not (settled := await split_chat.settled(server, _given(asked), [0]))
+            or "token_ids" not in settled
+        ):
+            return False
+        await self._name_vllms_penalties(server)
+        if samples_otherwise(request, sglang=False) or request.get("presence_penalty"):
+            return False
+        if not self._chat:
+            return counts_tokens(request) and not self._grammar
+        if split_chat.grammar_of(settled):
+            return split_chat.grammar_is_at_rest(split_chat.for_generate(settled, [0]), "")
+        return self._keeps_tools or counts_tokens(request)
 
     async def _needs_new_seed(self, server: Server, reply: Partial) -> bool:
         """Or the next piece might get the first one's random numbers. SGLang's depend on the position."""
@@ -207,6 +253,8 @@ class Continuation:
         self._limit = await self._find_limit(server, sglang=sglang)
         if not sglang and self._limit is not None and self._limit <= len(aborted.token_ids):
             raise CannotContinue("unsupported")
+        if aborted.prompt and not aborted.token_ids and token_limit(request) not in (None, self._limit):
+            raise CannotContinue("unsupported")  # The server has yet to see that limit, and may refuse it.
         if not self._chat:
             return Partial(request, aborted, str(choice.get("text") or ""))
         if reply_parsers.may_call(request):
@@ -284,7 +332,8 @@ class Continuation:
         """A character whose bytes are in two pieces is in the text of neither."""
         if (tail := await self._text_of(server, reply.token_ids[-_TAIL_TOKENS:])) is None:
             last = reply.names(len(reply.token_ids) - 1)
-            if self._torn or last == [""] or HALF_A_CHARACTER in "".join((reply.text[-1:], *last)):
+            nameless = last == [""] or (reply.sglang and "".join(last).startswith(BY_ID))
+            if self._torn or nameless or HALF_A_CHARACTER in "".join((reply.text[-1:], *last)):
                 raise CannotContinue("unsupported")
         elif (torn := tail.endswith(HALF_A_CHARACTER)) or self._torn:
             if (text := await self._text_of(server, reply.shown_ids)) is None:
@@ -292,6 +341,8 @@ class Continuation:
             reply.text, self._torn = text, torn
 
     async def _text_of(self, server: Server, tokens: list[int]) -> str | None:
+        if not tokens:
+            return ""
         return await questions.text_of(
             server, tokens, *map(self._request.get, ("model", "skip_special_tokens"))
         )
@@ -314,25 +365,63 @@ class Continuation:
             raise CannotContinue("unsupported")
         return text
 
-    async def _extend(self, server: Server, reply: Partial, generate: Generate, most: int | None) -> None:
-        async def piece(most: int | None) -> Generation:
-            skip = reply.experts.shape[0] if reply.experts else 0
-            body, path = await self._next_request(server, reply, most, skip)
-            try:
-                return await generate(body, path, skip)
-            except Interrupted as interrupted:
-                self._add(reply, interrupted.made)
+    async def _piece(
+        self, server: Server, reply: Partial, generate: Generate, most: int | None
+    ) -> Generation:
+        skip, before = reply.experts.shape[0] if reply.experts else 0, len(reply.token_ids)
+        body, path, stream = await self._next_request(server, reply, most, skip)
+        if stream:
+            stream.keep = partial(self._keep, server, reply)
+        self._streamed = bool(stream)
+        try:
+            return await generate(body, path, stream, skip)
+        except Interrupted as interrupted:
+            self._add(reply, interrupted.made)
+            raise
+        except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            self._stream_failed |= bool(stream and not stream.chunks)
+            raise
+        except ApiError as error:
+            if error.status >= 500 and error.code != "no_token_ids":
                 raise
-            except ApiError as error:
-                if error.status >= 500 and error.code != "no_token_ids":
-                    raise
+            if not stream or len(reply.token_ids) > before:
                 raise CannotContinue("unsupported") from None  # The client's own request was taken.
+        self._stream_failed = True
+        return await self._piece(server, reply, generate, most)
 
+    async def _extend(self, server: Server, reply: Partial, generate: Generate, most: int | None) -> None:
+        piece = partial(self._piece, server, reply, generate)
         # The server works out such a prompt itself, so see that it is right before much is made from it.
         if self._media and most != 1:
             self._check_prompt(reply, await piece(1))
         self._add(reply, made := await piece(most))
         self._ended = not (self._stepped and reply.choice["finish_reason"] == "length" and made.token_ids)
+        if self._streamed and not reply.sglang and isinstance(reply.stop, str) and not reply.keeps_stop:
+            reply.text = reply.text.removesuffix(reply.stop)
+
+    async def _keep(self, server: Server, reply: Partial, part: Generation) -> list[Piece] | None:
+        """As `Stream.keep`."""
+        request = self._request
+        if self._outgrows_bias(reply, part.token_ids):
+            return None
+        if self._made_grammar:
+            prompt = rows.prompt_ids(reply.prompt) + part.token_ids
+            text = reply.text + part.completion["choices"][0]["text"]
+            tail = await self._text_of(server, prompt[-_TAIL_TOKENS:])
+            if tail is None or tail.endswith(HALF_A_CHARACTER) or ends_within(text, reply.stops):
+                return None  # It would go on by steps, and one might lead into the grammar.
+            settled = await split_chat.settled(server, _given(request | ONE_TOKEN), prompt)
+            if not settled or not split_chat.grammar_is_at_rest(
+                split_chat.for_generate(settled, prompt), text
+            ):
+                return None
+        self._add(reply, part)
+        return self.pieces
+
+    def _outgrows_bias(self, reply: Partial, more: list[int]) -> bool:
+        if reply.sglang or not counts_tokens(self._request):
+            return False
+        return len({*reply.token_ids, *more}) + len(mapping(self._request, "logit_bias")) > _BIASED_TOKENS
 
     def _check_prompt(self, reply: Partial, piece: Generation) -> None:
         if piece.prompt != reply.prompt:
@@ -355,24 +444,71 @@ class Continuation:
 
     async def _next_request(
         self, server: Server, reply: Partial, most: int | None, skip_experts: int
-    ) -> tuple[bytes, bytes]:
+    ) -> tuple[bytes, bytes, Stream | None]:
         new_seed = await self._needs_new_seed(server, reply)
         request = _given(self._request | reply.settings(most, stops=not self._stepped, new_seed=new_seed))
-        if not self._chat:
-            return with_prompt(dumps(request), reply.prompt), TEXT
+        chunk, coarse = self._chunk_tokens(most), dict[str, Any]()
+        if chunk and not reply.sglang:  # It would hold back text that may begin a stop string, but no token.
+            coarse = {"stream_interval": chunk, "include_stop_str_in_output": True}
+        elif chunk and (streamed := await self._sglangs_stream(server, reply, request, chunk)):
+            return streamed
         try:
-            if reply.sglang:
-                return dumps(_given(request | await self._for_sglang(server, reply))), CHAT
-            # vLLM may make a grammar of any tools, as its parser and its options have it.
-            split = self._keeps_tools or reply_parsers.may_call(request)
-            if split and (body := await self._for_vllm(server, reply, request)):
-                body["sampling_params"]["routed_experts_prompt_start"] = skip_experts
-                return dumps(body), split_chat.GENERATE
+            if reply.sglang and self._chat:
+                return dumps(_given(request | await self._for_sglang(server, reply))), CHAT, None
+            # Its text endpoint streams no routed experts.
+            if body := await self._for_vllms_ids(
+                server, reply, request, anyway=bool(coarse) and self._experts
+            ):
+                body["sampling_params"] |= coarse | {"routed_experts_prompt_start": skip_experts}
+                body["stream"] = bool(coarse)
+                return dumps(body), split_chat.GENERATE, Stream(reply.prompt) if coarse else None
         except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
             raise self._needs_more_than_ids() from None
         if self._keeps_tools:
             raise self._needs_more_than_ids()
-        return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
+        stream = Stream(reply.prompt) if coarse and not self._experts else None
+        request |= coarse | {"stream": True} if stream else {}
+        if not self._chat:
+            return with_prompt(dumps(request), reply.prompt), TEXT, stream
+        return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT, stream
+
+    def _chunk_tokens(self, most: int | None) -> int:
+        """0 for no stream. The last piece is about a save's worth, and any server makes some in a second."""
+        if not self.save_every_s or self._stream_failed or most == 1:
+            return 0
+        return max(1, int(self.save_every_s), len(self.pieces[-1].made.token_ids) // _CHUNKS_A_SAVE)
+
+    async def _sglangs_stream(
+        self, server: Server, reply: Partial, request: Json, chunk: int
+    ) -> tuple[bytes, bytes, Stream] | None:
+        options = None
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            options = await self._habits.setup.sglangs_options(server)
+        if options is None or self._keeps_tools:
+            return None
+        if self._chat and not sglang_generate.samples_as_chat_does(request, options):
+            return None
+        body = sglang_generate.streaming(
+            request, rows.prompt_ids(reply.prompt), options, chunk, chat=self._chat
+        )
+        stream = SglangStream(reply.prompt, incremental=bool(options.get("incremental_streaming_output")))
+        return dumps(body), sglang_generate.PATH, stream
+
+    async def _for_vllms_ids(
+        self, server: Server, reply: Partial, request: Json, *, anyway: bool
+    ) -> Json | None:
+        # vLLM may make a grammar of any tools, as its parser and its options have it.
+        if self._chat and (self._keeps_tools or reply_parsers.may_call(request)):
+            return await self._for_vllm(server, reply, request)
+        if anyway and not request.get("return_tokens_as_token_ids"):
+            with suppress(CannotContinue, Dropped, Failed):
+                if self._chat:
+                    return await self._for_vllm(server, reply, request)
+                settled = await split_chat.settled_text(
+                    server, request, prompt := rows.prompt_ids(reply.prompt)
+                )
+                return settled and split_chat.for_generate(settled, prompt)
+        return None
 
     def _needs_more_than_ids(self) -> CannotContinue:
         return CannotContinue("media" if self._media else "grammar")
@@ -390,6 +526,7 @@ class Continuation:
         if not (settled := await split_chat.settled(server, request, prompt)):
             raise self._needs_more_than_ids()
         body, grammar = split_chat.for_generate(settled, prompt), split_chat.grammar_of(settled)
+        self._made_grammar = bool(grammar)
         by_id = request.get("return_tokens_as_token_ids")  # That route does not know it.
         if grammar and (by_id or not split_chat.grammar_is_at_rest(body, reply.text)):
             raise CannotContinue("grammar")

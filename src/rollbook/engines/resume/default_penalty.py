@@ -34,7 +34,7 @@ class DefaultPenalty:
         self._asking: WeakValueDictionary[Server, asyncio.Lock] = WeakValueDictionary()
 
     async def may_apply(self, server: Server, model: Any, prompt: bytes) -> bool:
-        """`prompt` is an aborted reply's, which the server is about to read again in any case."""
+        """Any `prompt` is an aborted reply's, which the server is about to read again in any case."""
         if (await self._setup.sglangs_options(server) or {}).get("sampling_defaults") != "model":
             return False
         async with self._asking.setdefault(server, asyncio.Lock()):
@@ -49,7 +49,11 @@ async def _applies(server: Server, model: Any, prompt: bytes) -> bool | None:
     body = (
         _PROBE
         | ASK_FOR
-        | {"model": model or "default", "input_ids": rows.prompt_ids(prompt), "top_logprobs": 2}
+        | {
+            "model": model or "default",
+            "input_ids": rows.prompt_ids(prompt) if prompt else None,
+            "top_logprobs": 2,
+        }
     )
     default = await questions.generated(server, body)
     plain = await questions.generated(server, body | {"repetition_penalty": 1})

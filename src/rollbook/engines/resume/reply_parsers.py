@@ -5,6 +5,7 @@ That endpoint parses only what it generates itself, so it cannot parse a reply t
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import product
 from typing import Any
 
 from rollbook.engines.forms.engine_tokens import Parsed, ToolCall
@@ -44,7 +45,7 @@ async def unparsed(server: Server, reply: Partial) -> Parsed:
 
 async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | None:
     """It has one if it was started with `--enable-scale-out`."""
-    asked, prompt = request | {"messages": questions.GREETING}, rows.prompt_ids(aborted.prompt)
+    asked, prompt = request | {"messages": questions.GREETING}, rows.prompt_ids(aborted.prompt or b"0,")
 
     async def parse(server: Server, reply: Partial) -> Parsed | None:
         stop, stopped = reply.stop, reply.choice["finish_reason"] == "stop"
@@ -54,7 +55,7 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
             parsed = parsed._replace(calls=[])
         return _cut(parsed, stop, reply) if parsed and isinstance(stop, str) else parsed
 
-    return parse if await _derender(server, asked, prompt[-1:], aborted.token_ids[:1]) else None
+    return parse if await _derender(server, asked, prompt[-1:], aborted.token_ids[:1] or [0]) else None
 
 
 async def _derender(server: Server, request: Json, prompt: list[int], reply: list[int]) -> Parsed | None:
@@ -95,14 +96,19 @@ async def sglangs(
     calls = info.get("tool_call_parser") if may_call(request) else None
     if str(calls).startswith("kimi"):
         return None  # Its template needs the ids of tool calls in a form that only the chat endpoint gives.
+    message = aborted.completion["choices"][0]["message"]
+    if thinks == "qwen4" and not (message.get("content") or message.get("tool_calls")):
+        return None  # In 1.0.1 its route finds no thought, whatever the text opens with.
     try:
         if calls and not await _find_calls(server, request, calls, ""):
             return None
     except Failed:  # In 1.0.1 that route crashes for GLM's parser and some others.
         return None
-    expected = (_reasoning(aborted.completion["choices"][0]["message"]) or "").strip()
-    for opener in _OPENERS:
-        if (split := await _separate(server, thinks, opener + text)) and split[0].strip() == expected:
+    expected = (_reasoning(message) or "").strip()
+    tokens = aborted.token_ids
+    written = thinks and tokens and await questions.text_of(server, tokens, request.get("model"), False)
+    for said, opener in product(dict.fromkeys((text, written or text)), _OPENERS):
+        if (split := await _separate(server, thinks, opener + said)) and split[0].strip() == expected:
             return partial(_parse_as_sglang, request, thinks, calls, opener)
     return None
 
@@ -110,13 +116,30 @@ async def sglangs(
 async def _parse_as_sglang(
     request: Json, thinks: Any, calls: Any, opener: str, server: Server, reply: Partial
 ) -> Parsed | None:
-    if not (split := await _separate(server, thinks, opener + reply.text)):
+    if not (split := await _thought_and_rest(request, thinks, opener, server, reply)):
         return None
     reasoning, text = split
     if not calls:
         return Parsed(text, reasoning, [])
     parsed = await _find_calls(server, request, calls, text)
     return parsed and parsed._replace(reasoning=reasoning)
+
+
+async def _thought_and_rest(
+    request: Json, parser: Any, opener: str, server: Server, reply: Partial
+) -> tuple[str, str] | None:
+    """Where special tokens mark a thought, only the chat endpoint keeps them in the text unasked."""
+    ends_at_token = type(reply.stop) is int and not reply.keeps_stop
+    tokens = reply.token_ids[: -1 if ends_at_token else None]
+    if parser and (hidden := reply.hidden_among(tokens)):
+        if (written := await questions.text_of(server, tokens, request.get("model"), False)) is None:
+            return None
+        if isinstance(reply.stop, str) and (found := reply.to_first_stop(written, 0)):
+            written = found[0]
+        split = await _separate(server, parser, opener + written.removeprefix(opener))
+        if not split or any(mark in written and mark not in "".join(split) for mark in hidden):
+            return split
+    return await _separate(server, parser, opener + reply.text)
 
 
 async def _find_calls(server: Server, request: Json, parser: Any, text: str) -> Parsed | None:

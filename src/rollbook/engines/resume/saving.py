@@ -1,13 +1,15 @@
 """Saving a long generation's tokens as it goes.
 
-No route shows the tokens of a request that is under way, and SGLang's chat endpoint streams no ids. So the
-worker has the engine abort the request, which it answers with its tokens so far, and goes on as after a
-weight update. That is a *break*. A reply gets one only if it can go on from wherever that may fall.
+A stream would cost short calls too much, so a reply begins without one. Once it has lasted `save_every_s`,
+the worker has the engine abort it, which gives its tokens so far. That is a *break*. The rest is streamed,
+or gets more breaks where no route can stream it. A reply that could not go on from every token gets no break,
+and is streamed from its start if that is of use. See journal/saved-tokens.md.
 """
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+import re
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from contextvars import Context
 from typing import Any
@@ -16,29 +18,42 @@ from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.core.weights import Provisional
 from rollbook.core.worker.drawing import Drawing
-from rollbook.engines.forms.partial import CannotContinue
+from rollbook.engines.forms.partial import CannotContinue, unbegun, without_tokens
 from rollbook.engines.resume import chunks
 from rollbook.engines.resume.chunks import Piece, Start
-from rollbook.engines.resume.continuation import Continuation, Habits
+from rollbook.engines.resume.continuation import ONE_TOKEN, Continuation, Habits
+from rollbook.engines.resume.streams import Stream
 from rollbook.engines.retry_log import Tally
 from rollbook.engines.servers import questions
-from rollbook.engines.servers.engine_http import Unreached
+from rollbook.engines.servers.engine_http import Answer, Unfinished, Unreached
 from rollbook.engines.servers.pool import Informant
 from rollbook.protocol.deadlines import Deadlines
-from rollbook.protocol.waiting import now
-from rollbook.wire.engine_answer import ASK_FOR, Generation, Interrupted
+from rollbook.protocol.waiting import beside, now
+from rollbook.wire.engine_answer import ASK_FOR, Generation, Interrupted, settings_of
 from rollbook.wire.engine_extras import Span
-from rollbook.wire.engine_failures import Aborted, Setback
+from rollbook.wire.engine_failures import Aborted, Dropped, Failed, Setback
 from rollbook.wire.parsing.fields import Json
-from rollbook.wire.parsing.jsontext import loads
+from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.sieve import Sieve
 
 _PROBE = {"max_tokens": 1, "user": "rollbook-saving", **ASK_FOR}
-_PARSING = ("model", "chat_template_kwargs", "reasoning_effort", "separate_reasoning")
+_COPIED = ("model", "priority", "chat_template_kwargs", "reasoning_effort", "separate_reasoning")
 _ASK_AGAIN_S = 0.5
-_QUEUED_S = 2.0
-"""A server that takes longer over one token has a queue, which a break would send the reply back into."""
-_WORK_PER_WAIT = 10
-"""There a request gets its break only once it has lasted so many times as long as that wait."""
+_HEAD_START_S = 0.05
+"""A scout's, on the request that follows it."""
+_QUEUED = 1 / 4
+"""A server has a queue if a first token takes this much of `save_every_s`."""
+_STREAM_SAVES = 0.8
+"""Of `save_every_s`. The rest is for the tokens that the engine has yet to send."""
+_LOOKS = 8
+"""At a stream, for each save."""
+_SHORT_IN_A_ROW = 16
+"""After so many, replies are no longer streamed from their start, until one proves long."""
+_HARD_SETTINGS = re.compile(
+    rb'"(response_format|structured_outputs|frequency_penalty'
+    rb'|parallel_tool_calls": ?f|tool_choice": ?("r|\{))'
+)
+_MEDIUM = Sieve(b'_url":{', b'_url": {')
 _NO_BREAKS_S = 600.0
 """After a reply could not go on from a break, a worker makes none for so long. Each might cost a reply."""
 
@@ -56,15 +71,32 @@ class Savers:
         self.every_s, self.habits, self.tally, self.label = every_s, habits, tally, label
         self.restored_rolls: Callable[[], tuple[str, ...]] = tuple
         self.no_breaks_until = -math.inf
+        self.queued: set[str] = set()
+        """The servers whose last first token was late. Every request to one has a scout."""
+        self.had_unbreakable = False
+        """A long reply could take no break."""
+        self.ended = 0
+        self.short_in_a_row = 0
+        """Of the replies that might have had to be streamed from their start."""
         self.long = Deadlines[Saver](Saver.prepare_break)
+
+    def note_wait(self, server: Informant, waited_s: float) -> None:
+        """For a first token."""
+        if waited_s > _QUEUED * self.every_s:
+            self.queued.add(server.member.url)
+        else:
+            self.queued.discard(server.member.url)
 
 
 class Saver:
-    """Of one reply. A short one costs it only `sending` and `answered`."""
+    """Of one reply. A short one costs it only two looks, `sending` and `answered`."""
 
     _broke = False
     """The latest request was told to stop."""
-    _had_break = False
+    _had_break = _is_long = _scouted = _sglang = False
+    _may_open, _examined, _opened = True, False, False
+    """Whether it may yet get an `opening`, was looked at for one, and has one."""
+    _scout: asyncio.Task[None] | None = None
     _unsaved_s = _sent_at = 0.0
     _known_safe: bool | None = None
     _breaking: asyncio.Task[None] | None = None
@@ -91,13 +123,112 @@ class Saver:
         self._start.roll, self._start.weight_version = start.roll, start.weight_version
         self._chunks, self._pieces, self._due = len(drawing.saved), len(pieces), len(pieces)
         drawing.saved, drawing.inherits = [], False
+        self._is_long = True
         self._savers.tally.count_saving("taken_over")
         return pieces
 
+    # Streams
+
+    @property
+    def streaming_every_s(self) -> float:
+        return self._savers.every_s if self._wanted and (self._is_long or self._opened) else 0.0
+
+    def may_need_opening(self) -> bool:
+        """That must not depend on the reply's own tokens, or it would favour some."""
+        savers = self._savers
+        if not (self._may_open and savers.every_s and self._drawing.saves):
+            return False
+        if savers.short_in_a_row >= _SHORT_IN_A_ROW:
+            return False
+        hard = savers.had_unbreakable or self._drawing.strict
+        hard = hard or bool(_HARD_SETTINGS.search(settings_of(self._body)))
+        # A pass over every history would add 2% to a call.
+        hard = hard or (savers.ended < _SHORT_IN_A_ROW and _MEDIUM.catches(self._body))
+        return hard and now() >= savers.no_breaks_until
+
+    async def opening(
+        self, server: Informant, generate: Callable[[bytes], Awaitable[Generation]]
+    ) -> Generation | None:
+        """A first piece with only the prompt, if the reply is to be streamed from its start."""
+        self._examined, made = True, None
+        if await self._needs_opening(server):
+            self._known_safe = False
+            try:
+                made = await generate(dumps(loads(self._body) | ONE_TOKEN))
+            except Interrupted as interrupted:
+                made = interrupted.made
+            except ApiError as error:
+                if error.status >= 500:  # Any refusal is to be of the client's own request.
+                    raise
+        self._may_open, self._opened = False, bool(made)
+        return made and without_tokens(made)
+
+    async def follow(
+        self,
+        server: Informant,
+        stream: Stream,
+        send: Callable[[], Awaitable[Answer]],
+        label: Callable[[Generation], Awaitable[Generation]],
+    ) -> Answer:
+        """Saves the stream's tokens as they come, and gives the last of them as an unstreamed answer."""
+
+        async def exchange() -> Answer:
+            return await send()
+
+        between_s, asked_at = _STREAM_SAVES * self._savers.every_s, now()
+        self._broke, self._sent_at = False, asked_at
+        with beside(exchange()) as answering:
+            while not stream.chunks and not answering.done():
+                self._sent_at = now()
+                await asyncio.wait([answering], timeout=between_s / _LOOKS)
+            self._savers.note_wait(server, self._sent_at - asked_at)
+            while not answering.done():
+                left_s = self._sent_at + between_s - self._unsaved_s - now()
+                await asyncio.wait([answering], timeout=max(left_s, between_s / _LOOKS))
+                with suppress(Setback, Unreached):  # A question about it need not cost the stream.
+                    await self._save_from(stream, label)
+            if not (answer := answering.result()).is_stream:
+                return answer
+        stream.feed(answer.body)
+        stream.catch_up()
+        if not stream.ended:
+            raise Unfinished("its stream has no last chunk")
+        return stream.answer()
+
+    async def _save_from(self, stream: Stream, label: Callable[[Generation], Awaitable[Generation]]) -> None:
+        stream.catch_up()
+        if stream.ended or not stream.has_tokens:
+            return
+        read_at, part = now(), stream.part()
+        if pieces := await stream.keep(await label(part)):
+            stream.advance()
+            self._sent_at = read_at
+            self._save(pieces)
+            if not pieces[0].made.token_ids:
+                self._savers.had_unbreakable, self._savers.short_in_a_row = True, 0
+
     # Breaks
 
+    def needs_scout(self, server: Informant) -> bool:
+        if self._known_safe is False or not self._drawing.saves:
+            return False
+        return self._is_long or server.member.url in self._savers.queued
+
+    async def send_scout(self, server: Informant, rank: int | None) -> None:
+        """A request for one token. It leaves a queue just before the next request, and so shows when."""
+
+        async def scout() -> None:
+            asked_at = now()
+            with suppress(Setback, Unreached, ApiError):
+                await self._one_token(server, rank)
+            self._sent_at = now()
+            self._savers.note_wait(server, now() - asked_at)
+
+        self._scout = asyncio.create_task(scout(), context=Context())
+        await asyncio.wait([self._scout], timeout=_HEAD_START_S)
+
     def sending(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
-        self._broke, self._sent_at = False, now()
+        self._broke, self._sent_at, self._scouted = False, now(), bool(self._scout)
         if self._savers.every_s and self._drawing.saves:
             self._request = server, rank, path, name
             self._savers.long.set(self, self._sent_at + (self._savers.every_s - self._unsaved_s) / 2)
@@ -108,48 +239,68 @@ class Saver:
         if self._breaking:
             self._breaking.cancel()
             self._breaking = None
+        if self._scout and self._scout.cancel():  # It never left the queue.
+            self._sent_at = now()
+        self._scout = None
 
     def prepare_break(self) -> None:
         if self._wanted and self._known_safe is not False and now() >= self._savers.no_breaks_until:
             self._breaking = asyncio.create_task(self._break(*self._request), context=Context())
 
     async def _break(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
-        """A token is asked for first. A full server gives that only once this request has left its queue."""
-        request: Json = loads(self._body)
-        while self._known_safe is not False:
-            with suppress(Setback, Unreached):
-                asked_at = now()
-                if token := await self._one_token(server, rank, request):
-                    waited_s = now() - asked_at
-                    if waited_s <= max(_QUEUED_S, (now() - self._sent_at) / _WORK_PER_WAIT):
-                        break
-            await asyncio.sleep(_ASK_AGAIN_S)
-        else:
-            return
+        while self._known_safe is None:
+            try:
+                await self._try_going_on(server, rank)
+            except (Setback, Unreached):
+                await asyncio.sleep(_ASK_AGAIN_S)
+            except (CannotContinue, ApiError) as why:
+                self._go_unsaved(server, str(why) if isinstance(why, CannotContinue) else "unsupported")
+                if str(why) in ("grammar", "media", "sampling") and not (self._sglang or self._examined):
+                    with suppress(Unreached):
+                        await self._examine_in_hindsight(server)
+                return
+        if self._scout:
+            await self._scout
         await asyncio.sleep(self._sent_at + self._savers.every_s - self._unsaved_s - now())
-        self._broke, sglang, wait_s = True, "matched_stop" in token.completion["choices"][0], _ASK_AGAIN_S / 4
-        while await server.member.stopper.interrupt(name, path, sglang=sglang) is not False:
-            await asyncio.sleep(wait_s := min(1.2 * wait_s, self._savers.every_s))
+        self._broke, stopper, wait_s = True, server.member.stopper, _ASK_AGAIN_S / 4
+        with stopper.interrupting(name):
+            while await stopper.interrupt(name, path, sglang=self._sglang) is not False:
+                await asyncio.sleep(wait_s := min(1.2 * wait_s, self._savers.every_s))
         self._broke = False
         self._go_unsaved(server, "no_abort")
 
-    async def _one_token(self, server: Informant, rank: int | None, request: Json) -> Generation | None:
-        """None if this reply is to have no break."""
-        asked: Any = {"messages": questions.GREETING} if self._chat else {"prompt": request["prompt"][-1:]}
-        asked |= {key: request[key] for key in _PARSING if key in request} | _PROBE
+    async def _try_going_on(self, server: Informant, rank: int | None) -> None:
+        """A token would wait in any queue, so one is asked for only if the server's options do not tell."""
+        try:
+            self._sglang = await self._savers.habits.setup.is_sglang(server)
+            await self._trial(unbegun(sglang=self._sglang)).require_it_goes_on_anywhere(server)
+        except (CannotContinue, Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            if not (token := await self._one_token(server, rank)):
+                raise CannotContinue("unsupported") from None
+            self._sglang = "matched_stop" in token.completion["choices"][0]
+            await self._trial(token).require_it_goes_on_anywhere(server)
+        self._known_safe = True
+
+    def _trial(self, made: Generation) -> Continuation:
+        return Continuation(self._body, [Piece(made)], self._savers.habits, chat=self._chat)
+
+    async def _one_token(self, server: Informant, rank: int | None) -> Generation | None:
+        request: Json = loads(settings_of(self._body))
+        asked: Any = {"messages": questions.GREETING} if self._chat else {"prompt": [0]}
+        asked |= {key: request[key] for key in _COPIED if key in request} | _PROBE
         asked |= {"model": self._drawing.sent_name} if self._drawing.sent_name else {}
         asked |= {} if self._chat else {"logprobs": 0}
-        try:
-            if not (token := await questions.generated(server._replace(rank=rank), asked)):
-                raise CannotContinue("unsupported")
-            if not self._known_safe:
-                trial = Continuation(self._body, [Piece(token)], self._savers.habits, chat=self._chat)
-                await trial.require_it_goes_on_anywhere(server)
-        except (CannotContinue, ApiError) as why:
-            self._go_unsaved(server, str(why) if isinstance(why, CannotContinue) else "unsupported")
-            return None
-        self._known_safe = True
-        return token
+        return await questions.generated(server._replace(rank=rank), asked)
+
+    async def _examine_in_hindsight(self, server: Informant) -> None:
+        """Later calls are examined only if that would have saved this one."""
+        if await self._needs_opening(server):
+            self._savers.had_unbreakable, self._savers.short_in_a_row = True, 0
+
+    async def _needs_opening(self, server: Informant) -> bool:
+        with suppress(CannotContinue, ApiError, Setback):
+            return await self._trial(unbegun(sglang=False)).needs_stream_throughout(server)
+        return False
 
     def _go_unsaved(self, server: Informant, why: str) -> None:
         self._known_safe = False
@@ -160,29 +311,48 @@ class Saver:
     def aborted(self, abort: Aborted, reply: Continuation | None) -> bool:
         """Returns whether it was a break that lost nothing. The `reply` has any tokens that it left."""
         broke, self._broke = self._broke, False
+        self._is_long |= broke
         if broke and abort.loses_tokens:
             self._savers.no_breaks_until = now() + _NO_BREAKS_S
         if not (reply and isinstance(abort, Interrupted)):
-            if broke:  # Its first token takes longer, and would never come between such breaks.
+            if broke and self._scouted:  # Its first token takes longer, and would never come between breaks.
                 self._unsaved_s -= now() - self._sent_at
+            elif broke:
+                self._savers.note_wait(self._request[0], now() - self._sent_at)
             return broke and not abort.loses_tokens
-        self._had_break |= broke
+        if broke:
+            self._had_break = True
+            self._savers.tally.count_saving("interrupted")
         self._unsaved_s = max(0.0, self._unsaved_s) + now() - self._sent_at
         if broke or (self._drawing.saves and 0 < self._savers.every_s <= self._unsaved_s):
-            self._unsaved_s, self._due = 0.0, len(reply.pieces)
-            if self._wanted and (not self._writing or self._writing.done()):
-                self._writing = asyncio.create_task(self._write(reply.pieces))
+            self._save(reply.pieces)
         return broke
 
-    def restarted(self) -> None:
-        """The reply has lost its tokens."""
-        if self._had_break:
+    def _save(self, pieces: list[Piece]) -> None:
+        self._unsaved_s, self._due, self._is_long = 0.0, len(pieces), True
+        if self._wanted and (not self._writing or self._writing.done()):
+            self._writing = asyncio.create_task(self._write(pieces))
+
+    def restarted(self, lost_for: str | None) -> None:
+        """`lost_for` is why the reply lost its tokens, if it had any."""
+        by_an_update = lost_for in ("grammar", "sampling")  # A stream alone never ends in those.
+        opened, self._opened = self._opened, False
+        self._may_open |= opened and by_an_update
+        if self._had_break or (opened and lost_for and not by_an_update):
             self._savers.no_breaks_until = now() + _NO_BREAKS_S
-        self.close()
+        self._stop_writing()
         self._unsaved_s, self._chunks, self._pieces = 0.0, 0, 0
         self._had_break, self._wanted = False, True
 
     def close(self) -> None:
+        if self._scout:
+            self._scout.cancel()
+        self._savers.ended += 1
+        if self._examined and not self._is_long:
+            self._savers.short_in_a_row += 1
+        self._stop_writing()
+
+    def _stop_writing(self) -> None:
         if self._writing:
             self._writing.cancel()
             self._writing = None

@@ -30,6 +30,14 @@ async def settled(server: Server, request: Json, prompt: list[int]) -> Json | No
     return None
 
 
+async def settled_text(server: Server, request: Json, prompt: list[int]) -> Json | None:
+    """As `settled`, for a text completion."""
+    match await questions.look_up(server, b"/completions/render", request | {"prompt": prompt}):
+        case [{"sampling_params": dict()} as found]:
+            return dict(found)
+    return None
+
+
 def for_generate(body: Json, prompt: list[int]) -> Json:
     """What the second half takes for a `settled` body."""
     body = {key: value for key, value in body.items() if key not in ("request_id", "cache_salt")}

@@ -26,6 +26,10 @@ class Setup(Memory):
         found = await self.recall(server, partial(questions.look_up, server, b"/server_info", root=True))
         return found if isinstance(found, dict) else None
 
+    async def is_sglang(self, server: Server) -> bool:
+        """vLLM may have that route too."""
+        return "tool_call_parser" in (await self.sglangs_options(server) or {})
+
     async def vllms_penalties(self, server: Server, model: Any) -> Json | None:
         """What a request gets that names none. It may lack `repetition_penalty`."""
         return await self.recall((server, str(model)), partial(_penalties, server, model))

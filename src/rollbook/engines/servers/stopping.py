@@ -10,8 +10,8 @@ Either engine can also be told to end a generation and answer with its tokens so
 import asyncio
 import secrets
 from collections import deque
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from itertools import count
 
 from rollbook.core.errors import ApiError
@@ -20,8 +20,9 @@ from rollbook.engines.servers.engine_http import Server, Unfinished, Unreached
 _PATIENCE_S = 4.0
 _VLLM_ROUTES = b"/inference/v1/abort_requests", b"/abort_requests"
 """The first comes with `--enable-scale-out`, and the second with `VLLM_SERVER_DEV_MODE`."""
-_VLLM_NAMES = {b"/chat/completions": b"chatcmpl-%b", b"/completions": b"cmpl-%b-0"}
-_VLLM_GENERATE = b"generate-tokens-%b"
+_VLLM_NAMES = {b"/chat/completions": b'"chatcmpl-*"', b"/completions": b'"cmpl-*-0","cmpl-*"'}
+"""The last is its Rust front end's."""
+_VLLM_GENERATE = b'"generate-tokens-*"'
 
 
 def naming(name: bytes) -> bytes:
@@ -37,10 +38,20 @@ class Stopper:
         self._unwanted: deque[bytes] = deque()
         self._telling: asyncio.Task[None] | None = None
         self._closed = False
+        self.interrupted: set[bytes] = set()
+        """vLLM answers these even if it has hung."""
 
     def new_name(self) -> bytes:
         """All are equally long, since SGLang stops any that start with one."""
         return b"%b%012x" % (self._prefix, next(self._numbers))
+
+    @contextmanager
+    def interrupting(self, name: bytes) -> Iterator[None]:
+        self.interrupted.add(name)
+        try:
+            yield
+        finally:
+            self.interrupted.remove(name)
 
     async def interrupt(self, name: bytes, path: bytes, *, sglang: bool) -> bool | None:
         """False if the server will not. Ask until the request is answered.
@@ -52,7 +63,7 @@ class Stopper:
                 if sglang:
                     body = b'{"rid":"%b"}' % name
                     return (await self._server.exchange(b"/abort_request", body, root=True)).status == 200
-                body = b'{"request_ids":["%b"]}' % (_VLLM_NAMES.get(path, _VLLM_GENERATE) % name)
+                body = b'{"request_ids":[%b]}' % _VLLM_NAMES.get(path, _VLLM_GENERATE).replace(b"*", name)
                 with closing(self._connect()) as server:
                     for route in _VLLM_ROUTES:
                         if (await server.exchange(route, body, root=True)).status == 200:

@@ -43,7 +43,7 @@ class SampleReader:
     async def _settled(self, shard: int, rollouts: list[str]) -> list[Outline]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
         query = commands.ListOutlines(None, chosen=rollouts, train_unproven=self._train_unproven)
-        deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
+        deadline, backoff = now() + timing.COMMIT_SILENCE + timing.PEER, 0.005
         awaited: set[str] | None = None
         while True:
             found: list[Outline] = []

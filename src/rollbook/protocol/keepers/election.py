@@ -147,7 +147,8 @@ class Candidate:
             await replica.log.set_aside(f"term-{won.term}")
         if not replica.log.whole:  # Only `rollbook recover` can choose it. A restart would empty it too.
             await replica.agree(won.term, [], 0)
-        if replica.term == won.term:
+        # A copy that has started again since it was surveyed has less than it said.
+        if replica.term == won.term and replica.boot == standings[process.host].boot:
             logger.info("Leading shard %d in term %d.", replica.shard, won.term)
             replica.caught_up()
             replica.leader = Leader(

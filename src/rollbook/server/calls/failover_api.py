@@ -3,7 +3,6 @@
 from aiohttp import web
 
 from rollbook.config import Config
-from rollbook.core.cluster.placement import worker_name
 from rollbook.core.commands import Declare
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
@@ -12,6 +11,7 @@ from rollbook.protocol.workers import lateness
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls import receipts
 from rollbook.server.calls.model_api import BASES, rollout_handler
+from rollbook.server.calls.signpost import worker_urls
 
 
 def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
@@ -19,13 +19,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
 
     async def workers(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
         run = worker.process.view.run
-        sites = config.sites() | run.sites
-        hosts = [host for host in run.hosts or sites if host in sites]
-        urls = {
-            worker_name(host, index): url
-            for host in hosts
-            for index, url in enumerate(config.worker_urls(host, sites[host]))
-        }
+        urls = worker_urls(config, run)
         # A worker that is itself outside the roster may have an old one, or none.
         absent = [url for name, url in urls.items() if name not in run.roster] if worker.session else []
         return web.json_response({"workers": list(urls.values()), "absent": absent})

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Iterator
 
 from rollbook.core.commands import Row
+from rollbook.core.lineage import Link
+from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Listing, Prompt
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.oracle.forks import has_prefix
@@ -15,6 +17,7 @@ def check_rows(evidence: Evidence) -> None:
     read = [
         Listing(pause.timeline, list(pause.rows.values())) for pause in history.pauses.values() if pause.rows
     ]
+    links = {row.id: row.parent for _, rows, *_ in history.listings + read for row in rows}
     for timeline, rows, *_ in history.listings + read:
         for row in rows:
             made = history.calls.get(row.id)
@@ -24,12 +27,13 @@ def check_rows(evidence: Evidence) -> None:
                 raise Violation("durable", f"The row of {row.id} is not what the model made.")
             if made:
                 quote = made.exchange.prompt.quote
-                _check_parent(
-                    evidence, row, made.exchange, bool(quote and equals[row.rollout, quote.chain] > 1)
-                )
+                has_equals = bool(quote and equals[row.rollout, quote.chain] > 1)
+                _check_parent(evidence, row, made.exchange, has_equals, links)
 
 
-def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool) -> None:
+def _check_parent(
+    evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool, links: dict[str, Link]
+) -> None:
     link, prompt = row.parent, exchange.prompt
     message = f"{exchange} continues {prompt.parent}, but its link is {link}."
     if prompt.prefix:
@@ -40,6 +44,7 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
         right |= has_equals and link.reason == "ambiguous"
         right |= link.reason == "no_match" and _points_at_an_equal_reply(evidence, prompt)
+        right = right or (link.reason == "no_match" and _was_given_again(evidence, exchange, links))
     else:
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
         if right and link.id != prompt.parent:
@@ -54,6 +59,30 @@ def _points_at_an_equal_reply(evidence: Evidence, prompt: Prompt) -> bool:
     if not (prompt.part and prompt.parent) or prompt.parent in prompt.marks:
         return False
     return evidence.history.calls[prompt.part].mark.whole == evidence.history.calls[prompt.parent].mark.whole
+
+
+def _was_given_again(evidence: Evidence, quote: Exchange, links: dict[str, Link]) -> bool:
+    """Its parent is discarded, and a changed history of this life ends in the same reply, yet to be quoted.
+
+    So it may be that history with its start dropped. `links` has those of the rows that were ever listed.
+    """
+    calls, parent, by = evidence.history.calls, quote.prompt.parent, quote.admitted_at
+    if not parent or evidence.surely_has(parent, quote.timeline, by):
+        return False
+    own = evidence.by_rollout[quote.timeline, quote.prompt.rollout]
+    quoted = {links[e.call].id for e in own if e.call in links and e.written_at < quote.arrived_at}
+    return any(
+        made.exchange.prompt.quote and (each.call not in links or links[each.call].link == "unresolved")
+        for each in own
+        if each.call not in quoted and (made := calls.get(each.call)) and _may_be_sent(evidence, each, quote)
+        if made.exchange.timeline == quote.timeline and made.mark.whole == calls[parent].mark.whole
+    )
+
+
+def _may_be_sent(evidence: Evidence, send: Exchange, quote: Exchange) -> bool:
+    """It was written, or its worker may not yet have told the ledger otherwise when `quote` came."""
+    untold = quote.arrived_at < send.served_until + timing.PEER or send.sender in evidence.history.left_roster
+    return send.ready_at < quote.admitted_at and (send.written_at < NEVER or untold)
 
 
 def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:

@@ -58,9 +58,12 @@ class Responses(Dialect):
         # With an assistant turn of its own, the request goes on from that turn, not from the named call.
         follows = references.follows if quotes else self.follows
         # A `previous_response_id` stands for the replies as they were stored, so none may differ from that.
-        return ChatRequest(
+        request = ChatRequest(
             chat, place, follows=follows, instructed=bool(body.get("instructions")), may_tidy=False
         )
+        if references.places:
+            request.note_items(references.places)
+        return request
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(self._response(reply_of(self.marked(loads(completion)))))

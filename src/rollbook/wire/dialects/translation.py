@@ -17,6 +17,8 @@ class Conversation:
         self._messages: list[Json] = []
         self._texts: dict[str, list[str]] = {}
         """The pieces of the last message's fields. Adding each to a string would take quadratic time."""
+        self._measured: dict[tuple[int, str], tuple[int, int]] = {}
+        """By message and field, how many of those pieces `length_of` has added up, and their sum."""
         self.firsts: list[int] = []
         """How many messages there were before each item of the history."""
         self.stands_alone = True
@@ -35,6 +37,13 @@ class Conversation:
     @property
     def count(self) -> int:
         return len(self._messages)
+
+    def length_of(self, key: str) -> int:
+        """Of the field of the last message that has just been added to."""
+        pieces, (counted, length) = self._texts.get(key, []), self._measured.get((self.count, key), (0, 0))
+        length += sum(map(len, pieces[counted:]))
+        self._measured[self.count, key] = len(pieces), length
+        return len(self._messages[-1][key]) + length
 
     def say(self, role: str, parts: list[Json]) -> None:
         self.messages.append({"role": role, "content": _content(parts)})

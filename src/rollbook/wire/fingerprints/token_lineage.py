@@ -13,8 +13,9 @@ from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark
 from rollbook.core.shard.state import tombstones
-from rollbook.wire import echoes, rows
+from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
+from rollbook.wire.fingerprints import echoes
 
 _NO_MATCH = Link("unresolved", reason="no_match")
 

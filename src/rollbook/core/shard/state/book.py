@@ -373,6 +373,8 @@ class Book(Lookup):
             shard.ticks += 1
             call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
             call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
+            if call.claim.maybe_old and (sent_in := self.open_epoch_of(branch)) not in call.sent_to_old:
+                call.sent_to_old += (sent_in,)
         elif type(fact) is facts.Recorded:
             call = branch.calls[fact.call]
             call.mark, call.basis, call.effort = fact.mark, fact.basis, fact.effort
@@ -394,7 +396,9 @@ class Book(Lookup):
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
-                call.unseen_tries = max(call.unseen_tries, fact.retry)  # The reply may be another client's.
+                call.claim.maybe_old = bool(fact.asked and fact.asked.base and not fact.asked.sole)
+                if not fact.key:  # The reply may be another client's. A late try with a key is known by that.
+                    call.unseen_tries = max(call.unseen_tries, fact.retry)
                 call.rekey(call.key if fact.key is None else fact.key or None, self.open_epoch_of(branch))
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.note_attempt(fact.attempt, call.id)

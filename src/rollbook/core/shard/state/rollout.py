@@ -313,14 +313,15 @@ class Branch:
 
     def unkept_in(self, epoch: int) -> tuple[Asked, ...]:
         """The checkpoint's requests whose calls a copy of it lacks. They prove as much as any."""
-        found = {asked.undated: asked for asked in self.unkept_by(epoch)}
+        requests = self.unkept_by(epoch)
         for call in self.calls.values():
             if not call.kept_in(epoch):
                 parent = (call.parent.id,) if call.parent.id else ()
-                for each in call.asked_by(epoch):
-                    asked = replace(each, quoted=each.quoted + parent)
-                    found.setdefault(asked.undated, asked)
-        return tuple(found.values())
+                requests += (replace(each, quoted=each.quoted + parent) for each in call.asked_by(epoch))
+        earliest: dict[Asked, Asked] = {}
+        for asked in sorted(requests, key=lambda each: each.order):
+            earliest.setdefault(asked.undated, asked)
+        return tuple(earliest.values())
 
     def lost_in(self, epoch: int) -> dict[str, LostDraws]:
         """The generations that began before the checkpoint, and that none of its calls counts."""
@@ -399,6 +400,8 @@ class Branch:
                 restored_leaf=call.id not in parents,
                 trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
                 unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
+                once_unconfirmed=call.once_unconfirmed_by(epoch) and state(call) is not OWED,
+                sent_to_old=call.sent_to_old_by(epoch),
                 left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,
@@ -540,7 +543,7 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(7, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
+        return Packed(8, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -615,7 +618,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3, 4, 5, 6, 7]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8]
     id: str
     number: int
     branches: list[_PackedBranch]

@@ -1,0 +1,102 @@
+"""Random transcripts, with no agent behind them. So any acks, keys and proofs can meet."""
+
+from collections import Counter
+from random import Random
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.request import Sender, ToolMark
+from rollbook.core.shard.state import rollout, verdicts
+from tests.core.shard import Run, mark
+
+
+def read(run, scope=None, **options):
+    steps = run.steps(scope, **options)
+    return {step.id: (step.proof, step.left_out, step.detail) for step in steps if step.fate == "delivered"}
+
+
+class Transcript:
+    def __init__(self, travel, seed):
+        self.run, self.rng, self.seen = Run(travel), Random(seed), Counter()
+        self.requests, self.checkpoints = [], {}
+        self.keys = self.rng.choice([["new"], ["new", "new", None], ["new", "other"]])
+
+    @property
+    def branch(self):
+        self.run.steps()
+        return self.run.book.branch("r")
+
+    def call(self, *, held=False):
+        run, rng, known = self.run, self.rng, list(self.branch.calls)
+        id = f"{len(self.requests):04}"
+        request = {"request": id, "key": id.encode()}
+        for each in rng.sample(known, min(len(known), rng.choice([0, 1, 1, 2]))):
+            shows = {"after": each}, {"parent": each}, {"marks": (ToolMark(each),)}
+            request |= rng.choice([*shows, {"echoes": (each.encode(),)}])
+        if self.requests and rng.random() < 0.25:
+            request = rng.choice(self.requests[-4:])
+        self.requests.append(request)
+        name = rng.choice(self.keys)
+        sender = name and Sender(run.run.timeline, self.branch.life, name)
+        if isinstance(run.arrive(id, sender=sender, **request), commands.Refused):
+            return
+        outcome = TAKEN if held else rng.choice([TAKEN, TAKEN, UNKNOWN, CUT, UNSENT])
+        if outcome is not UNSENT:
+            draft = commands.Draft(replace(mark(id), telling=rng.random() < 0.5), b"", b"row")
+            run.ask(commands.Record("r", id, draft, Stamp(run.epoch, held)))
+        run.settle(id, outcome)
+
+    def ack(self):
+        calls = list(self.branch.calls.values())
+        unconfirmed = [call for call in calls if call.unconfirmed_in(self.run.epoch) and call.went_back]
+        if calls and isinstance(
+            self.run.declare(ack=self.rng.choice(unconfirmed or calls).id), commands.Declared
+        ):
+            self.seen["acks of unconfirmed replies" if unconfirmed else "other acks"] += 1
+
+    def abandon(self):
+        self.run.declare(abandon=True)
+
+    def end(self):
+        last = self.rng.choice([None, None, *list(self.branch.calls)[-1:]])
+        self.run.declare(ending="finished", ack=last, one_agent=self.rng.random() < 0.2)
+
+    def checkpoint(self):
+        if held := self.rng.random() < 0.2:
+            self.call(held=True)
+        present, scope = read(self.run), self.run.seal()
+        self.checkpoints[scope] = present, read(self.run, scope, train_unproven=True), held
+        return scope
+
+    def go_back(self):
+        run, scope = self.run, self.checkpoint()
+        if self.rng.random() < 0.2:
+            scope = self.rng.choice([each for each in self.checkpoints if each.timeline == scope.timeline])
+        self.check()
+        if self.rng.random() < 0.5 and not self.branch.ended:
+            run.ask(commands.Rewind(scope, str(run.epoch), {"r": self.branch.life}, refuse_old_keys=False))
+        else:
+            run.restore(scope)
+            if run.travel == "archive":
+                self.checkpoints = {(loaded := run.run.origins[0].base): self.checkpoints[scope]}
+                scope = loaded
+        self.check()
+        found, _, held = self.checkpoints[scope]
+        assert held or read(run) == found
+
+    def check(self):
+        book = self.run.book
+        for scope, (found, risked, _) in self.checkpoints.items():
+            assert (read(self.run, scope), read(self.run, scope, train_unproven=True)) == (found, risked)
+            if known := book.find("r"):  # The shelf and a snapshot both hold this record.
+                stored = rollout.from_record(rollout.record_of(known))
+                assert verdicts.judge(book.derived(stored, scope.timeline, scope.epoch), scope.epoch) == found
+
+    def play(self):
+        acts = self.call, self.ack, self.abandon, self.checkpoint, self.go_back
+        acts = self.rng.choices(acts, [20, 6, 1, 2, 4], k=self.rng.randint(6, 24))
+        for act in *acts, self.end, self.go_back:
+            act()
+        return self.seen
