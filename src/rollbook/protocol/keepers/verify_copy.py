@@ -6,8 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from itertools import pairwise
-
-from zlib_ng.zlib_ng import crc32
+from zlib import crc32
 
 from rollbook.core.call import Stored
 from rollbook.core.facts import Card
