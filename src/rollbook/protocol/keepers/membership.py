@@ -52,8 +52,6 @@ class _Tending:
     """The hosts that lately had no room for a copy, and when."""
     ungauged: set[str] = field(default_factory=set)
     """Those that were passed over only because they did not say what room they have."""
-    balanced: object = None
-    """What was known when no move was due."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
@@ -128,8 +126,8 @@ async def _step(tending: _Tending) -> None:
 
 def _next(tending: _Tending) -> Placement | None:
     """The placement to move to, if there is a step to take."""
-    leader = tending.leader
-    old = leader.placement
+    leader, process = tending.leader, tending.process
+    old, view = leader.placement, process.view
     if leader.deposed:
         return None
     if leader.dropping and leader.dropping[1] == old.serial:
@@ -139,17 +137,7 @@ def _next(tending: _Tending) -> Placement | None:
     if old.floor < leader.opening <= leader.confirmed:
         return old  # Noting a floor once a term lets a takeover see that every disk is old.
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
-        return _next_move(tending)
-    return None
-
-
-def _next_move(tending: _Tending) -> Placement | None:
-    """Looking for one goes over every shard and host."""
-    view, moves = tending.process.view, tending.process.pace.moves
-    given = view.run, list(view.placements), tending.leader.shard, moves, list(tending.cramped)
-    if given != tending.balanced and (move := balance.next_move(*given)):
-        return move
-    tending.balanced = given
+        return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves, tending.cramped)
     return None
 
 
