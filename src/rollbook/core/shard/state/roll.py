@@ -60,6 +60,8 @@ class Roll(Struct, array_like=True):
     """The calls of those doubts."""
     ended: int = 0
     lapses: int = 0
+    cut_by: dict[str, str] = {}
+    """The holder whose release made each cut, if it named one."""
 
     @property
     def progress(self) -> Progress:
@@ -81,6 +83,8 @@ class Roll(Struct, array_like=True):
                 self.cuts[fact.rollout] = self.holds.pop(fact.rollout).token
                 self.uncut.discard(fact.number)
                 self.released.update(fact.released)
+                if fact.holder:
+                    self.cut_by[fact.rollout] = fact.holder
             case facts.Doubted():
                 self.doubted.add(fact.rollout)
                 self.kept.update(fact.calls)
