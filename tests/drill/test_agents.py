@@ -21,6 +21,7 @@ PROVOKED = {
     "rollouts cancelled for want of a snapshot",
     "turns sampled in parallel",
 }
+MOST_RUNS = 4
 
 
 async def frozen_long_before_a_restored_checkpoint(trainer):
@@ -38,7 +39,14 @@ def test_they_provoke_every_rule_of_evidence_and_the_promises_hold(tmp_path, tin
         awkward(tiny.profile), rollouts=100, latency_s=0.3, think_s=0.6, token_sample=0.1, **often
     )
     scenario = Scenario("test", frozen_long_before_a_restored_checkpoint, replace(tiny, profile=profile))
-    asyncio.run(runner.run(scenario, tmp_path, print))
-    report = Report.of(record.load(tmp_path))
-    assert report.passed, "\n".join(report.verdict_lines())
-    assert sum((verdict.counts for verdict in report.verdicts), Counter()).keys() >= PROVOKED
+    lacking = set(PROVOKED)
+    # What a run provokes is a matter of chance. Another makes up for an event, and never for a violation.
+    for run in range(MOST_RUNS):
+        (folder := tmp_path / str(run)).mkdir()
+        asyncio.run(runner.run(scenario, folder, print))
+        report = Report.of(record.load(folder))
+        assert report.passed, "\n".join(report.verdict_lines())
+        lacking -= sum((verdict.counts for verdict in report.verdicts), Counter()).keys()
+        if not lacking:
+            break
+    assert not lacking

@@ -391,3 +391,21 @@ def test_a_checker_that_crashes_fails_the_run_and_hides_no_other_verdict(story, 
     monkeypatch.setattr(exact, "check", lambda _: max(()))
     story.call("b", "a", fate="abandoned")
     assert story.violations() == {"its checker crashed", "taken but not delivered"}
+
+
+@pytest.mark.parametrize(
+    ("left_s", "commit_s", "excused"),
+    [(0.002, 5, True), (1.5, 5, False), (0.5, 0.4, False), (None, 5, False)],
+)
+def test_a_reset_may_meet_a_reply_that_leaves_just_after_its_release_answered(left_s, commit_s, excused):
+    story = Story()
+    story.call("a")
+    asked, roll = story.ask("b", "a"), story.checkpoint(unconfirmed=["b"], rolling=True)
+    answered = roll.began + 3
+    times = {"answered": roll.began + 2, "released": answered - 0.01, "ended": answered}
+    story.record.holds.append(Hold(roll.name, ROLLOUT, roll.began + 1, state="held", outcome="cut", **times))
+    roll.released, roll.ended = answered + 0.1, answered + commit_s
+    asked.ended = answered + (left_s or 10)
+    if left_s:
+        asked.left, asked.gave_up = "reset", asked.ended
+    assert ("wrongly unconfirmed" not in story.violations()) == excused

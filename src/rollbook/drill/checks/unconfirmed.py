@@ -62,12 +62,20 @@ def _is_unknowable(history: History, pause: Pause, call: str, rollout: str) -> b
             continue
         if made and attempt.request != made.request:
             continue
-        gone = attempt.left and (attempt.gave_up or attempt.ended) < pause.ended
+        gone = attempt.left and (attempt.gave_up or attempt.ended) < _sent_by(history, whole, attempt)
         if gone or unacknowledged(history, attempt) or _lost_its_worker(history, pause, attempt):
             return True
         if _was_replayed_after_a_lost_release(history, whole, attempt, call):
             return True
     return False
+
+
+def _sent_by(history: History, pause: Pause, attempt: Attempt) -> float:
+    """A commit answers once the held replies have left. A release answers as they begin to."""
+    own = history.as_seen_by(attempt.rollout, pause)
+    if not pause.rolling or attempt.call or attempt.rollout not in history.cuts(pause).cut:
+        return own.ended
+    return min(pause.ended, own.ended + history.worst_lag_s(own.ended, own.ended))
 
 
 def _was_replayed_after_a_lost_release(history: History, pause: Pause, attempt: Attempt, call: str) -> bool:
