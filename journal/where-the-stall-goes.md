@@ -1,5 +1,8 @@
 # Where the stall goes on separate machines
 
+**These changes are not in the source.** They were set aside, for a release that only fixes bugs, as [one patch](patches/shorter-rounds.patch) and [another](patches/shares-by-load.patch).
+The four patches apply to `9890254b` in this order: rounds, shares, wake-ups, instructions. The commits that were measured here were not kept.
+
 **The question.** Which round of a prepare and of a commit takes the time at 4,000 and 40,000 rollouts, and does it wait for the coordinator, the control store, one slow host or the agents' links?
 One machine has no round trip, no stolen cores and no links that are limited in packets, and has twice promised too much. The stall is that of the slowest of 64 workers, so this needs all 16 hosts.
 
@@ -102,3 +105,5 @@ Most of the gap is the release on the slowest host.
 **The answer, for the first half.** At `60fd3b2` the median and worst stalls were 0.25 and 0.41 s at 4,000, and 1.2 and 2.0 s at 40,000. Both runs passed the drill. [Performance](../docs/performance.md) has the table.
 The [figures before](earlier-figures.md#the-drill-before-shares-by-load) came from VMs with nearly three times the stolen time, and 40,000 then had six machines of agents and not ten. So not all of the gain is the code's:
 at 4,000, the code before these changes stalled for 0.22 to 0.32 s on other quiet VMs. **`1b8c8a4` was not run beside them.**
+
+At 100,000 the median and worst stalls were 4.1 and 6.0 s, against 2.7 and 3.3 before.

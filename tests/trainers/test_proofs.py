@@ -48,16 +48,19 @@ def test_used_must_be_a_list_of_ids(launch, used):
         run(launch(Stepper(lambda calls: Outcome(1, calls[-1], used)), tries=1), "a")
 
 
-def test_an_agent_whose_latest_reply_is_unknown_keeps_the_others(launch):
+def test_an_agent_whose_latest_reply_is_unknown_keeps_the_others_if_they_are_half(launch):
     calls = []
 
     async def agent(episode):
-        calls.extend(await thread(episode, "Work", turns=3))
+        calls[:] = await thread(episode, "Work", turns=int(episode.task["prompt"]))
         for _ in range(2):
             await thread(episode, "Draw twice")
         return Outcome(1, "latest")
 
-    assert calls_of(run(launch(agent, tries=1), "a")) == calls[:2]
+    runner = launch(agent, tries=1)
+    assert calls_of(run(runner, "4")) == calls[:3]
+    with pytest.raises(AgentFailed, match="3 of its 3 replies"):
+        run(runner, "1")
 
 
 class Compacter:

@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from huggingface_hub import snapshot_download
 
+from rollbook import Rollbook
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import LogNormal, Model
 from rollbook.stub.server import make_app
@@ -60,12 +61,12 @@ def stub():
 def new_job(tmp_path):
     with ExitStack() as stack:
 
-        def new(trainer, prompts, **columns):
+        def new(trainer, prompts, options=(), **columns):
             server = REAL_SERVER or stack.enter_context(serving(stub()))
             # verl's adapter must name its server. The cluster's own stub gives ids that no model has.
             upstreams = [f"{server}/v1"] if trainer == "trl" else []
             cluster = stack.enter_context(
-                running_cluster(tmp_path / "run", hosts=1, workers=1, upstreams=upstreams)
+                running_cluster(tmp_path / "run", hosts=1, workers=1, upstreams=upstreams, options=options)
             )
             job = Job(tmp_path, cluster, server, trainer, prompts, **columns)
             stack.callback(job.kill)
@@ -204,6 +205,33 @@ def test_trl_keeps_the_first_steps_rollouts_and_those_of_a_step_that_a_signal_en
     assert job.first_folder() == "none"
 
 
+def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model):
+    job = new_job("trl", 4)
+    settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2}
+    (job.checkpoints / "checkpoint-1").mkdir(parents=True)
+    (job.checkpoints / "checkpoint-1" / "trainer_state.json").touch()
+
+    job.start(
+        *trl(job, model, settings | {"enable_jit_checkpoint": True, "max_steps": 3}), SIGNAL_IN_STEP="2"
+    )
+    job.wait()
+    assert job.saved("checkpoint-1")
+    assert [each["whole"] for each in job.notes(0, "written") if each["folder"] == "checkpoint-1"] == [False]
+
+
+def test_trl_evaluates_before_it_trains_in_a_cluster_that_has_yet_to_resume(new_job, model, tmp_path):
+    archive = ["--archive", tmp_path / "archive"]
+    with running_cluster(tmp_path / "before", hosts=1, workers=1, options=archive) as before:
+        book = Rollbook.from_dir(before.dir)
+        book.commit("c", epoch=book.prepare("c").epoch, wait_saved=True)
+    job = new_job("trl", 1, options=archive)
+
+    settings = {"per_device_train_batch_size": 2, "per_device_eval_batch_size": 2}
+    job.start(*trl(job, model, settings), EVALUATE_FIRST="1")
+    job.wait()
+    assert len(job.notes(0, "agents")) == 2 * GROUP
+
+
 def verl(job, model, *settings):
     return (
         *(
@@ -288,6 +316,13 @@ def test_verl_stops_if_its_reward_function_raises(new_job, model):
 def test_verls_other_scorers_cover_a_whole_rollout_or_stop_the_job(new_job, scorer):
     job = new_job("verl", 1)
     job.start("python", PROGRAMS / "verl_scoring.py", scorer)
+    job.wait()
+
+
+@pytest.mark.parametrize("case", ["dead actor", "groups"])
+def test_verl_drops_no_prompt_of_a_dead_actor_and_counts_an_agents_reward_once_in_its_group(new_job, case):
+    job = new_job("verl", 1)
+    job.start("python", PROGRAMS / "verl_scoring.py", case)
     job.wait()
 
 

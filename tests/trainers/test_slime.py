@@ -17,8 +17,8 @@ from tests.trainers.agents import Chatter, ask, get_stuck, known, run
 class Sample(SimpleNamespace):
     Status = enum.Enum("Status", "COMPLETED TRUNCATED ABORTED")
 
-    def get_reward_value(self, _):
-        return self.reward
+    def get_reward_value(self, args):
+        return self.reward[args.reward_key] if args.reward_key else self.reward
 
 
 async def agent(episode):
@@ -59,6 +59,9 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         use_rollout_routing_replay=False,
         partial_rollout=False,
         group_rm=False,
+        use_opd=False,
+        reward_key=None,
+        eval_reward_key=None,
         custom_rm_path=None,
         rewards_normalization=True,
         advantage_estimator="grpo",
@@ -129,6 +132,25 @@ async def test_an_evaluations_own_reward_function_comes_before_the_jobs(slime):
     asked.custom_rm_path = own
     made = await adapter.generate(args, asked, {}, evaluation=True)
     assert await adapter.reward(args, made) == [-made[0].response_length]
+
+
+@pytest.mark.parametrize("label", [None, "2"], ids=["no reward", "the agent's reward"])
+async def test_a_teacher_scores_each_sample_on_its_own_tokens(slime, label):
+    async def teacher(_, sample):
+        return sample.tokens
+
+    adapter, args, _ = slime
+    vars(args).update(use_opd=True, opd_type="sglang", custom_rm_path=teacher)
+    made = await adapter.generate(args, prompt(label=label), {})
+    unrewarded = [sample for sample in made if sample.reward is None]
+    assert await adapter.reward(args, unrewarded) == [made[0].tokens, made[1].tokens]
+
+
+async def test_an_agents_reward_goes_under_the_jobs_key(slime):
+    adapter, args, _ = slime
+    vars(args).update(reward_key="score", eval_reward_key="acc")
+    assert [each.get_reward_value(args) for each in await adapter.generate(args, prompt(), {})] == [2, 2]
+    assert (await adapter.generate(args, prompt(), {}, evaluation=True))[0].reward == {"acc": 2}
 
 
 async def test_an_abort_stops_the_agent(slime):

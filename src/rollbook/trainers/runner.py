@@ -11,6 +11,7 @@ import sys
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
+from copy import deepcopy
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -20,7 +21,7 @@ from rollbook.client.steps import When
 from rollbook.client.threads import private_loop, run_apart
 from rollbook.trainers import saved
 from rollbook.trainers.cuts import Snapshots
-from rollbook.trainers.episode import Agent, Result
+from rollbook.trainers.episode import Agent, AgentFailed, Result
 from rollbook.trainers.saved import Progress
 from rollbook.trainers.saving import Saver
 from rollbook.trainers.tasks import REQUESTS_AT_ONCE, Job, Task
@@ -73,9 +74,14 @@ class Runner:
         self._loop.set_default_executor(ThreadPoolExecutor(sys.maxsize, "rollbook-agent"))
         self._saving = self._submit(self._saver.keep_saving())
 
-    def start(self, key: str, task: Any, sampling: dict[str, Any] | None = None) -> Future[Result]:
-        """Run the agent on `task`, which is JSON. If `key` has had this task, go on with that rollout."""
-        return self._submit(self._result(key, saved.as_json(task), dict(sampling or {})))
+    def start(
+        self, key: str, task: Any, sampling: dict[str, Any] | None = None, *, on_policy: bool = False
+    ) -> Future[Result]:
+        """Run the agent on `task`, which is JSON. If `key` has had this task, go on with that rollout.
+
+        With `on_policy`, a try fails if it would train on a reply of another temperature than `sampling`'s.
+        """
+        return self._submit(self._result(key, saved.as_json(task), deepcopy(dict(sampling or {})), on_policy))
 
     def release(self, keys: Iterable[str] | Callable[[str], bool]) -> None:
         """Forget tasks that the trainer is done with, stop their agents, and delete their rollouts."""
@@ -101,7 +107,10 @@ class Runner:
 
         Returns the keys whose rollouts can go on.
         """
-        return self._submit(self._saver.restore(Path(folder).resolve(), step)).result()
+        path = Path(folder).resolve()
+        if path.parent != self._directory and Path(folder).absolute().parent.resolve() == self._directory:
+            path = self._directory / Path(folder).name  # It is a link to another disk.
+        return self._submit(self._saver.restore(path, step)).result()
 
     def begin(self, origin: Any, *, resume: bool) -> None:
         """Keep the first step's rollouts, for a trainer that has no checkpoint of step 0.
@@ -119,6 +128,10 @@ class Runner:
         If the cluster refuses, it is tried again in the background. A save or a restore does the same work.
         """
         self._submit(self._saver.sweep()).result()
+
+    def take_over(self) -> None:
+        """Have a new cluster serve calls before any `restore` or `save`. It deletes nothing."""
+        self._submit(self._saver.take_over()).result()
 
     def close(self) -> None:
         """Stop the agents. What was saved can still be restored."""
@@ -141,7 +154,7 @@ class Runner:
             raise ValueError(f"A checkpoint must be a folder in {self._directory}, and {folder} is not.")
         return path
 
-    async def _result(self, key: str, data: bytes, sampling: dict[str, Any]) -> Result:
+    async def _result(self, key: str, data: bytes, sampling: dict[str, Any], on_policy: bool) -> Result:
         digest = saved.task_digest(data)
         task = self._tasks.get(key)
         if task and task.progress.digest != digest:
@@ -151,9 +164,9 @@ class Runner:
             task = None
         if task is None:
             task = self._tasks[key] = Task(self._job, Progress(digest, self._job.new_rollout()))
-        if task.running is None:
+        if task.running is None or _was_interrupted(task.running):
             self._unfinished += 1
-            task.running = asyncio.create_task(task.run(data, sampling))
+            task.running = asyncio.create_task(task.run(data, sampling, on_policy))
             task.running.add_done_callback(self._finished)
         return await asyncio.shield(task.running)
 
@@ -186,6 +199,11 @@ class Runner:
             self._saving.cancel()
             await _stop(self._tasks.values())
             await asyncio.gather(*self._releases, return_exceptions=True)
+
+
+def _was_interrupted(running: asyncio.Task[Result]) -> bool:
+    """By an error of the cluster's. Only the agent's own failure is final."""
+    return running.done() and not (running.cancelled() or isinstance(running.exception(), AgentFailed | None))
 
 
 def _stop(tasks: Iterable[Task]) -> Awaitable[object]:

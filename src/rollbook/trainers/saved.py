@@ -1,6 +1,7 @@
 """The file that ties a trainer's checkpoint to one of the ledger's."""
 
 import hashlib
+import json
 import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -16,7 +17,7 @@ from rollbook.trainers.episode import Outcome
 
 FILE = "rollbook.json"
 START = "_rollbook-start-"
-"""Opens the name of a folder that stands in for the checkpoint of step 0, which no trainer writes."""
+"""Opens the name of a folder that stands in for the job's first weights: step 0, or another directory's."""
 KEPT = "_rollbook-kept"
 """Lists the rollouts that are to be kept, though the job that began and named them kept none."""
 
@@ -33,26 +34,35 @@ class Progress(Struct, omit_defaults=True):
 
 
 class Saved(Struct):
-    format: Literal[1]
+    format: Literal[1, 2]
+    """2 added `archived`, and the words Infinity and NaN."""
     checkpoint: str
     tasks: dict[str, Progress]
     step: int | None = None
+    archived: "Saved | None" = None
+    """What a new cluster goes on from, if the archive may lack `checkpoint`."""
 
     def checkpoints(self) -> set[str]:
         """Users delete snapshots with their checkpoint, so each of these must stay."""
-        return {self.checkpoint, *(each.taken_in for each in self.tasks.values() if each.taken_in)}
+        own = {self.checkpoint, *(each.taken_in for each in self.tasks.values() if each.taken_in)}
+        return own | self.archived.checkpoints() if self.archived else own
+
+    def forget(self, key: str) -> None:
+        self.tasks.pop(key, None)
+        if self.archived:
+            self.archived.forget(key)
 
 
 def write(folder: Path, saved: Saved) -> None:
-    durable.write_private(folder / FILE, msgspec.json.encode(saved))
+    durable.write_private(folder / FILE, _exact_json(saved))
 
 
 def read(folder: Path) -> Saved | None:
     try:
-        return msgspec.json.decode((folder / FILE).read_bytes(), type=Saved)
+        return msgspec.convert(json.loads((folder / FILE).read_bytes()), Saved)
     except FileNotFoundError:
         return None
-    except msgspec.DecodeError as error:
+    except (ValueError, msgspec.DecodeError) as error:
         advice = "Delete it to resume with its rollouts started again."
         raise RollbookError(f"Cannot read {folder / FILE}: {error}. {advice}") from error
 
@@ -99,6 +109,16 @@ def forget_starts(directory: Path, but: Path | None = None) -> None:
 def as_json(value: Any) -> bytes:
     """Arrays and tensors become lists, since trainers' datasets are full of them."""
     return msgspec.json.encode(value, enc_hook=_listed)
+
+
+def as_stored(snapshot: Any) -> Any:
+    """A copy, as a resume would read it."""
+    return json.loads(_exact_json(snapshot))
+
+
+def _exact_json(value: Any) -> bytes:
+    """msgspec would write a number that is not finite as null."""
+    return json.dumps(msgspec.to_builtins(value, str_keys=True, enc_hook=_listed)).encode()
 
 
 def task_digest(task: bytes) -> str:

@@ -1,6 +1,8 @@
 """A sample in the shape that trainers share: a prompt, and a response that opens with a trained token."""
 
+import math
 from dataclasses import dataclass
+from typing import Any
 
 from rollbook.client import RollbookError
 from rollbook.client.samples import Sample, Span
@@ -33,6 +35,18 @@ def check_text(result: Result) -> None:
             raise RollbookError(
                 f"{result.rollout} has an image or the like, and adapters hand over only text."
             )
+
+
+def check_temperature(result: Result, sampling: dict[str, Any]) -> None:
+    """A trainer scores tokens at its own temperature, so those drawn at another would bias its gradient."""
+    wanted = sampling.get("temperature", 1)
+    for sample in result.samples:
+        for span in _trained(sample):
+            if not math.isclose(used := span.sampling.get("temperature", 1), wanted, rel_tol=1e-6):
+                raise RollbookError(
+                    f"{span.call} was drawn at temperature {used}, and the trainer's loss assumes {wanted}. "
+                    "Have the agent send `episode.sampling`, or pin the temperature in the cluster's file."
+                )
 
 
 def _trained(sample: Sample) -> list[Span]:

@@ -38,11 +38,11 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
     if args.custom_rm_path != REWARD:
         args.rollbook_rm_path, args.custom_rm_path = args.custom_rm_path, REWARD
     task = {"prompt": sample.prompt, "label": sample.label, "metadata": sample.metadata}
-    result = await state.rollbook.run(task, of_slime(sampling_params), lambda: state.aborted)
+    result = await state.rollbook.run(task, of_slime(sampling_params), lambda: state.aborted, evaluation)
     if result is None:
         sample.status = sample.Status.ABORTED
         return [sample]
-    made = _samples(sample, result, state.tokenizer)
+    made = _samples(sample, result, _agents_reward(args, result, evaluation), state.tokenizer)
     return made[-1:] if evaluation else made
 
 
@@ -59,15 +59,21 @@ async def reward(args: Any, samples: Any, **options: Any) -> Any:
         return []
     if "rollout" not in (samples[-1].metadata or {}):
         return await batched_async_rm(own, samples, **options)
-    if getattr(samples[-1], "custom_rm_path", None) not in (None, "", own.custom_rm_path):
+    if _asks_teacher(args):
+        return await asyncio.gather(*(_score(own, sample, options) for sample in samples))
+    return [await _score(own, samples[-1], options)] * len(samples)
+
+
+async def _score(args: Any, sample: Any, options: dict[str, Any]) -> Any:
+    if getattr(sample, "custom_rm_path", None) not in (None, "", args.custom_rm_path):
         # An evaluation's own function, to which slime never gives a list.
-        return [await async_rm(own, samples[-1], **options)] * len(samples)
+        return await async_rm(args, sample, **options)
     # slime's manual has the function take one sample, but slime passes it a list if `generate` returns one.
     try:
-        (last,) = await batched_async_rm(own, samples[-1:], **options)
+        (score,) = await batched_async_rm(args, [sample], **options)
     except (AttributeError, TypeError):
-        last = await async_rm(own, samples[-1], **options)
-    return [last] * len(samples)
+        score = await async_rm(args, sample, **options)
+    return score
 
 
 def normalise_rewards(args: Any, samples: list[Any]) -> tuple[list[float], list[float]]:
@@ -110,14 +116,16 @@ class _Agents:
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
 
-    async def run(self, task: Any, sampling: dict[str, Any], aborted: Callable[[], bool]) -> Result | None:
+    async def run(
+        self, task: Any, sampling: dict[str, Any], aborted: Callable[[], bool], evaluation: bool
+    ) -> Result | None:
         if not self._under_way:  # slime may have replaced an engine since the last batch.
             self._engines_set = asyncio.create_task(self._set_engines())
         self._under_way += 1
         key = uuid4().hex
         try:
             await asyncio.shield(self._engines_set)
-            result = asyncio.wrap_future(self._runner.start(key, task, sampling))
+            result = asyncio.wrap_future(self._runner.start(key, task, sampling, on_policy=not evaluation))
             while not (result.done() or aborted()):
                 await asyncio.wait([result], timeout=ABORT_POLL_S)
             return result.result() if result.done() else None
@@ -132,7 +140,19 @@ class _Agents:
         await asyncio.to_thread(self._runner.set_engines, [f"{worker['url']}/v1" for worker in workers])
 
 
-def _samples(asked: Any, result: Result, tokenizer: Any) -> list[Any]:
+def _asks_teacher(args: Any) -> bool:
+    """slime then carries the teacher's logprobs of a sample's own tokens in its `reward`."""
+    return bool(args.use_opd and args.opd_type == "sglang")
+
+
+def _agents_reward(args: Any, result: Result, evaluation: bool) -> Any:
+    if result.reward is None or _asks_teacher(args):
+        return None
+    key = (evaluation and args.eval_reward_key) or args.reward_key
+    return {key: result.reward} if key else result.reward
+
+
+def _samples(asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[Any]:
     made = []
     for sequence in sequences(result) or [nothing(0)]:
         sample = copy(asked)
@@ -142,8 +162,8 @@ def _samples(asked: Any, result: Result, tokenizer: Any) -> list[Any]:
         sample.response_length = len(sequence.response_ids)
         sample.loss_mask, sample.rollout_log_probs = sequence.mask, sequence.logprobs
         sample.weight_versions = sequence.versions
-        sample.reward = result.reward
+        sample.reward = reward
         sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
-        sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout}
+        sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout, "agent_reward": result.reward}
         made.append(sample)
     return made

@@ -72,6 +72,8 @@ class RollbookGRPOTrainer(GRPOTrainer):
         """The optimiser's steps and the passes so far, as of the first pass of the latest step."""
         self._old_logprobs: dict[int, dict[str, bytes]] = {}
         """By batch and rollout, under the weights that generated it."""
+        self._whole: Path | None = None
+        """The checkpoint that it last wrote or resumed from."""
         self._runner: Runner | None = None
         """Only the main process has one."""
         if self.accelerator.is_main_process:
@@ -84,7 +86,7 @@ class RollbookGRPOTrainer(GRPOTrainer):
         given = resume_from_checkpoint
         directory = Path(self.args.output_dir)
         folder = trl_resume.last_whole(directory) if given is True else Path(given) if given else None
-        self._engines_step = None
+        self._engines_step, self._whole = None, folder and folder.resolve()
         # TRL would keep those of an earlier call.
         self._step, self._buffered_inputs, self._last_loaded_step = 0, None, -1
         self._step_began, self._old_logprobs = (-1, 0), {}
@@ -127,15 +129,21 @@ class RollbookGRPOTrainer(GRPOTrainer):
         # A resume makes any later batch with the very weights that it scores it with.
         under_way = self._old_logprobs.get(passes // self._every, {}) if passes % self._every else {}
         old = dict(gather_object(list(under_way.items())))
+        folder = directory / f"{PREFIX_CHECKPOINT_DIR}-{step}"
+        # A signal's save would write the same weights over these, just as the job is about to be killed.
+        has_weights = folder.resolve() == self._whole and not self.control.should_save
         if self._runner:  # First, so that every whole checkpoint has them.
-            folder = directory / f"{PREFIX_CHECKPOINT_DIR}-{step}"
+            if not has_weights:
+                trl_resume.mark_unfinished(folder)
             self._release()
             self._runner.save(folder, step)
             epoch, began = self._epoch_began
             old = old or (self._resumed.old_logprobs if self._buffered_inputs is None else {})
             trl_resume.write(folder, trl_resume.Extra(passes, (epoch, passes - began), old))
         self.accelerator.wait_for_everyone()
-        super()._save_checkpoint(model, trial)
+        if not has_weights:
+            super()._save_checkpoint(model, trial)
+            self._whole = folder.resolve()
         if self._runner:
             saved.forget_starts(directory)
 
@@ -176,6 +184,7 @@ class RollbookGRPOTrainer(GRPOTrainer):
             if self._sync_weights:
                 self._sync_weights(self)
             if self._runner:
+                self._runner.take_over()  # An evaluation may come before `train`.
                 self._runner.set_weights(step)
                 if self._buffered_inputs is not None:  # Or those are the restored tasks.
                     self._release()
@@ -200,7 +209,8 @@ class RollbookGRPOTrainer(GRPOTrainer):
     def _run(self, runner: Runner, rows: list[dict[str, Any]]) -> list[Result]:
         batch = f"{self._batch()}" if self.model.training else "evaluation"
         keys = [f"{batch}.{index}" for index in range(len(rows))]
-        started = [runner.start(key, row, self._sampling()) for key, row in zip(keys, rows, strict=True)]
+        start = partial(runner.start, sampling=self._sampling(), on_policy=self.model.training)
+        started = [start(key, row) for key, row in zip(keys, rows, strict=True)]
         results = [each.result() for each in started]
         if not self.model.training:
             runner.release(keys)

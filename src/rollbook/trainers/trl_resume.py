@@ -35,6 +35,10 @@ def step_of(folder: Path) -> int:
     return int(json.loads((folder / TRAINER_STATE_NAME).read_text())["global_step"])
 
 
+def mark_unfinished(folder: Path) -> None:
+    (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
+
+
 def last_whole(directory: Path) -> Path | None:
     """The trainer's state is the last file that it writes."""
     steps = {}

@@ -21,8 +21,8 @@ class RunnerActor:
         self._runner = Runner(agent=pkgutil.resolve_name(agent), check=check_text, **options)
         self._failure: str | None = None
 
-    async def run(self, key: str, task: Any, sampling: dict[str, Any]) -> Result:
-        return await asyncio.wrap_future(self._runner.start(key, task, sampling))
+    async def run(self, key: str, task: Any, sampling: dict[str, Any], on_policy: bool) -> Result:
+        return await asyncio.wrap_future(self._runner.start(key, task, sampling, on_policy=on_policy))
 
     async def report(self, failure: str) -> None:
         self._failure = self._failure or failure

@@ -4,6 +4,7 @@ import asyncio
 import re
 import time
 import traceback
+from contextlib import suppress
 from functools import cache
 from typing import Any
 
@@ -15,6 +16,7 @@ from rollbook.trainers.episode import Result
 from rollbook.trainers.sampling import of_verl
 from rollbook.trainers.sequences import nothing, sequences
 from rollbook.trainers.verl_actor import ACTOR
+from rollbook.trainers.verl_advantages import BY_GROUP, BY_SAMPLE
 
 NAME = "rollbook"
 VERLS_OWN = ("uid", "session_id", "global_steps", "dummy_tensor")
@@ -37,15 +39,19 @@ class Worker(_VerlsWorker):
             return await super()._run_agent_loop(*arguments, **row | {"agent_name": NAME})
         except Exception:  # The agent's, or the reward function's.
             # verl would just drop the prompt. It stays running, in checkpoints too, until the job stops.
-            await _runner().report.remote(traceback.format_exc())
+            with suppress(Exception):  # The actor is dead, which the trainer finds as it checks for a report.
+                await _runner().report.remote(traceback.format_exc())
             await asyncio.Event().wait()
             raise
 
     async def _agent_loop_postprocess(
         self, outputs: list[AgentLoopOutput], validate: bool, **row: Any
     ) -> None:
-        # A reward model on the trainer's GPUs scores each sample alone. Only GRPO then goes by the last.
-        apart = len(outputs) > 1 and not validate and self.config.algorithm.adv_estimator != "grpo"
+        estimator = self.config.algorithm.adv_estimator
+        apart = len(outputs) > 1 and not validate and estimator not in BY_GROUP
+        if apart and estimator not in BY_SAMPLE:
+            raise ValueError(f"{estimator} would count this rollout's reward once for each of its samples.")
+        # A reward model on the trainer's GPUs scores each sample alone.
         if self.reward_loop_worker_handles is None and (apart or outputs[-1].reward_score is not None):
             harm = "score a rollout's samples apart" if apart else "replace the agent's reward"
             raise ValueError(
@@ -57,6 +63,10 @@ class Worker(_VerlsWorker):
 
     async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
         """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
+        last, groups = outputs[-1], self.config.algorithm.get("filter_groups")
+        if last.reward_score is not None and groups and groups.get("enable") and groups.get("metric"):
+            # No reward function runs, so the agent's reward is also what its group is filtered by.
+            last.extra_fields["reward_extra_info"][groups["metric"]] = last.reward_score
         await super()._compute_score(outputs[-1:], kwargs)
 
 
@@ -66,8 +76,8 @@ class AgentLoop(AgentLoopBase):
         key = f"{row['uid']}_{row['session_id']}"
         task = {name: value for name, value in row.items() if name not in VERLS_OWN}
         sampling = of_verl(sampling_params, self.rollout_config, self.apply_chat_template_kwargs)
-        result = await _runner().run.remote(key, task, sampling)
-        named = re.match(r"step(\d+)-", row["uid"])
+        named = re.match(r"step(\d+)-", row["uid"])  # A validation's prompts are not.
+        result = await _runner().run.remote(key, task, sampling, on_policy=bool(named))
         step = int(named[1]) if named else row["global_steps"]
         return outputs(result, step - 1, time.monotonic() - began, self.tokenizer.eos_token_id)
 

@@ -7,14 +7,14 @@ import ray
 import transfer_queue
 from omegaconf import OmegaConf
 from verl.trainer.main_ppo import TaskRunnerV1
-from verl.trainer.ppo.v1 import agent_loop_tq
+from verl.trainer.ppo.v1 import agent_loop_tq, trainer_base
 from verl.trainer.ppo.v1.trainer_base import TRAINER_REGISTRY, PPOTrainer
 from verl.trainer.ppo.v1.trainer_colocate_async import PPOTrainerColocateAsync
 from verl.trainer.ppo.v1.trainer_sync import PPOTrainerSync
 from verl.utils import tensordict_utils
 
 from rollbook import paths
-from rollbook.trainers import saved
+from rollbook.trainers import saved, verl_advantages
 from rollbook.trainers.verl_actor import ACTOR, RunnerActor, prompt_of
 from rollbook.trainers.verl_agent_loop import Worker, prompt_name
 
@@ -107,6 +107,7 @@ class _WithRunner(PPOTrainer):
         def save_queue_and_endings(*arguments: Any, **options: Any) -> None:
             """A resumed job never asks again for a prompt that ended while the weights were written."""
             save_queue(*arguments, **options)
+            ray.get(self._runner.__ray_ready__.remote())  # If it has died, this checkpoint must not count.
             if self.config.rollbook.get("keep_rollouts"):
                 self._tell("save", self._folder(), self.global_steps)
 
@@ -167,4 +168,5 @@ class TaskRunner(_VerlsTaskRunner):
     def run(self, config: Any) -> None:
         TRAINER_REGISTRY.update(TRAINERS)  # verl looks at the mode's name in many places, so those stay.
         agent_loop_tq.AgentLoopWorkerTQ = ray.remote(Worker)
+        trainer_base.compute_advantage_for_multi_trajectories = verl_advantages.by_rollout
         super().run(config)

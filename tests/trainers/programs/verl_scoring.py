@@ -5,10 +5,14 @@ import sys
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
+import numpy as np
 import torch
 import transfer_queue
+from omegaconf import OmegaConf
+from verl import DataProto
 from verl.experimental.agent_loop.agent_loop import AgentLoopMetrics, AgentLoopOutput
 
+from rollbook.trainers import verl_advantages, verl_agent_loop
 from rollbook.trainers.verl_agent_loop import Worker
 
 
@@ -16,9 +20,9 @@ async def teach(sequence_ids, **_):
     return torch.tensor(sequence_ids)[:, None], torch.zeros(len(sequence_ids), 1)
 
 
-def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grpo"):
+def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grpo", **algorithm):
     worker = object.__new__(Worker)
-    worker.config = SimpleNamespace(algorithm=SimpleNamespace(adv_estimator=estimator))
+    worker.config = OmegaConf.create({"algorithm": {"adv_estimator": estimator, **algorithm}})
     worker.reward_loop_worker_handles = None if colocated else []
     worker.distillation_enabled, worker.teacher_key, worker.processor = teacher, "data_source", None
     worker.teacher_server_manager = SimpleNamespace(compute_teacher_logprobs_single=teach)
@@ -41,11 +45,41 @@ def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grp
     return put.call_args.kwargs["fields"]
 
 
-if sys.argv[1] == "teacher":
+def advantages(estimator, samples):
+    """Of three rollouts, the first of which has that many samples."""
+    keys = [*(f"u_0_{number}" for number in range(samples)), "u_1_0", "u_2_0"]
+    rewards = torch.tensor([[1.0]] * samples + [[0.5], [0.0]])
+    tensors = {"token_level_rewards": rewards, "response_mask": torch.ones(len(keys), 1)}
+    data = DataProto.from_dict(tensors, {"uid": np.array(["u"] * len(keys), dtype=object)})
+    data = verl_advantages.by_rollout(data, batch_keys=keys, adv_estimator=estimator, config={})
+    return data.batch["advantages"].flatten().tolist()
+
+
+async def stays_running_beside_a_dead_actor():
+    dead = SimpleNamespace(report=SimpleNamespace(remote=AsyncMock(side_effect=ConnectionError)))
+    with (
+        patch.object(Worker.__base__, "_run_agent_loop", AsyncMock(side_effect=ConnectionError)),
+        patch.object(verl_agent_loop, "_runner", lambda: dead),
+    ):
+        prompt = asyncio.create_task(object.__new__(Worker)._run_agent_loop())
+        await asyncio.wait([prompt], timeout=0.5)
+    return dead.report.remote.called and not prompt.done()
+
+
+if sys.argv[1] == "dead actor":
+    assert asyncio.run(stays_running_beside_a_dead_actor())
+elif sys.argv[1] == "groups":
+    filtered = hand_over(2, 0.5, filter_groups={"enable": True, "metric": "acc"})["extra_fields"]
+    assert [getattr(each, "data", each)["reward_extra_info"] for each in filtered] == [{"acc": 0.5}] * 2
+    for name in verl_advantages.BY_GROUP:
+        first, *others = advantages(name, 1)
+        assert first > 0 and advantages(name, 3) == [first] * 3 + others, name
+    assert "once for each" in hand_over(2, 1.0, estimator="gdpo")
+elif sys.argv[1] == "teacher":
     taught = hand_over(2, 1.0, teacher=True)["teacher_ids"]
     assert [each.flatten().tolist() for each in taught] == [[1, 2], [1, 3]]
 else:
     assert len(hand_over(2, None, colocated=True)) == 2
-    assert len(hand_over(1, None, colocated=True, estimator="rloo")) == 1
-    for refused in hand_over(1, 1.0, colocated=True), hand_over(2, None, colocated=True, estimator="rloo"):
+    assert len(hand_over(1, None, colocated=True, estimator="gae")) == 1
+    for refused in hand_over(1, 1.0, colocated=True), hand_over(2, None, colocated=True, estimator="gae"):
         assert isinstance(refused, str) and "enable_resource_pool" in refused

@@ -1,0 +1,11 @@
+# A save cancels an agent's forks
+
+**Found by** a model testing the trainers' adapters from outside.
+
+**How it showed.** A child got 410 after the trainer saved.
+
+**Cause.** Every unknown id with the job's prefix was taken for a killed job's.
+
+**Fix.** Ids that begin with a wanted rollout's are spared.
+
+**Test.** `tests/trainers/test_resumes.py`, `test_a_save_spares_an_agents_forks`.

@@ -1,0 +1,122 @@
+"""What a task gets back at its next try, after a save, or after a resume."""
+
+import asyncio
+import json
+import math
+from dataclasses import replace
+
+import pytest
+
+from rollbook.client import AsyncRollbook, Unavailable
+from rollbook.trainers import Outcome, Runner
+from tests.support.waiting import PATIENCE_S, until
+from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, run, saved, start
+
+HELLO = [{"role": "user", "content": "Hello"}]
+
+
+def test_a_late_save_has_no_rollout_of_later_weights(launch, tmp_path):
+    runner = launch(agent := Chatter(stuck=["early"]))
+    get_stuck(runner, agent, "early")
+    runner.save(tmp_path / "0", 0)
+    runner.set_weights(2)
+    run(runner, "late")
+    runner.save(tmp_path / "1", 1)
+    runner.close()
+    assert launch(Chatter()).restore(tmp_path / "1", 1) == {"early"}
+
+
+def test_each_try_gets_the_trainers_own_sampling(launch):
+    seen = []
+
+    async def agent(episode):
+        seen.append((episode.sampling.pop("temperature", 1), episode.sampling["stop"].pop()))
+        return Outcome(1 / (len(seen) - 1), None)
+
+    run(launch(agent), "a", sampling={"temperature": 0.6, "stop": ["a", "b"]})
+    assert seen == [(0.6, "b")] * 2
+
+
+@pytest.mark.parametrize("sent", [{}, {"temperature": 0}, {"temperature": 0.6}])
+def test_a_reply_of_another_temperature_than_the_trainers_fails_its_try(launch, sent):
+    async def agent(episode):
+        call, _ = await ask(replace(episode, sampling=sent), HELLO)
+        return Outcome(1, call)
+
+    started = start(launch(agent, tries=1), "a", sampling={"temperature": 0.6}, on_policy=True)
+    error = started.exception(PATIENCE_S)
+    assert error is None if sent.get("temperature") else "assumes 0.6" in str(error)
+
+
+def test_numbers_that_are_not_finite_outlast_a_resume(launch, tmp_path):
+    async def agent(episode):
+        if episode.task["prompt"] == "live" and not episode.restored:
+            await ask(episode, HELLO)
+            episode.snapshot = lambda _: {"best": math.inf}
+            waiting.append(True)
+            await asyncio.Event().wait()
+        return Outcome(episode.restored["best"] if episode.restored else -math.inf, None, [])
+
+    waiting = []
+    start(runner := launch(agent), "live")
+    run(runner, "ended")
+    until(lambda: waiting, "a call")
+    runner.save(tmp_path / "1", 1)
+    runner.close()
+    runner = launch(agent)
+    assert runner.restore(tmp_path / "1", 1) == {"live", "ended"}
+    assert [run(runner, name).reward for name in ("live", "ended")] == [math.inf, -math.inf]
+
+
+def test_a_file_of_format_1_is_restored(launch, tmp_path):
+    rollout = run(runner := launch(Chatter()), "a").rollout
+    runner.save(tmp_path / "1", 1)
+    runner.close()
+    earlier = {name: saved(tmp_path / "1")[name] for name in ("checkpoint", "tasks", "step")}
+    (tmp_path / "1" / "rollbook.json").write_text(json.dumps({"format": 1} | earlier))
+    (runner := launch(Chatter())).restore(tmp_path / "1", 1)
+    assert run(runner, "a").rollout == rollout
+
+
+@pytest.mark.parametrize("linked", [False, True], ids=["another directory", "a link to one"])
+def test_timed_saves_go_on_after_a_resume_from_elsewhere(small_cluster, tmp_path, linked):
+    folder, own = tmp_path / "first" / "1", tmp_path / "second"
+    with Runner(small_cluster.dir, Chatter(), folder.parent) as runner:
+        runner.save(folder, 1)
+    before = saved(folder)
+    if linked:
+        own.mkdir()
+        (own / "1").symlink_to(folder)
+        folder = own / "1"
+    with Runner(small_cluster.dir, agent := Chatter(stuck=["a"]), own, save_every_s=0.1) as runner:
+        runner.restore(folder, 1)
+        get_stuck(runner, agent, "a")
+        (call,) = agent.calls["a"]
+        until(lambda: any(call in each.read_text() for each in own.glob("*/rollbook.json")), "a timed save")
+    with Runner(small_cluster.dir, Chatter(), own) as runner:
+        runner.restore(folder, 1)
+        assert calls_of(run(runner, "a"))[0] == call
+    assert linked or saved(folder) == before
+
+
+def test_a_task_that_an_outage_failed_goes_on_when_it_is_started_again(launch, monkeypatch):
+    async def fail(*_, **__):
+        raise Unavailable("No worker answered.")
+
+    runner = launch(agent := Chatter())
+    with monkeypatch.context() as outage, pytest.raises(Unavailable):
+        outage.setattr(AsyncRollbook, "finish", fail)
+        run(runner, "a")
+    assert calls_of(run(runner, "a")) == agent.calls["a"]
+    assert len(agent.episodes["a"]) == 1
+
+
+def test_a_save_spares_an_agents_forks(either, book, tmp_path):
+    get_stuck(runner := either(agent := Chatter(stuck=["a"])), agent, "a")
+    (episode,) = agent.episodes["a"]
+    book().fork(episode.rollout, into=[child := f"{episode.rollout}.a"], at=agent.calls["a"][0])
+    runner.save(tmp_path / "1", 1)
+    assert child not in {each.rollout for each in book().endings()}
+    runner.release(["a"])
+    runner.save(tmp_path / "1", 1)
+    assert child in {each.rollout for each in book().endings()}
