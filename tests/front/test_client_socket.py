@@ -8,7 +8,6 @@ import struct
 import termios
 import time
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 import uvloop
@@ -16,7 +15,6 @@ import uvloop
 from rollbook.adapters.net import client_socket
 from rollbook.adapters.net.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
-from rollbook.server.calls import paused_clients
 from tests.front.socket_pairs import (
     SO_DETACH_FILTER,
     block_until,
@@ -71,20 +69,6 @@ async def test_a_client_that_answers_no_probe_is_silent_until_it_does(client, tr
     client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
     await until(lambda: reply.presence() is not Presence.SILENT)
     assert reply.presence() is Presence.THERE
-
-
-@connected
-async def test_a_roll_with_long_holds_keeps_a_paused_clients_connection(client, transport):
-    keep_alive(sock := transport.get_extra_info("socket"), every_s=1, count=1)
-    reply = ClientSocket(transport)
-    with patch.object(paused_clients, "_LOOK_S", 0):
-        paused_clients.PausedClients(lambda: SimpleNamespace(hold_limit_s=120)).add(reply)
-    await until(lambda: sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT))
-    deafen(client)
-    await until(lambda: client_socket._tcp_info(sock.fileno()).probes > 1)
-    assert reply.presence() is Presence.SILENT
-    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
-    await until(lambda: reply.presence() is Presence.THERE)
 
 
 @connected

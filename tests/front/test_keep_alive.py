@@ -6,6 +6,7 @@ import socket
 
 import pytest
 
+from rollbook.adapters.net import client_socket
 from rollbook.core.errors import ApiError
 from rollbook.engines.upstream import Rejected
 from rollbook.protocol import timing
@@ -213,7 +214,8 @@ async def test_a_frozen_client_gets_no_event_until_it_is_thawed(front):
         await client.read_until(lambda got: b"data: " in got)
 
 
-async def test_a_client_that_froze_as_an_event_left_has_until_the_kernel_sends_it_again(front):
+async def test_a_client_that_froze_as_an_event_left_has_until_the_kernel_sends_it_again(front, monkeypatch):
+    monkeypatch.setattr(client_socket, "_TCP_RTO_MAX_MS", 999)  # As before Linux 6.15, which lacks it.
     client = Client(front, Responses)
     with client.sock:
         await kept_alive(front)
@@ -224,3 +226,16 @@ async def test_a_client_that_froze_as_an_event_left_has_until_the_kernel_sends_i
         front.worker.caller.quieten()
         assert not front.worker.caller.unprobed_s()
         await until(lambda: front.worker.caller.presence() is Presence.THERE)
+
+
+async def test_an_event_is_sent_again_each_second_however_long_its_client_is_frozen(front):
+    client = Client(front, Responses)
+    with client.sock:
+        if not client_socket._prefer(client.sock, client_socket._TCP_RTO_MAX_MS, 1000):
+            pytest.skip("It needs Linux 6.15.")
+        await kept_alive(front)
+        deafen(client.sock)
+        while (quiet_s := front.worker.caller.quiet_s()) < 6:
+            assert front.worker.caller.unprobed_s() < timing.PROBE
+            await asyncio.sleep(0.05)
+        assert quiet_s < float("inf")

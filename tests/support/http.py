@@ -104,7 +104,12 @@ class Exchange:
     def has_bytes(self, wait_s=0.0):
         poll = select.poll()
         poll.register(self._socket, select.POLLIN)
-        return bool(poll.poll(wait_s * 1000))
+        if (found := bool(poll.poll(wait_s * 1000))) and wait_s:
+            # Just after a failed checkpoint, perhaps an earlier test's, a reply's first byte goes ahead.
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2)
+            poll.poll(wait_s * 1000)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        return found
 
     def read_what_has_come(self):
         return self._socket.recv(2**16)

@@ -1,32 +1,52 @@
-"""Keeps calls' connections through snapshots that pause a sandbox's kernel for longer than a pause could.
+"""Decides when a call's silent client has left. A sandbox that is paused for its snapshot is silent too.
 
-A connection that answers no probe is dropped after 30 s. Its client is not told, being paused, and a stock
-SDK would then wait out its own timeout.
+The worker decides it and not its kernel, which would drop the connection with one reset. A paused client
+misses that, and would wait out its own timeout. See journal/paused-clients.md.
 """
 
 import asyncio
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from rollbook.adapters.net.client_socket import ClientSocket
-from rollbook.core.cluster.run import Rolling
+from rollbook.protocol.waiting import now
 
-_LOOK_S = 5.0
+SILENCE_S = 30.0
+_LOOK_S = 1.0
 
 
 class PausedClients:
-    def __init__(self, open_roll: Callable[[], Rolling | None]) -> None:
-        self._open_roll = open_roll
+    def __init__(
+        self, checkpoint_limit_s: Callable[[], float] = float, unguarded: Callable[[], bool] = bool
+    ) -> None:
+        """The arguments are `Worker.checkpoint_limit_s` and `Worker.snapshots_unguarded`."""
+        self._checkpoint_limit_s, self._unguarded = checkpoint_limit_s, unguarded
         self._sockets: set[ClientSocket] = set()
         self._timer: asyncio.TimerHandle | None = None
-        self.discard = self._sockets.discard
+        self._excused_at = -math.inf
 
-    def add(self, socket: ClientSocket) -> None:
+    @contextmanager
+    def watching(self, socket: ClientSocket) -> Iterator[None]:
+        """Goes around a call."""
+        socket.bear_silence()
+        socket.may_be_paused = self._unguarded
         self._sockets.add(socket)
         self._timer = self._timer or asyncio.get_running_loop().call_later(_LOOK_S, self._look)
+        try:
+            yield
+        finally:
+            self._sockets.remove(socket)
 
     def _look(self) -> None:
-        """Only the shards know who is held, and a held rollout's call may still be generating."""
+        """Only the shards know who is held, and a hold lasts any time while its call is generating."""
         self._timer = asyncio.get_running_loop().call_later(_LOOK_S, self._look) if self._sockets else None
-        if (roll := self._open_roll()) and roll.hold_limit_s:
-            for socket in self._sockets:
-                socket.bear_silence(roll.hold_limit_s)
+        if limit_s := self._checkpoint_limit_s():
+            self._excused_at = now()
+        for socket in self._sockets:
+            if socket.silent_s() < SILENCE_S:
+                continue
+            if limit_s:
+                socket.bear_silence(limit_s)
+            elif now() >= self._excused_at + SILENCE_S:
+                socket.hang_up()

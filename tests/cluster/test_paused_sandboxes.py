@@ -1,0 +1,52 @@
+"""Snapshots that pause whole machines, so that their kernels answer nothing, from any moment on."""
+
+import time
+from http.client import HTTPException
+
+import pytest
+
+from tests.cluster.http_roll import Roll
+
+PROBE_S = 1.0
+"""A worker probes a quiet client this often, so one that was paused since the last still looks present."""
+
+
+def pause_one_by_one(exchanges, over_s):
+    for exchange in exchanges:
+        time.sleep(over_s / len(exchanges))
+        exchange.vanish()
+
+
+def resume(exchanges):
+    for exchange in exchanges:
+        exchange.reappear()
+
+
+def test_a_hold_keeps_the_calls_of_sandboxes_that_are_paused_for_over_30_s(scene):
+    agents = scene.agents(2) + scene.agents(2, stream=True)
+    exchanges = [agent.generating() for agent in agents]
+    roll = Roll(scene)
+    assert set(roll.hold(*agents)) == {"held"}
+    pause_one_by_one(exchanges, 0)
+    time.sleep(33)
+    for agent in agents:
+        agent.let_generate()
+    scene.cluster.wait_for_calls("held", len(agents))
+    resume(exchanges)
+    assert set(roll.release(*agents)) == {"cut"}
+    assert [exchange.answer().status for exchange in exchanges] == [200] * len(agents)
+    roll.commit().ok()
+    assert list(roll.kinds().values()) == ["held"] * len(agents)
+
+
+def test_sandboxes_that_are_paused_across_an_abort_are_told_and_leave_no_doubt(scene):
+    agents, checkpoint = scene.agents(8), scene.checkpoint()
+    exchanges = checkpoint.hold(*agents)
+    pause_one_by_one(exchanges, 2 * PROBE_S)
+    checkpoint.abort().ok()
+    for agent in agents:
+        agent.wait_for_fates("abandoned")
+    resume(exchanges)
+    for exchange in exchanges:
+        with pytest.raises(HTTPException):
+            exchange.answer()
