@@ -60,7 +60,8 @@ async def test_a_client_that_is_given_up_hears_so_when_it_is_back(client, transp
 @connected
 async def test_a_reset_is_repeated_until_the_client_has_it(client, transport):
     deafen(client)
-    assert (reply := ClientSocket(transport)).write(b"reply", lease())
+    reply = ClientSocket(transport)
+    assert reply.write(b"reply", lease())
     assert not reply.release(reset=True)
     await asyncio.sleep(1.5)
     resume(client)
@@ -72,7 +73,8 @@ async def test_a_reset_is_repeated_until_the_client_has_it(client, transport):
 @connected
 async def test_so_is_that_of_a_connection_whose_lease_ran_out(client, transport):
     deafen(client)
-    assert (reply := ClientSocket(transport)).write(b"reply", lease(1))
+    reply = ClientSocket(transport)
+    assert reply.write(b"reply", lease(1))
     await until(lambda: transport.is_closing() or reply.progress().unsent)
     reply.release(reset=True)
     resume(client)
@@ -107,7 +109,8 @@ async def test_if_it_does_not_it_surely_lacks_the_reply_and_needs_no_reset(clien
 
 @connected
 async def test_the_next_call_neither_lengthens_a_lease_nor_loses_its_patience_to_it(client, transport):
-    assert (reply := ClientSocket(transport)).write(b"reply", lease())
+    reply = ClientSocket(transport)
+    assert reply.write(b"reply", lease())
     ClientSocket(transport).bear_silence()
     assert timeout_s(transport) <= 60
     await settled(reply)
