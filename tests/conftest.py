@@ -18,6 +18,12 @@ _AGAIN_S = 10
 _SETTINGS = pytest.StashKey()
 
 
+@pytest.fixture(autouse=True)
+def _own_state(tmp_path_factory):
+    """Commands keep their unanswered requests there, and one test's must not reach the next."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.getbasetemp() / "state" / os.urandom(8).hex())
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_timeout_set_timer(item, settings):
     """A test that has run out of time may wait again as it unwinds, as `with Popen(...)` does."""

@@ -669,7 +669,7 @@ def test_the_command_starts_without_loading_the_client():
     [
         (
             "checkpoint commit step --epoch 7 --without a --without -",
-            {"epoch": 7, "metadata": {}, "without": ["a", "b", "c"], "request_id": ANY},
+            {"epoch": 7, "without": ["a", "b", "c"], "request_id": ANY},
         ),
         ("rollout cancel r --last-call c1", {"last_call": "c1", "timeline": 3}),
         (
@@ -770,12 +770,16 @@ def test_keep_last_names_what_a_try_with_a_lost_answer_deleted(worker):
     assert only.requests[-1][1]["epochs"] == {"step": 7}
 
 
-def test_a_commit_that_is_asked_again_can_take_back_its_without(worker):
+@pytest.mark.parametrize("change", [{"without": []}, {"metadata": {"step": 2}}, {"snapshots": {"a": "new"}}])
+def test_a_commit_that_is_asked_again_cannot_change_what_its_first_try_had(worker, change):
     only = worker(NOT_NOW)
     book = Rollbook(only.url, TOKEN, timeout_s=1)
     with pytest.raises(Unavailable):
-        book.commit("step", epoch=7, metadata={"step": 1}, without=["r"])
+        book.commit("step", epoch=7, metadata={"step": 1}, without=["r"], snapshots={"a": "old"})
     only._answers = [checkpoint("committed")]
     book._async._transport._timeout_s = 60
-    book.commit("step", epoch=7, without=[])
-    assert only.requests[-1][1] == {"epoch": 7, "metadata": {"step": 1}, "request_id": ANY}
+    with pytest.raises(RequestRejected, match="_changed"):
+        book.commit("step", epoch=7, **change)
+    book.commit("step")
+    metadata = {"step": 1, "rollbook.snapshots": {"a": "old"}}
+    assert only.requests[-1][1] == {"epoch": 7, "metadata": metadata, "without": ["r"], "request_id": ANY}

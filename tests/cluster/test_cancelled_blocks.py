@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from rollbook import AsyncRollbook, Rollbook
+from rollbook.client import cancellation
 from rollbook.client.transport import Transport
 from tests.support.waiting import PATIENCE_S
 
@@ -53,8 +54,27 @@ async def test_every_task_is_cancelled_during_a_step(kind, step, arrives, scene,
     stall(step, arrives, lambda: [each.cancel() for each in asyncio.all_tasks() - others])
     await asyncio.wait([task := asyncio.create_task(block())], timeout=PATIENCE_S)
     too_late = step == "commit" and arrives
-    assert task.cancelled() and hasattr(attempt, "committed") == too_late
+    assert task.cancelled() and hasattr(attempt, "committed") == too_late and not attempt.outcome_unknown
     assert book.get_checkpoint(name).state == ("committed" if too_late else "aborted")
+
+
+async def test_a_cancelled_block_says_that_it_may_have_committed(scene, book, stall, monkeypatch):
+    attempt = AsyncRollbook.from_dir(scene.cluster.dir).checkpoint(scene.checkpoint().name)
+
+    async def block():
+        with pytest.raises(asyncio.CancelledError, match="is committed is unknown"):
+            async with attempt:
+                pass
+
+    def cut_off():
+        patch.setattr(AsyncRollbook, "abort", lambda *_, **__: asyncio.sleep(PATIENCE_S))
+        task.cancel()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(cancellation, "GRACE_S", 0.1)
+        stall("commit", True, cut_off)
+        await (task := asyncio.create_task(block()))
+    assert attempt.outcome_unknown and book.get_checkpoint(attempt.name).state == "committed"
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ def listed(cluster, query=""):
 def test_every_answer_has_it_unless_asked_not_to(scene):
     checkpoint, metadata = scene.checkpoint(), snapshots(10_000)
     checkpoint.prepare().ok()
-    answers = [checkpoint.commit(metadata=metadata), checkpoint.commit(metadata="another")]
+    answers = [checkpoint.commit(metadata=metadata), checkpoint.commit()]
     answers += [scene.cluster.get(checkpoint.path), checkpoint.prepare(), checkpoint.abort()]
     assert [(each.status, each.json["metadata"] == metadata) for each in answers] == [
         *3 * [(200, True)],

@@ -284,6 +284,55 @@ async def test_options_that_could_never_work_are_refused_before_any_request(opti
         await roll.each(**{"snapshot": str, **options})
 
 
+@pytest.mark.parametrize(
+    ("taken", "kept"),
+    [
+        (("disk", Path("/m")), '["disk","/m"]'),
+        ({"disk": 1}, '{"disk":1}'),
+        (1.5, "1.5"),
+        (range(2), "range(0, 2)"),
+    ],
+)
+def test_whatever_a_snapshot_returns_is_kept_as_a_string(scene, book, taken, kept):
+    (agent,) = begun(scene, 1)
+    with book.rolling(scene.checkpoint().name) as roll:
+        roll.each(lambda _: taken)
+    assert roll.committed.snapshots[agent.rollout] == kept
+
+
+def test_without_may_be_an_iterator(scene, book):
+    (kept, lost), checkpoint = begun(scene, 2), scene.checkpoint()
+    with book.rolling(checkpoint.name) as roll:
+        roll.each(str.upper)
+        roll.without = iter([lost.rollout])
+    assert list(checkpoint.rollouts()) == [kept.rollout]
+
+
+@pytest.mark.parametrize("joins", [True, False])
+def test_of_two_overlapping_snapshots_only_that_of_the_cut_is_kept(scene, book, joins):
+    (agent,), name = begun(scene, 1), scene.checkpoint().name
+    began, go_on = threading.Event(), threading.Event()
+
+    def slow(_):
+        began.set()
+        go_on.wait(PATIENCE_S)
+        return "slow"
+
+    def quick():
+        roll.each(lambda _: "quick", only=agent.rollout.__eq__)
+
+    with book.rolling(name) as roll, concurrent.futures.ThreadPoolExecutor() as pool:
+        other = book.join(name) if joins else roll
+        first = pool.submit(other.each, slow, only=agent.rollout.__eq__)
+        assert began.wait(PATIENCE_S)
+        concurrent.futures.wait([second := pool.submit(quick)], PATIENCE_S if joins else 1)
+        go_on.set()
+        first.result(), second.result()
+        roll.snapshots.update(other.snapshots)
+        roll.without += other.without + roll.uncut()
+    assert roll.committed.snapshots == {agent.rollout: "quick" if joins else "slow"}
+
+
 def test_explain_speaks_of_the_rollouts_own_cut(scene, book):
     (agent,), checkpoint = begun(scene, 1), scene.checkpoint()
     with book.rolling(checkpoint.name) as roll:

@@ -1,6 +1,5 @@
 """A request from before a restore, a late copy of one, or one whose guard is misplaced, changes nothing."""
 
-import asyncio
 import json
 import random
 import time
@@ -302,20 +301,13 @@ def test_metadata_with_its_keys_in_another_order_has_not_changed(scene, size):
     assert checkpoint.commit(metadata=reordered | {"step": True}).error == (409, "metadata_changed")
 
 
-def test_a_commit_after_a_refused_one_may_be_repeated_with_other_metadata(scene):
-    checkpoint, cut = uncut_roll(scene)
-    assert checkpoint.commit(metadata=1).json["reason"] == "uncut"
-    cut()
-    assert [checkpoint.commit(metadata=each).ok()["metadata"] for each in (2, 3)] == [2, 2]
-
-
-def test_the_client_draws_a_new_id_if_an_unheard_refusal_has_spent_its_own(scene):
-    checkpoint, timeline = scene.checkpoint(), present(scene)
-    assert checkpoint.restore(timeline=timeline, request_id="unheard").status == 404
-    checkpoint.take()
-    book = AsyncRollbook(scene.cluster.next_worker(), token=scene.cluster.token)
-    book._unanswered[f"{checkpoint.path}/restore"] = "unheard"
-    assert asyncio.run(book.restore(checkpoint.name)) == timeline + 1
+@pytest.mark.parametrize("first", ["a", "a" * 5000], ids=["small", "attached"])
+@pytest.mark.parametrize("other", ["b", None])
+def test_a_repeated_commit_cannot_have_other_metadata(scene, first, other):
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    checkpoint.commit(metadata=first).ok()
+    assert checkpoint.commit(metadata=other).error == (409, "metadata_changed")
+    assert checkpoint.commit(metadata=first).ok()["metadata"] == first
 
 
 @pytest.mark.parametrize("verb", ["prepare", "open"])
@@ -606,3 +598,12 @@ def test_a_repeated_commit_cannot_name_more_rollouts_in_without(scene, verb):
         assert checkpoint.commit(without=[a, b]).error == (409, "without_changed")
         assert checkpoint.commit(without=[a]).ok()["counts"]["without"] == 1
         checkpoint.restore().ok()
+
+
+def test_a_repeated_commit_cannot_name_fewer_rollouts_in_without(scene):
+    checkpoint, agents = scene.checkpoint(), scene.agents(2)
+    for agent in agents:
+        agent.turn()
+    checkpoint.prepare().ok()
+    checkpoint.commit(without=[agent.rollout for agent in agents]).ok()
+    assert checkpoint.commit(without=[agents[0].rollout]).error == (409, "without_changed")

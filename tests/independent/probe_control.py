@@ -36,7 +36,10 @@ def steps(b):
         "an old epoch",
     )
     done = b.post("checkpoints/s/commit", epoch=second["epoch"], metadata=1).json
-    b.equal(b.post("checkpoints/s/commit", epoch=second["epoch"], metadata=2).json, done, "commit, repeated")
+    b.equal(b.post("checkpoints/s/commit", epoch=second["epoch"], metadata=1).json, done, "commit, repeated")
+    changed = b.post("checkpoints/s/commit", epoch=second["epoch"], metadata=2).json
+    b.equal(changed["error"]["code"], "metadata_changed", "commit, repeated with other metadata")
+    b.equal(b.post("checkpoints/s/commit", epoch=second["epoch"]).json, done, "commit, repeated with none")
     b.equal(
         [b.step("s", verb) for verb in ("prepare", "abort")], [(409, "committed")] * 2, "a committed name"
     )

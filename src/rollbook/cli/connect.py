@@ -67,11 +67,14 @@ class Target:
 
         While the block lasts, stderr says what it is `doing`. None is for a command that shows progress.
         """
+        from rollbook.cli.unanswered import UnansweredFiles
         from rollbook.client import CheckpointRefused, IncompleteListing, NotSaved, RollbookError, Unavailable
 
         try:
             with working(doing):
-                yield _in_timeline(self._client())
+                book = _in_timeline(self._client())
+                book._unanswered = UnansweredFiles(book._cluster.token)
+                yield book
         except CheckpointRefused as refusal:
             if as_json:
                 print_json(refusal.checkpoint.as_json())

@@ -21,6 +21,7 @@ from rollbook.cli.output import print_json
 
 if TYPE_CHECKING:
     from rollbook.client import Hold
+    from rollbook.client.blocking import BlockingRoll
 
 Limit = Annotated[float, Option(metavar="SECONDS", help="When the roll is refused, unless it has committed.")]
 HoldLimit = Annotated[
@@ -83,12 +84,7 @@ def roll(
         lines = _output(snapshot, rollout).strip().splitlines()
         return lines[-1] if lines else None
 
-    with (
-        target.connect(as_json) as book,
-        book.rolling(
-            name, limit_s=limit, hold_limit_s=hold_limit, on_doubt=on_doubt, wait_saved=wait_saved
-        ) as rolling,
-    ):
+    def fill(rolling: "BlockingRoll") -> None:
         if first:
             try:
                 rolling.metadata = metadata_in(_output(first).strip() or "{}", "--first")
@@ -97,6 +93,21 @@ def roll(
         rolling.each(take, at_once=at_once, over_s=over, when=when, wait_s=wait)
         if rolling.without and not rolling.snapshots:
             fail("No snapshot succeeded, so the roll was aborted.", Exit.FAILED)
+
+    from rollbook.client import Unavailable
+
+    with target.connect(as_json) as book:
+        rolling = None
+        try:
+            with book.rolling(
+                name, limit_s=limit, hold_limit_s=hold_limit, on_doubt=on_doubt, wait_saved=wait_saved
+            ) as rolling:
+                fill(rolling)
+        except Unavailable as error:
+            if rolling and rolling.outcome_unknown:
+                advice = f"That is, run `rollbook checkpoint commit {name}` as this user on this machine."
+                fail(f"{error}\n{advice} Anywhere else, abort it.", Exit.UNKNOWN)
+            raise
     print_checkpoint(rolling.committed, as_json)
 
 

@@ -91,6 +91,7 @@ class BlockingRoll:
     snapshots: dict[str, str | None]
     opened: Checkpoint
     committed: Checkpoint
+    outcome_unknown: bool
 
     def __init__(self, roll: Roll) -> None:
         vars(self)["_async"] = roll
@@ -114,7 +115,6 @@ class Rollbook(ClientBase):
     def _async(self) -> AsyncRollbook:
         twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
         twin._unanswered, twin._timeline = self._unanswered, self._timeline
-        twin._unanswered_commits = self._unanswered_commits
         return twin
 
     def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> BlockingRoll:

@@ -37,6 +37,13 @@ class Unavailable(RollbookError):
     """No worker gave an answer in time. The request may have taken effect, and is safe to repeat."""
 
 
+def commit_unknown(name: str) -> str:
+    return (
+        f"Whether {name!r} is committed is unknown. Keep its snapshots and the previous checkpoint's, and "
+        "commit again to find out: with this client, or with the same arguments."
+    )
+
+
 class IncompleteListing(RollbookError):
     """A listing broke off. The rows that it gave are not the whole list."""
 

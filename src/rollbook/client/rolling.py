@@ -10,9 +10,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from copy import copy
 from dataclasses import dataclass
-from numbers import Integral
+from subprocess import CompletedProcess
 from typing import Any, Self, cast, get_args
-from uuid import UUID
+
+import msgspec
 
 from rollbook.client import cancellation
 from rollbook.client.attempt import Attempt
@@ -97,6 +98,8 @@ class Roll(Attempt):
         self.failures: dict[str, str] = {}
         """Why `each` put a rollout in `without`."""
         self._tries: dict[str, _Try] = {}
+        self._turns: dict[str, object] = {}
+        """Which `each` is at work on a rollout, since two may overlap."""
         if opened:
             self.prepared = opened
 
@@ -165,7 +168,12 @@ class Roll(Attempt):
         except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
         finally:
-            await self._let_go(rollouts)
+            own = [rollout for rollout in rollouts if self._turns.get(rollout) is room]
+            try:
+                await self._let_go(own)
+            finally:
+                for rollout in own:
+                    del self._turns[rollout]
         if len(self.failures) > FAILURES_LOGGED:
             logger.warning("Checkpoint %r goes without %d rollouts in all.", self.name, len(self.failures))
 
@@ -197,11 +205,13 @@ class Roll(Attempt):
     ) -> None:
         """It has a request to itself, since in a batch it would stay held while the slowest one settled."""
         try:
-            failure = await self._try_thrice(rollout, take, moment)
+            while self._turns.setdefault(rollout, room) is not room:
+                await asyncio.sleep(RETRY_S)
+            if failure := await self._try_thrice(rollout, take, moment):
+                self._go_without(rollout, failure)
+            del self._turns[rollout]
         finally:
             room.release()
-        if failure:
-            self._go_without(rollout, failure)
 
     def _go_without(self, rollout: str, failure: str) -> None:
         self.without.append(rollout)
@@ -221,7 +231,7 @@ class Roll(Attempt):
                 pass
 
         try:
-            if self._tries:
+            if rollouts:
                 await despite_cancellation(settle)
         finally:
             for rollout in rollouts:
@@ -310,10 +320,13 @@ class Roll(Attempt):
 
 
 def _as_id(taken: Any) -> str | None:
-    """Anything else is what a function happened to return, such as a finished process."""
+    if taken is None or isinstance(taken, bool | CompletedProcess):  # These say only that it is done.
+        return None
     if isinstance(taken, os.PathLike | bytes):
         return os.fsdecode(taken)
-    return str(taken) if isinstance(taken, str | UUID | Integral) and not isinstance(taken, bool) else None
+    if isinstance(taken, tuple | list | dict):
+        return msgspec.json.encode(taken, enc_hook=str).decode()
+    return str(taken)
 
 
 @asynccontextmanager

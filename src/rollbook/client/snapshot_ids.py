@@ -7,7 +7,8 @@ IDS, WRAPPED = "rollbook.snapshots", "rollbook.metadata"
 
 
 def pack(metadata: Any, snapshots: Mapping[str, str | None]) -> Any:
-    if not (ids := {rollout: each for rollout, each in snapshots.items() if each is not None}):
+    ids = {rollout: each for rollout, each in snapshots.items() if each is not None}
+    if not ids and unpack(metadata)[0] is metadata:  # It reads back as it is.
         return metadata
     plain = isinstance(metadata, dict) and not {IDS, WRAPPED} & metadata.keys()
     return (metadata if plain else {WRAPPED: metadata}) | {IDS: ids}

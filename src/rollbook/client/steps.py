@@ -5,6 +5,7 @@ from contextlib import AbstractAsyncContextManager
 from typing import Any, Literal, Protocol
 
 from rollbook.client.records import Checkpoint, Hold, UncutRollout
+from rollbook.client.unanswered import Unanswered
 
 OnDoubt = Literal["refuse", "cancel", "keep"]
 When = Literal["now", "in_call"]
@@ -13,7 +14,7 @@ When = Literal["now", "in_call"]
 class CheckpointSteps(Protocol):
     """`AsyncRollbook` describes each."""
 
-    _unanswered: dict[str, str]
+    _unanswered: Unanswered
 
     def _kept_open(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 

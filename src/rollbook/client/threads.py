@@ -50,8 +50,11 @@ def private_loop() -> Iterator[asyncio.AbstractEventLoop]:
 def run_apart(work: Coroutine[Any, Any, T]) -> T:
     """If the caller is interrupted, `work` is cancelled, and has cleaned up by the time that this raises."""
     outcome: Future[T] = Future()
+    task: asyncio.Task[Any] | None = None
 
     async def run() -> None:
+        nonlocal task
+        task = asyncio.current_task()  # The caller may be interrupted before it has any handle on this.
         if outcome.set_running_or_notify_cancel():
             try:
                 outcome.set_result(await work)
@@ -60,11 +63,10 @@ def run_apart(work: Coroutine[Any, Any, T]) -> T:
         work.close()
 
     with private_loop() as loop:
-        running = None
         try:
-            running = asyncio.run_coroutine_threadsafe(run(), loop)
+            asyncio.run_coroutine_threadsafe(run(), loop)
             return outcome.result()
         finally:
-            if not outcome.cancel() and not outcome.done() and running:
-                running.cancel()
+            if not outcome.cancel() and not outcome.done() and task:
+                loop.call_soon_threadsafe(task.cancel)
                 outcome.exception()

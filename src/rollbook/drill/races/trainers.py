@@ -11,7 +11,7 @@ from typing import TypeVar
 import aiohttp
 from msgspec.structs import replace
 
-from rollbook.client import AsyncRollbook, Checkpoint
+from rollbook.client import AsyncRollbook, Checkpoint, RequestRejected
 from rollbook.client.cluster import Cluster
 from rollbook.drill.errors import DrillError
 from rollbook.drill.races.lossy import losing_answers
@@ -91,11 +91,21 @@ async def two_trainers(trainer: Trainer) -> None:
         return first
 
     async def commit_twice(name: str, epoch: int) -> Checkpoint:
-        first, second = await asyncio.gather(
-            *(_another_trainer(trainer).commit(name, epoch=epoch, metadata=who) for who in ("one", "other"))
+        async def commit(who: str) -> Checkpoint | None:
+            try:
+                return await _another_trainer(trainer).commit(name, epoch=epoch, metadata=who)
+            except RequestRejected as error:
+                if error.code != "metadata_changed":
+                    raise
+                return None
+
+        answers = dict(
+            zip(("one", "other"), await asyncio.gather(commit("one"), commit("other")), strict=True)
         )
-        _require_agreement(first, second)
-        return first
+        stored = await _another_trainer(trainer).commit(name, epoch=epoch)
+        if {who: answer for who, answer in answers.items() if answer} != {stored.metadata: stored}:
+            raise DrillError(f"Only the trainer of {stored} should succeed, but the answers were {answers}.")
+        return stored
 
     await trainer.play(3)
     for _ in range(trainer.settings.checkpoints // 2):

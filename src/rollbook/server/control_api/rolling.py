@@ -45,7 +45,8 @@ async def release(request: Request) -> dict[str, Any]:
     body = await request.body(forms.Release)
     roller = await request.roller(body.timeline)
     rollouts = [
-        Released(checked_name("rollout", each.rollout), each.token, each.ok) for each in body.rollouts
+        Released(checked_name("rollout", each.rollout), each.token, each.ok, each.holder)
+        for each in body.rollouts
     ]
     return _answer(await roller.release(request.checkpoint, body.epoch, rollouts))
 

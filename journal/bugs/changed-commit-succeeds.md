@@ -1,0 +1,13 @@
+# A repeated commit with other metadata succeeds
+
+**Found by** a model testing the clients from outside.
+
+**How it showed** It answered 200, and the checkpoint kept the first commit's metadata and snapshot ids. So did one with fewer rollouts in `without`.
+
+**Cause** Metadata was compared only after an earlier refusal.
+
+**Fix** Any metadata that is given is compared, by its digest if the shards hold it. A `without` that is shorter than the checkpoint's count is refused too.
+
+**Cost** Large metadata is hashed once more, after the gate has reopened.
+
+**Test** `tests/cluster/test_stale_requests.py`, `test_a_repeated_commit_cannot_have_other_metadata` and `test_a_repeated_commit_cannot_name_fewer_rollouts_in_without`.

@@ -1,0 +1,36 @@
+# Repeating a request
+
+## The problem
+
+Every timeout says that the request is safe to repeat. Models testing the clients from outside found seven ways in which it was not. Each verb remembered an
+unanswered try in its own way: by path alone, by merging bodies, or not at all.
+
+## The rule
+
+`client/unanswered.py` has one table. An entry is a request's subject, its arguments as JSON, its id, and what it looked up, such as the epoch of a name. It is
+made on any exit but the cluster's answer, and the next equal call takes it out and sends it. `finish`, `cancel`, `ack`, `start` and `fork` need none, since the
+cluster knows their repeats by their contents.
+
+None of the options below was timed. They were judged by the stories that they get wrong.
+
+## A different request after an unanswered one
+
+`set_weights(1)` has no answer, and the trainer goes on to `set_weights(2)`, and later back to 1.
+
+| Option | What goes wrong |
+| --- | --- |
+| Keep ids by arguments, and nothing more | A late first try undoes 2. If it had acted at once, the later 1 passes for its repeat, and does nothing |
+| Forget the entry at the next change | A late first try still undoes 2 |
+| A field that names the ids to spend | Nothing, but three requests and their records must each learn it |
+| **Send the first again, and then the second** | The first is in force for a moment, as it might have been anyway |
+
+A commit cannot be handled so, since the first would be final. One that differs is refused, with the code that the cluster would give had it got both.
+Letting the repeat win was the earlier rule. Then the checkpoint depends on which arrives first, and the first's `without` may reach the shards under the second's metadata.
+
+## Commands
+
+Each command is a new client, so its table is a folder of files, named for a digest of the token. The cluster's id would be more exact, but a command may fail before it learns that.
+Entries are written on failure and not before sending, or two `prepare` commands at once would share an attempt. So a command that is killed leaves none.
+They last an hour, or a `host drain` on the next day would pass for a repeat. A commit's names its epoch, and lasts longer than any roll.
+
+Printing a roll's ids was the other option. The advised `checkpoint commit NAME` would still have dropped them.

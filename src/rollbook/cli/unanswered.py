@@ -1,0 +1,74 @@
+"""A command's unanswered requests are kept in files, since their repeats come from another process."""
+
+import logging
+import os
+import time
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+
+import msgspec
+
+from rollbook import durable, paths
+from rollbook.client.unanswered import Request, Unanswered, new_id
+
+KEPT_S = 3600.0
+"""Far longer than a request stays on its way. After it, an equal command is a new request."""
+COMMIT_KEPT_S = 2 * 86400.0
+"""Longer than any attempt stays open."""
+
+
+class UnansweredFiles(Unanswered):
+    def __init__(self, token: str) -> None:
+        """The token stands for the cluster, by whichever workers it is reached."""
+        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        cluster = sha256(f"unanswered {token}".encode()).hexdigest()[:16]
+        self._folder = Path(state, "rollbook", "unanswered", cluster)
+        self._files: dict[Request, Path] = {}
+
+    def subjects(self) -> list[str]:
+        return list(dict.fromkeys(each.subject for each in self._read("*")))
+
+    def about(self, subject: str) -> list[Request]:
+        return self._read(_stem(subject))
+
+    def _read(self, stem: str) -> list[Request]:
+        files, found = list[Path](), list[Request]()
+        with suppress(OSError):  # Then `keep` has said that it kept nothing.
+            files = sorted(paths.inside(self._folder, f"{stem}.*.json"))
+        for file in files:
+            try:
+                request = msgspec.json.decode(file.read_bytes(), type=Request)
+                age_s = time.time() - file.stat().st_mtime
+            except FileNotFoundError:  # Another command has taken it.
+                continue
+            except (OSError, msgspec.DecodeError) as error:
+                raise ValueError(f"Cannot read the unanswered request in {file}: {error}") from error
+            self._files[request] = file
+            if age_s < (COMMIT_KEPT_S if request.verb == "commit" else KEPT_S):
+                found.append(request)
+            else:
+                self.take(request)
+        return found
+
+    def keep(self, request: Request) -> None:
+        file = self._folder / f"{_stem(request.subject)}.{time.time_ns()}-{new_id()}.json"
+        try:
+            durable.make_directory(self._folder)
+            durable.write_private(file, msgspec.json.encode(request))
+        except OSError as error:
+            lost = f" It had {msgspec.json.encode(request.arguments).decode()}" * (request.verb == "commit")
+            logging.getLogger("rollbook").warning(
+                "Cannot keep this request (%s), so a repeat will know nothing of it.%s", error, lost
+            )
+
+    def take(self, request: Request) -> bool:
+        try:
+            self._files.pop(request).unlink()
+        except (KeyError, FileNotFoundError):
+            return False
+        return True
+
+
+def _stem(subject: str) -> str:
+    return sha256(subject.encode(errors="replace")).hexdigest()[:16]

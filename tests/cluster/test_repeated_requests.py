@@ -1,0 +1,251 @@
+"""A repeated request never drops or changes what its first try carried, and never acts twice."""
+
+import asyncio
+import contextlib
+
+import pytest
+from typer.testing import CliRunner
+
+from rollbook import CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
+from rollbook.cli.main import app
+from rollbook.client.transport import Transport
+from tests.cluster.support import begun
+from tests.support.upstream import running_upstream
+
+FATES = pytest.mark.parametrize("arrives", [True, False], ids=["its answer is lost", "it comes late"])
+
+
+@pytest.fixture
+def book(scene):
+    return Rollbook.from_dir(scene.cluster.dir)
+
+
+@pytest.fixture
+def other(scene):
+    return Rollbook.from_dir(scene.cluster.dir)
+
+
+@pytest.fixture
+def unanswered(monkeypatch):
+    """Runs `ask`, whose changes at that path get no answer. Returns what delivers a copy of the first."""
+    real = Transport.request
+
+    def unanswered(ask, part, arrives=False):
+        copies = []
+
+        async def request(self, method, path, *rest, **options):
+            async def send():
+                await asyncio.gather(real(self, method, path, *rest, **options), return_exceptions=True)
+
+            if method == "GET" or part not in path:
+                return await real(self, method, path, *rest, **options)
+            copies.append(send)
+            if arrives:
+                await send()
+            raise Unavailable("No answer came.")
+
+        with monkeypatch.context() as patch, pytest.raises(Unavailable):
+            patch.setattr(Transport, "request", request)
+            ask()
+        return lambda: asyncio.run(copies[0]())
+
+    return unanswered
+
+
+def command(scene, *words):
+    result = CliRunner().invoke(app, [*words, "--dir", str(scene.cluster.dir), "--timeout", "60"])
+    if result.exit_code == 4:
+        raise Unavailable(result.output)
+    assert result.exit_code == 0, result.output
+
+
+@pytest.fixture(params=["weights", "the weights command", "engines", "rack"])
+def setting(request, scene, other):
+    """A function that changes it to the first or second value, and one that says which it has."""
+    if request.param == "engines":
+        with running_upstream() as second:
+            lists = [scene.upstream.url], [scene.upstream.url, second.url]
+            yield (lambda book, n: book.set_engines(lists[n])), lambda: len(other.engines().upstreams) - 1
+            other.set_engines(lists[0])
+    elif request.param == "rack":
+        yield (lambda book, n: book.add_host("h0", rack=f"r{n}")), lambda: int(other.hosts().hosts[0].rack[1])
+        other.add_host("h0", rack="")
+    else:
+
+        def by_command(book, n):
+            book.set_weights(n) if book is other else command(scene, "engine", "weights", str(n))
+
+        change = Rollbook.set_weights if request.param == "weights" else by_command
+        yield change, lambda: int(scene.cluster.get("/v1/weights").ok()["version"])
+
+
+@FATES
+@pytest.mark.parametrize("repeats", [True, False])
+def test_a_first_try_undoes_no_later_setting(setting, book, unanswered, arrives, repeats):
+    change, value = setting
+    deliver = unanswered(lambda: change(book, 0), "/v1/", arrives)
+    if repeats:
+        change(book, 0)
+    change(book, 1)
+    deliver()
+    assert value() == 1
+    change(book, 0)  # That is no repeat.
+    assert value() == 0
+
+
+def test_a_repeat_undoes_no_later_setting(setting, book, other, unanswered):
+    change, value = setting
+    unanswered(lambda: change(book, 0), "/v1/", arrives=True)
+    change(other, 1)
+    change(book, 0)
+    assert value() == 1
+
+
+@FATES
+def test_a_repeated_abandon_spares_a_later_call(scene, book, unanswered, arrives):
+    (agent,) = begun(scene, 1)
+    steps = [unanswered(lambda: book.abandon(agent.rollout), "/abandon"), lambda: book.abandon(agent.rollout)]
+    steps.pop(not arrives)()
+    later = agent.generating()
+    steps.pop()()
+    agent.let_generate()
+    assert later.answer().status == 200
+
+
+@FATES
+@pytest.mark.parametrize("batch", [True, False])
+def test_a_deletion_that_was_refused_on_its_repeat_deletes_nothing(scene, book, unanswered, arrives, batch):
+    (agent,) = begun(scene, 1)
+
+    def delete():
+        try:
+            return (
+                book.delete_rollouts([agent.rollout])[0].reason
+                if batch
+                else book.delete_rollout(agent.rollout)
+            )
+        except RequestRejected as error:
+            return error.code
+
+    deliver = unanswered(delete, "/v1/rollouts/", arrives)
+    if not arrives:
+        assert delete() == "rollout_live"
+    book.cancel(agent.rollout)
+    deliver()
+    assert agent.rows()
+    assert delete() is None
+    assert agent.rollout not in {each.rollout for each in book.endings()}
+
+
+@pytest.mark.parametrize("verb", ["abort", "delete_checkpoint", "delete_checkpoints"])
+def test_a_repeat_spares_the_next_attempt_of_the_name(scene, book, unanswered, verb):
+    checkpoint = scene.checkpoint()
+    begin = checkpoint.prepare if verb == "abort" else checkpoint.take
+
+    def ask():
+        with contextlib.suppress(CheckpointRefused, RequestRejected):
+            getattr(book, verb)([checkpoint.name] if verb.endswith("s") else checkpoint.name)
+
+    begin()
+    unanswered(ask, "/v1/checkpoints/", arrives=True)
+    begin()
+    before = checkpoint.show()
+    ask()
+    assert checkpoint.show() == before
+
+
+@pytest.mark.parametrize("named", [(), ("metadata",), ("snapshots",), ("without",)])
+@pytest.mark.parametrize("meanwhile", ["nothing", "the block is refused"])
+def test_a_repeated_commit_has_all_that_the_first_had(scene, book, unanswered, named, meanwhile):
+    (kept, lost), checkpoint, rolls = begun(scene, 2), scene.checkpoint(), []
+
+    def block():
+        with book.rolling(checkpoint.name, metadata={"step": 1}) as roll:
+            rolls.append(roll)
+            roll.each(str.upper)
+            roll.without.append(lost.rollout)
+
+    unanswered(block, "/commit")
+    if meanwhile != "nothing":
+        with pytest.raises(CheckpointRefused, match="busy"):
+            block()
+    if "metadata" not in named:
+        rolls[0].metadata["step"] = 2
+    done = book.commit(checkpoint.name, **{name: getattr(rolls[0], name) for name in named})
+    assert (done.metadata, done.snapshots[kept.rollout]) == ({"step": 1}, kept.rollout.upper())
+    assert list(checkpoint.rollouts()) == [kept.rollout]
+
+
+def test_a_commit_keeps_its_metadata_through_a_repeat_that_finds_rollouts_uncut(scene, book, unanswered):
+    begun(scene, 1)
+    name = book.open(scene.checkpoint().name).name
+    unanswered(lambda: book.commit(name, metadata="first"), "/commit")
+    with pytest.raises(CheckpointRefused, match="neither cut"):
+        book.commit(name)
+    assert book.commit(name, without=[each.rollout for each in book.uncut(name)]).metadata == "first"
+
+
+def test_the_commit_command_has_what_an_unanswered_roll_command_had(scene, book, unanswered):
+    (agent,), name = begun(scene, 1), scene.checkpoint().name
+    options = "--first", "echo [7]", "--snapshot", 'echo "snap-$1"'
+    unanswered(lambda: command(scene, "checkpoint", "roll", name, *options), "/commit")
+    command(scene, "checkpoint", "commit", name)
+    found = book.get_checkpoint(name)
+    assert (found.metadata, found.snapshots[agent.rollout]) == ([7], f"snap-{agent.rollout}")
+
+
+def test_a_new_attempt_has_nothing_of_an_earlier_ones_commit(scene, book, other, unanswered):
+    name = book.prepare(scene.checkpoint().name).name
+    unanswered(lambda: book.commit(name, metadata="first"), "/commit")
+    other.abort(name)
+    book.prepare(name)
+    assert book.commit(name).metadata == {}
+
+
+@FATES
+def test_a_beginning_with_other_options_is_no_repeat(scene, book, unanswered, arrives):
+    name = scene.checkpoint().name
+    deliver = unanswered(lambda: book.prepare(name), "/prepare", arrives)
+    assert book.open(name).state == "rolling"
+    book.abort(name)
+    deliver()
+    assert book.get_checkpoint(name).state == "aborted"
+
+
+def test_a_resume_with_other_arguments_is_no_repeat(scene, book, unanswered):
+    name = scene.checkpoint().take().name
+    unanswered(book.resume, "/resume", arrives=True)
+    with pytest.raises(TimelineEnded):
+        book.resume(fresh=True)
+    assert book.resume().checkpoint.name == name
+
+
+def test_a_client_of_a_lost_cluster_restores_once(scene, book, other, unanswered):
+    name, timeline = scene.checkpoint().take().name, other.timeline()
+    book.enter_timeline(timeline + 5)
+    real, sent = Transport.request, []
+
+    async def lose_success(self, method, *rest, **options):
+        answer = await real(self, method, *rest, **options)
+        if method == "POST" and not sent:
+            sent.append(answer)
+            raise Unavailable("No answer came.")
+        return answer
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(Transport, "request", lose_success)
+        book.restore(name)
+    assert book.restore(name) == timeline + 1
+
+
+def test_a_repeat_acts_if_its_first_try_was_refused_unheard(scene, book, unanswered):
+    checkpoint, timeline = scene.checkpoint(), book.timeline()
+    unanswered(lambda: book.restore(checkpoint.name), "/restore", arrives=True)
+    assert book.restore(checkpoint.take().name) == timeline + 1
+
+
+@pytest.mark.parametrize("ids", [{}, {"r": "new"}])
+@pytest.mark.parametrize("metadata", [{"rollbook.snapshots": {"r": "old"}, "a": 1}, {"rollbook.metadata": 1}])
+def test_metadata_with_the_clients_own_keys_reads_back_as_given(scene, book, metadata, ids):
+    done = book.commit(book.prepare(scene.checkpoint().name).name, metadata=metadata, snapshots=ids)
+    assert (done.metadata, done.snapshots) == (metadata, ids)
