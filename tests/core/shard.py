@@ -158,7 +158,7 @@ def proofs(run, scope=None):
     return {step.id: step.left_out or step.proof for step in run.steps(scope)}
 
 
-def roll(run, in_the_hold, *, ok=True):
+def roll(run, in_the_hold, *, ok=True, after_the_cut=lambda: None):
     """Returns the checkpoint, and leaves a rollout whose hold failed to be cut in a second one."""
 
     def note(fact):
@@ -175,6 +175,7 @@ def roll(run, in_the_hold, *, ok=True):
     release(run.ask(commands.Hold(run.epoch, ["r"])), ok)
     if not ok:
         release(run.ask(commands.Hold(run.epoch, ["r"])), True)
+    after_the_cut()
     scope = run.seal()
     note(facts.RollEnded())
     return scope

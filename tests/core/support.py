@@ -25,3 +25,8 @@ def spread(places, hosts):
     counts = [places.count(host) for host in hosts]
     assert sum(counts) == len(places)
     return max(counts) - min(counts)
+
+
+class Unscanned(dict):
+    def values(self):
+        raise AssertionError("It looks at every call.")

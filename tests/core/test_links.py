@@ -14,6 +14,7 @@ from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
 from tests.core.shard import Run
+from tests.core.support import Unscanned
 from tests.habits.parrot import system
 from tests.wire.samples import assistant, call, user
 
@@ -333,3 +334,14 @@ def test_a_history_that_equals_one_draw_after_an_edit_proves_the_draw_that_was_u
     chat(run, "short", [user("q")], "look")
     chat(run, "next", [user("q"), assistant("look"), user("A table.")])
     assert run.trained() <= {used}
+
+
+def test_a_prefill_in_a_long_rollout_is_linked_without_a_look_at_every_call(monkeypatch):
+    monkeypatch.setattr(limits, "EXPLAINED_STEPS", 100)
+    chat(run := Run("ledger"), "a", [user("q")])
+    for n in range(70):
+        chat(run, f"c{n}", [user("q"), assistant("a"), user(f"output {n}")], prefill="So")
+    branch = run.book.branch("r")
+    branch.calls = Unscanned(branch.calls)
+    assert chat(run, "new", [user("q"), assistant("a"), user("other")], prefill="So").id == "a"
+    assert chat(run, "edited", [user("q"), assistant("a"), user("output 69")], prefill="Soc").id is None

@@ -128,6 +128,8 @@ def test_eight_clients_with_two_retries_all_keep_a_call_whatever_a_blip_cost_the
 
 def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_alone(shard, monkeypatch):
     monkeypatch.setattr(limits, "REMEMBERED_REQUESTS", 8)
+    for book in shard.book, shard.follower:
+        book.summary.ticks = 2**16  # From here on, each takes as many bytes.
     shard.send("x", Stamp(1), CUT, "other")
     shard.arrive("slow", "other")
     shard.send("y", Stamp(1), TAKEN)

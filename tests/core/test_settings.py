@@ -3,11 +3,12 @@
 import pytest
 from msgspec import msgpack
 
-from rollbook.core import commands, facts
+from rollbook.core import commands, facts, limits
 from rollbook.core.basis import Basis, Prefix
-from rollbook.core.call import UNSENT, Stamp
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Overrides, Settings, Source
 from tests.core.lives import Shard, code, mark
+from tests.core.support import Unscanned
 
 JUDGE = Source("judge", trained=False)
 COLD = Overrides("lora-1", {"temperature": 0})
@@ -35,13 +36,14 @@ def left_out(shard, rollout, scope=None):
     return [step.left_out for step in outline.steps]
 
 
-def call_of(shard, rollout, tokens, after=None, **fields):
+def call_of(shard, rollout, tokens, after=None, *, event=TAKEN, **fields):
     attempt, answer = shard.arrive(rollout, after, **fields)
     assert isinstance(answer, commands.Generate), answer
     basis = b"\x03" + msgpack.encode(Basis([Prefix(9, 0, b""), Prefix(9 + tokens, 0, b"")], ""))
     draft = commands.Draft(mark(attempt), basis, attempt.encode())
     shard.ask(commands.Record(rollout, attempt, draft, Stamp(shard.run.epoch)))
-    shard.settle(attempt)
+    if event:
+        shard.settle(attempt, event)
     return attempt
 
 
@@ -155,3 +157,60 @@ def test_a_refused_request_proves_its_parent_from_then_on(shard, upset):
     assert sum(isinstance(fact, facts.OverBudget) for fact in shard.facts) == 1
     shard.restore(before)
     assert left_out(shard, "r") == ["unproven"]
+
+
+@pytest.mark.parametrize("hold", ["is cut", "lapses", "sees the ending"])
+def test_the_proof_of_a_request_that_is_refused_in_a_hold_is_postponed_only_by_its_cut(shard, upset, hold):
+    start(shard, "r", max_calls=1)
+    only = shard.call("r")
+    shard.roll()
+    held = shard.hold("r")
+    assert code(shard.arrive("r", only)[1]) == SPENT
+    upset()
+    if hold == "lapses":
+        shard.ask(commands.FindHold("r", lapse=True))
+        held = shard.hold("r")
+    if hold == "sees the ending":
+        shard.declare("r", 1, ending="finished")
+    shard.release(held)
+    assert left_out(shard, "r", shard.checkpoint()) == ["unproven" if hold == "is cut" else None]
+    assert left_out(shard, "r") == [None]
+
+
+@pytest.mark.parametrize("request_is", ["refused", "replayed"])
+def test_a_request_in_a_pause_that_makes_no_call_is_in_the_next_save(shard, request_is):
+    start(shard, "r", max_calls=1)
+    only = shard.call("r", key=b"key")
+    asks = {"after": only} if request_is == "refused" else {"like": only, "key": b"key"}
+    shard.arrive("r", epoch=2, **asks)
+    first, second = shard.checkpoint(), shard.checkpoint()
+    assert shard.ask(commands.ListBlocks(second, first.epoch)).changed == {0: True}
+
+
+def test_a_request_past_the_limit_on_calls_proves_its_parent(shard, monkeypatch):
+    monkeypatch.setattr(limits, "ROLLOUT_CALLS", 70)
+    last = shard.call("r", shard.line("r", 69)[-1], event=UNKNOWN)
+    assert code(shard.arrive("r", last)[1]) == (400, "too_many_calls")
+    assert left_out(shard, "r") == [None] * 70
+
+
+def test_endless_refusals_leave_a_bounded_record(shard):
+    start(shard, "r", max_calls=2)
+    calls = shard.line("r", 2)
+    for call in calls * 50:
+        assert code(shard.arrive("r", call)[1]) == SPENT
+    assert len(shard.book.branch("r").unkept) == 4
+
+
+@pytest.mark.parametrize("budget", [{"max_calls": 100}, {"max_tokens": 300}], ids=str)
+def test_a_long_rollouts_budget_is_counted_without_a_look_at_every_call(shard, budget):
+    start(shard, "r", **budget)
+    for _ in range(99):
+        call_of(shard, "r", 3)
+    cut_off = call_of(shard, "r", 3, event=None)
+    assert code(shard.arrive("r")[1]) == SPENT
+    branch = shard.book.branch("r")
+    branch.calls = Unscanned(branch.calls)
+    shard.settle(cut_off, CUT)
+    call_of(shard, "r", 3)
+    assert code(shard.arrive("r")[1]) == SPENT

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
+from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
 from tests.core.shard import mark, proofs
@@ -257,10 +258,7 @@ def test_an_ack_of_one_keys_reply_brings_none_of_its_later_threads_to_another(ru
         run.round_trip()
 
 
-@pytest.mark.parametrize(
-    "asks_again",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Any second key may be a copy"))],
-)
+@pytest.mark.parametrize("asks_again", [True, False])
 def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run, asks_again):
     run.call("before")
     run.round_trip()
@@ -273,6 +271,21 @@ def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run
     for _ in range(2):
         assert run.trained() == ({"acked"} if asks_again else {"acked", "b1"})
         run.round_trip()
+
+
+@pytest.mark.parametrize("asks_again", [False, True])
+def test_a_key_that_fell_silent_costs_no_thread_before_a_likely_reply_in_the_next_snapshot(run, asks_again):
+    run.call("before")
+    run.round_trip()
+    run.arrive("died", sender=key(run, "a"))
+    thread(run, "b", sender=key(run, "b"))
+    answer(run, "x", "ok", sender=key(run, "b"))
+    if asks_again:
+        run.arrive("lives", sender=key(run, "a"))
+    run.round_trip()
+    run.call("last", after="ok", sender=key(run, "c"))
+    run.declare(ending="finished", ack="last")
+    assert run.trained() == {"x", "last", *["b1"] * (not asks_again)}
 
 
 @pytest.mark.parametrize("has_a_key", [False, True])
@@ -611,6 +624,53 @@ def test_an_unwritten_try_does_not_overlap_what_follows_its_replay(run):
     run.call("y", unwritten=("x", "never arrived"))
     run.declare(ending="finished", latest=True)
     assert run.trained() == {"y"}
+
+
+@pytest.mark.parametrize("restores", [0, 2])
+@pytest.mark.parametrize("earlier_replays", [0, 3])
+def test_latest_is_a_reply_that_was_replayed_after_an_unread_one(run, earlier_replays, restores):
+    for n in range(1 + earlier_replays):
+        run.call(f"x{n}", "q", key=b"key")
+    run.call("title")
+    assert isinstance(run.call("retry", "q", key=b"key"), commands.Replay)
+    for _ in range(restores):
+        run.round_trip()
+    run.declare(ending="finished", latest=True, one_agent=True)
+    assert run.trained() == {"x0"}
+
+
+def test_latest_passes_over_a_late_try_of_a_reply_that_was_quoted(run):
+    run.call("x", "q", key=b"key")
+    run.call("y", after="x")
+    assert isinstance(run.call("late", "q", key=b"key"), commands.Replay)
+    run.declare(ending="finished", latest=True)
+    assert run.trained() == {"x", "y"}
+
+
+@pytest.mark.parametrize("restores", [0, 2])
+@pytest.mark.parametrize("refused_by", ["the model", "the budget"])
+@pytest.mark.parametrize("after", [None, "a"])
+def test_latest_is_refused_if_the_agent_then_asked_for_another_reply_in_vain(
+    run, refused_by, after, restores
+):
+    run.ask(commands.Start("r", Settings(max_calls=2 if refused_by == "the budget" else 9)))
+    run.call("a")
+    run.arrive("an equal one that failed earlier", after=after)
+    run.settle("an equal one that failed earlier", UNSENT)
+    run.call("unread", after="a")
+    run.arrive("instead", after=after)
+    run.settle("instead", UNSENT)
+    for _ in range(restores):
+        run.round_trip()
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+def test_latest_is_the_reply_that_a_refused_request_quotes(run):
+    run.ask(commands.Start("r", Settings(max_calls=1)))
+    run.call("a")
+    assert run.arrive("refused", after="a").code == "budget_spent"
+    run.declare(ending="finished", latest=True)
+    assert proofs(run) == {"a": "acked"}
 
 
 LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both runs send the same.")

@@ -1,15 +1,18 @@
 """Random transcripts, with no agent behind them. So any acks, keys and proofs can meet."""
 
+import dataclasses
 from collections import Counter
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.shard.state import rollout, verdicts
-from tests.core.shard import Run, mark
+from tests.core.shard import Run, mark, roll
 
 
 def read(run, scope=None, **options):
@@ -17,18 +20,36 @@ def read(run, scope=None, **options):
     return {step.id: (step.proof, step.left_out, step.detail) for step in steps if step.fate == "delivered"}
 
 
+def lasting(branch, scope):
+    """All of its restored copy that an archive is meant to keep. The rest explains or locates."""
+    copy = branch.restored(scope.epoch)
+    calls = {id: replace(call, trail=(), arrived_in=0, stored=None) for id, call in copy.calls.items()}
+    ended = copy.ended and replace(copy.ended, former=None)
+    return dataclasses.replace(copy, calls=calls, ended=ended, place=0)
+
+
+def loaded(saved, scope):
+    heir, rows = Run("archive"), {call.id: b"row" for each in saved for call in each.calls}
+    heir.ask(commands.Import(-1, saved, rows))
+    heir.ask(commands.Freeze(commands.Scope(-1, scope.epoch)))
+    return lasting(heir.book.branch("r", -1), scope)
+
+
 class Transcript:
     def __init__(self, travel, seed):
         self.run, self.rng, self.seen = Run(travel), Random(seed), Counter()
         self.requests, self.checkpoints = [], {}
         self.keys = self.rng.choice([["new"], ["new", "new", None], ["new", "other"]])
+        self.saved = None
+        if self.rng.random() < 0.3:
+            self.run.ask(commands.Start("r", Settings(max_calls=self.rng.randint(1, 4))))
 
     @property
     def branch(self):
         self.run.steps()
         return self.run.book.branch("r")
 
-    def call(self, *, held=False):
+    def call(self, *, held=False, unsent=False, **when):
         run, rng, known = self.run, self.rng, list(self.branch.calls)
         id = f"{len(self.requests):04}"
         request = {"request": id, "key": id.encode()}
@@ -40,9 +61,9 @@ class Transcript:
         self.requests.append(request)
         name = rng.choice(self.keys)
         sender = name and Sender(run.run.timeline, self.branch.life, name)
-        if isinstance(run.arrive(id, sender=sender, **request), commands.Refused):
+        if isinstance(run.arrive(id, sender=sender, **request, **when), commands.Refused):
             return
-        outcome = TAKEN if held else rng.choice([TAKEN, TAKEN, UNKNOWN, CUT, UNSENT])
+        outcome = TAKEN if held else UNSENT if unsent else rng.choice([TAKEN, TAKEN, UNKNOWN, CUT, UNSENT])
         if outcome is not UNSENT:
             draft = commands.Draft(replace(mark(id), telling=rng.random() < 0.5), b"", b"row")
             run.ask(commands.Record("r", id, draft, Stamp(run.epoch, held)))
@@ -64,11 +85,28 @@ class Transcript:
         self.run.declare(ending="finished", ack=last, one_agent=self.rng.random() < 0.2)
 
     def checkpoint(self):
-        if held := self.rng.random() < 0.2:
+        run, way = self.run, self.rng.choice(["quiet", "quiet", "pause", "roll"])
+        if held := way != "roll" and self.rng.random() < 0.2:
             self.call(held=True)
-        present, scope = read(self.run), self.run.seal()
-        self.checkpoints[scope] = present, read(self.run, scope, train_unproven=True), held
+        present = read(run)
+        if way == "pause":
+            self.call(unsent=True, epoch=run.epoch + 1, in_pause=True)
+        rolls = way == "roll" and self.branch.live
+        scope = roll(run, partial(self.call, unsent=True), after_the_cut=self.call) if rolls else run.seal()
+        assert way != "quiet" or read(run, scope) == present
+        self.checkpoints[scope] = read(run, scope), read(run, scope, train_unproven=True), held
+        self.check_save(scope)
         return scope
+
+    def check_save(self, scope):
+        """A save passes over a block that is said to be unchanged. A load gives what a restore does."""
+        run, (earlier, saved) = self.run, self.saved or (None, None)
+        self.saved = scope, run.ask(commands.ReadBlock(scope, 0)).items
+        alike = earlier and earlier.timeline == scope.timeline
+        reused = alike and not any(run.ask(commands.ListBlocks(scope, earlier.epoch)).changed.values())
+        if known := run.book.find("r"):
+            restored = lasting(run.book.derived(known, scope.timeline, scope.epoch), scope)
+            assert loaded(saved if reused else self.saved[1], scope) == restored
 
     def go_back(self):
         run, scope = self.run, self.checkpoint()
@@ -80,8 +118,8 @@ class Transcript:
         else:
             run.restore(scope)
             if run.travel == "archive":
-                self.checkpoints = {(loaded := run.run.origins[0].base): self.checkpoints[scope]}
-                scope = loaded
+                self.checkpoints = {(base := run.run.origins[0].base): self.checkpoints[scope]}
+                scope = base
         self.check()
         found, _, held = self.checkpoints[scope]
         assert held or read(run) == found

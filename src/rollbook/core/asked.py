@@ -1,6 +1,6 @@
 """What the ledger keeps of one request: who sent it, when, and which replies it shows its sender to have."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from msgspec import Struct
@@ -19,7 +19,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     epoch: int
     """The first whose checkpoint has it. That is never a sealed one."""
     tick: int
-    """The shard's `ticks`, so it arrived before each delivery with a higher one."""
+    """The shard's `ticks`, so it arrived before each request or delivery with a higher one."""
     timeline: int
     life: int
     sole: bool
@@ -38,6 +38,8 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """After a restore or a rewind, it was replayed a call whose parent its own link does not name."""
     overlaps: tuple[str, ...] = ()
     """The calls whose replies were permitted before its `tick`, but unwritten when their worker got it."""
+    new_key: bool = False
+    """Its key was made for its life, which a restore or a rewind began."""
 
     @property
     def life_name(self) -> LifeName:
@@ -49,7 +51,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
 
     @property
     def undated(self) -> "Asked":
-        """Equal for two requests of which the later adds nothing."""
+        """Equal for two requests of which the later adds only its time."""
         return replace(self, epoch=0, tick=0, replay=False, overlaps=())
 
     @property
@@ -62,6 +64,10 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
         yield from ((id, "marked") for id in self.marked)
         yield from ((id, "echoed") for id in self.echoed)
 
+    def with_parent(self, parent: str | None) -> "Asked":
+        """For a request that has no call to keep its link."""
+        return replace(self, quoted=(*self.quoted, parent)) if parent else self
+
     def proves(self, call: str) -> bool:
         return call in self.quoted or call in self.marked or call in self.echoed
 
@@ -71,3 +77,12 @@ def shared_proofs(requests: tuple[Asked, ...]) -> list[tuple[str, Proof]]:
     if not requests or not (requests[0].certain or requests[0].echoed):
         return []
     return [each for each in requests[0].proofs() if all(other.proves(each[0]) for other in requests[1:])]
+
+
+def first_and_last(requests: Iterable[Asked]) -> tuple[Asked, ...]:
+    """Of equal requests, the first says since when their proofs count, and the last until when they came."""
+    first, last = dict[Asked, Asked](), dict[Asked, Asked]()
+    for asked in sorted(requests, key=lambda each: each.order):
+        first.setdefault(name := asked.undated, asked)
+        last[name] = asked
+    return tuple(sorted(dict.fromkeys((*first.values(), *last.values())), key=lambda each: each.order))

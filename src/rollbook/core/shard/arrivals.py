@@ -1,6 +1,9 @@
 """What becomes of a model request: a new call, a replay of an earlier one, a wait or a refusal."""
 
+from msgspec.structs import replace
+
 from rollbook.core import commands, facts, limits
+from rollbook.core.asked import Asked
 from rollbook.core.call import (
     ASKED_AGAIN,
     UNCONFIRMED,
@@ -8,7 +11,7 @@ from rollbook.core.call import (
     Incarnation,
 )
 from rollbook.core.commands import ABANDONED, Answer, Refused
-from rollbook.core.lineage import ENDING_BYTES
+from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
 from rollbook.core.shard import adoption, receipts, redraws, rolling, saving, senders, starts
 from rollbook.core.shard.fates import Ruling
@@ -27,6 +30,7 @@ from rollbook.core.shard.state.rollout import DISPLACED, OVERTAKEN, Branch
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
+_KEPT_REFUSALS = 2 * limits.REMEMBERED_REQUESTS
 _BUSY = "Calls are coming faster than the ledger can store them. Try again."
 
 
@@ -58,6 +62,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
     if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
+        if refusal.status == 400:
+            _keep_refused(entry, request.rollout, senders.asked(entry.book, command, epoch, shown), parent)
         return refusal
     if refusal := _too_large(entry, request.rollout, index.step_bytes if index else 0, repeat):
         return refusal
@@ -99,10 +105,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
     asked = senders.asked(entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked)
-    senders.note_key(entry, request)
     if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
-        starts.keep_proofs(entry, request.rollout, asked, parent)
+        _keep_refused(entry, request.rollout, asked, parent)
         return refusal
+    senders.note_key(entry, request.rollout, asked)
     if repeat and replays:
         key = request.key or b""  # Or else the client with the old key could end this request.
         entry.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry, asked))
@@ -146,6 +152,22 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if command.salt and not branch.salt:
         entry.add(facts.Salted(request.rollout, command.salt))
     return next_step(entry, request.rollout, attempt)
+
+
+def _keep_refused(entry: Ruling, rollout: str, asked: Asked, parent: Link) -> None:
+    """No client retries it, so it may be all that shows the agent to have used its last reply.
+
+    A life keeps enough of them for each of its threads, and not all that a loop sends.
+    """
+    branch, asked = entry.book.branch(rollout), asked.with_parent(parent.id)
+    for id in asked.certain:
+        entry.prove(branch.calls[id], "quoted")
+    senders.note_key(entry, rollout, asked)
+    if branch.unkept[-1:] == (replace(asked, tick=asked.tick - 1),):
+        return  # Nothing has happened since an equal one.
+    earlier = branch.unkept[-_KEPT_REFUSALS : 1 - _KEPT_REFUSALS]
+    if not earlier or earlier[0].life_name != asked.life_name:
+        entry.add(facts.OverBudget(rollout, asked))
 
 
 def unclaimed(entry: Ruling, rollout: str, attempt: str) -> Refused:

@@ -1,7 +1,8 @@
 """Whose a request is, by its key and its URL.
 
 A request is *sole* if no agent from before the rollout's present life can have sent it. A memory image keeps
-its old key, so such a key is served, until one that was made for this life shows that the agent is another.
+its old key, so such a key is served, until one that was made for a later life shows that the agent is
+another. A checkpoint keeps that.
 """
 
 import sys
@@ -28,18 +29,18 @@ def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None
     if branch.rewound and branch.rewound.refuses_old_keys:
         return _REPLACED
     # A key with no random part is the same in every life, so the new agent may have it too.
-    return _REPLACED if branch.rekeyed and sender.name else None
+    return _REPLACED if sender.name and (branch.rekeyed or sender.made_for < branch.newest_key) else None
 
 
-def note_key(entry: Entry, request: CallRequest) -> None:
-    """For a request that is served."""
-    book, branch = entry.book, entry.book.branch(request.rollout)
-    present = request.sender and _is_present(book, branch, request.sender)
-    if present and not branch.rekeyed and book.restored_in(branch):
-        entry.add(facts.Rekeyed(request.rollout))
+def note_key(entry: Entry, rollout: str, asked: Asked) -> None:
+    """For a request that is kept."""
+    if asked.new_key and not entry.book.branch(rollout).rekeyed:
+        entry.add(facts.Rekeyed(rollout))
 
 
-def asked(book: Book, arrival: Arrive, epoch: int, shown: Shown, *, replay: bool, unlinked: bool) -> Asked:
+def asked(
+    book: Book, arrival: Arrive, epoch: int, shown: Shown, *, replay: bool = False, unlinked: bool = False
+) -> Asked:
     request = arrival.request
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
@@ -48,9 +49,9 @@ def asked(book: Book, arrival: Arrive, epoch: int, shown: Shown, *, replay: bool
     base = start.base_epoch if (start := branch.rewound or book.present.base) else 0
     sole, unlinked = _is_sole(book, branch, request), unlinked and base > 0
     overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
-    return Asked(
-        epoch, shard.ticks, shard.timeline, branch.life, sole, key, *shown, replay, base, unlinked, overlaps
-    )
+    new_key = bool(base and request.sender and _is_present(book, branch, request.sender))
+    when = epoch, shard.ticks + 1, shard.timeline, branch.life
+    return Asked(*when, sole, key, *shown, replay, base, unlinked, overlaps, new_key)
 
 
 def _overlaps(branch: Branch, unwritten: tuple[str, ...]) -> tuple[str, ...]:

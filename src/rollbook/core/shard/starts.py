@@ -2,15 +2,10 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from rollbook.core import commands, facts
-from rollbook.core.asked import Asked
-from rollbook.core.basis import generated_tokens
-from rollbook.core.call import DELIVERED, OWED, Call
+from rollbook.core.call import Call
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, Refused
-from rollbook.core.lineage import Link
 from rollbook.core.models import Settings, is_trained
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import rolling
@@ -55,22 +50,13 @@ def over_budget(book: Book, request: CallRequest, equal: Sequence[Call]) -> Refu
 
 
 def _spent(branch: Branch, settings: Settings) -> str | None:
-    """An agent can ask again before the ledger hears that it has a reply, so one on its way counts."""
     most_calls, most_tokens = settings.max_calls, settings.max_tokens
-    may_lack_calls = most_calls is not None and len(branch.calls) >= most_calls
-    may_lack_tokens = most_tokens is not None and (
-        not (index := branch.indexed()) or index.generated(branch.calls.values()) >= most_tokens
-    )
-    if not (may_lack_calls or may_lack_tokens):
+    if most_tokens is None and (most_calls is None or len(branch.calls) < most_calls):
         return None
-    rows = [
-        call
-        for call in branch.calls.values()
-        if (call.state in (DELIVERED, OWED) or call.sending) and is_trained(call.source)
-    ]
-    if most_calls is not None and len(rows) >= most_calls:
+    spending = branch.spending()
+    if most_calls is not None and spending.calls >= most_calls:
         return f"{most_calls} calls"
-    if most_tokens is not None and sum(generated_tokens(call.basis) for call in rows) >= most_tokens:
+    if most_tokens is not None and spending.tokens >= most_tokens:
         return f"{most_tokens} generated tokens"
     return None
 
@@ -81,13 +67,3 @@ def _was_admitted(branch: Branch, request: CallRequest, equal: Sequence[Call]) -
         return True
     waiting = branch.unanswered.get(request.fingerprint.request, [])
     return len(waiting) > sum(not call.went_back for call in equal)
-
-
-def keep_proofs(entry: Entry, rollout: str, asked: Asked, parent: Link) -> None:
-    """The refused request may be all that shows the agent to have used its last reply."""
-    asked = replace(asked, quoted=asked.quoted + ((parent.id,) if parent.id else ()))
-    if (roll := entry.book.summary.roll) and rollout in roll.holds:  # Its snapshot may be from before.
-        asked = replace(asked, epoch=roll.epoch + 1)
-    known = (each.undated for each in entry.book.branch(rollout).unkept)
-    if (asked.certain or asked.echoed) and asked.undated not in known:
-        entry.add(facts.OverBudget(rollout, asked))

@@ -9,6 +9,7 @@ from rollbook.core import limits
 from rollbook.core.call import Call
 from rollbook.core.commands import DISCARDED_HISTORY, NOT_YET_REPLAYED, Refused
 from rollbook.core.lineage import (
+    ENDING_BYTES,
     ROLES,
     STEP_BYTES,
     Fingerprint,
@@ -183,11 +184,12 @@ def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call) -> bool:
     # After a restore, `has_child` leaves out the children that are unconfirmed or were discarded.
     if not (parent.has_child or parent.went_back):
         return False
-    own = fingerprint.steps_after(parent.mark)
+    own, present = fingerprint.steps_after(parent.mark), book.branch(parent.rollout)
     return any(
-        call.parent.id == parent.id
-        and call.maybe_received
-        and call.request != fingerprint.request
-        and (not call.steps or answers_same_turns(call.steps, own))
-        for call in (*book.branch(parent.rollout).calls.values(), *book.discarded(parent.rollout))
+        call.maybe_received and call.request != fingerprint.request
+        for life in (present, *book.served_before(parent.rollout))
+        for step in {own[-ENDING_BYTES:-STEP_BYTES], b""}
+        for alike in life.children(parent.id, step)
+        if not alike[0].steps or answers_same_turns(alike[0].steps, own)
+        for call in alike
     )

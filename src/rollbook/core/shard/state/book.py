@@ -1,5 +1,6 @@
 """A shard's state: the fold of the facts in its log. Folding reads nothing but the log."""
 
+from itertools import islice, takewhile
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -39,7 +40,7 @@ from rollbook.core.weights import interned
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
@@ -65,7 +66,7 @@ class Book(Lookup):
     def snapshot(self) -> bytes:
         """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
-        return msgpack.encode(_Snapshot(8, self.summary, [], unsettled, list(self.rollouts)))
+        return msgpack.encode(_Snapshot(9, self.summary, [], unsettled, list(self.rollouts)))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)
@@ -353,9 +354,7 @@ class Book(Lookup):
 
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
         shard, rollout = self.summary, self._touch(fact.rollout, position)
-        epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
-        if type(fact) is facts.Excluded:
-            epoch += 1  # The next checkpoint differs from that one again.
+        epoch = facts.epoch_of(fact)
         if epoch > rollout.changed_in or shard.open_epoch > rollout.changed_in:
             epoch, block = max(epoch, shard.open_epoch), self._block(rollout.number)
             rollout.changed_in, block.changed_in = epoch, max(epoch, block.changed_in)
@@ -363,8 +362,8 @@ class Book(Lookup):
         # Every call has these four on every copy, and `match` takes several times as long to find one.
         if type(fact) is facts.Moved:
             self._move(branch, call := branch.calls[fact.call], fact)
-            if branch.index and fact.event.ends_claim:
-                branch.index.released(call)
+            if branch.index:
+                branch.index.moved(call)
             if fact.state is DELIVERED:
                 self._note_ending(rollout, branch)
         elif type(fact) is facts.Permitted:
@@ -375,6 +374,8 @@ class Book(Lookup):
             call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
             if call.claim.maybe_old and (sent_in := self.open_epoch_of(branch)) not in call.sent_to_old:
                 call.sent_to_old += (sent_in,)
+            if branch.index:
+                branch.index.moved(call)
         elif type(fact) is facts.Recorded:
             call = branch.calls[fact.call]
             call.mark, call.basis, call.effort = fact.mark, fact.basis, fact.effort
@@ -431,12 +432,7 @@ class Book(Lookup):
                     call = branch.calls[id]
                     call.left_behind = epochs.postponed(call.left_behind, fact.epoch, was=was)
                 for id, at in fact.asked:
-                    asked = branch.calls[id].asked
-                    branch.calls[id].asked = (
-                        *asked[:at],
-                        replace(asked[at], epoch=fact.epoch),
-                        *asked[at + 1 :],
-                    )
+                    branch.put_request(id, at, replace(branch.requests_of(id)[at], epoch=fact.epoch))
             case facts.Failed():
                 branch.note_failure(fact)
             case facts.Drawn():
@@ -458,7 +454,7 @@ class Book(Lookup):
                 branch.calls[prefix.id], branch.index = prefix, None
                 self._add_row(rollout, fact.stored)
             case facts.OverBudget():
-                branch.unkept += (fact.asked,)
+                self._keep_request(branch, "", fact.asked, self._hold(fact.rollout))
             case facts.Rekeyed():
                 branch.rekeyed = True
             case facts.Withdrawn():
@@ -573,12 +569,34 @@ class Book(Lookup):
     def _note_request(self, branch: Branch, call: Call, asked: Asked) -> None:
         """It has just got the call's claim."""
         assert call.claim
-        if call.asked and any(each.undated == asked.undated for each in call.asked):
-            return
-        if (hold := self._hold(call.rollout)) and call.claim.attempt not in hold.attempts:
-            hold.asked.append((call.id, len(call.asked)))
-        call.asked += (asked,)
-        for id in asked.certain:
+        hold = self._hold(call.rollout)
+        self._keep_request(
+            branch, call.id, asked, hold if hold and call.claim.attempt not in hold.attempts else None
+        )
+
+    def _keep_request(self, branch: Branch, call: str, asked: Asked, hold: RolloutHold | None) -> None:
+        """Every request passes here. It came in `hold`, whose cut will postpone it.
+
+        It takes the place of the last of two or more equal ones, if no checkpoint can tell them apart.
+        """
+        self.summary.ticks = max(self.summary.ticks, asked.tick)
+        at = len(known := branch.requests_of(call))
+        if at > 1:
+            name, own = (
+                asked.undated,
+                takewhile(lambda n: known[n].life_name == asked.life_name, range(at)[::-1]),
+            )
+            equal = list(islice((n for n in own if known[n].undated == name), 2))
+            if (
+                equal[1:]
+                and known[equal[0]].epoch == asked.epoch
+                and (not hold or (call, equal[0]) in hold.asked)
+            ):
+                at, hold = equal[0], None
+        branch.put_request(call, at, asked)
+        if hold:
+            hold.asked.append((call, at))
+        for id in asked.certain if call else ():
             self._note_quote(branch.calls[id], asked.epoch)
 
     def _note_quote(self, quoted: Call, epoch: int) -> None:

@@ -5,12 +5,52 @@ from collections.abc import Iterable
 
 from rollbook.core import limits
 from rollbook.core.basis import generated_tokens
-from rollbook.core.call import Call
+from rollbook.core.call import DELIVERED, OWED, Call
+from rollbook.core.lineage import ENDING_BYTES, STEP_BYTES
+from rollbook.core.models import is_trained
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
 SCANNED_CALLS = 64
 """A rollout with no more than this is scanned, which is as quick and takes no memory."""
+
+
+class Spending:
+    """What counts against a budget. A reply on its way does, since its agent can ask again at once."""
+
+    def __init__(self, calls: Iterable[Call]) -> None:
+        self._counted: dict[str, int] = {}
+        self.tokens = 0
+        for call in calls:
+            self.moved(call)
+
+    @property
+    def calls(self) -> int:
+        return len(self._counted)
+
+    def moved(self, call: Call) -> None:
+        if not ((call.state in (DELIVERED, OWED) or call.sending) and is_trained(call.source)):
+            self.tokens -= self._counted.pop(call.id, 0)
+        elif call.id not in self._counted:
+            self._counted[call.id] = generated_tokens(call.basis) if call.basis else 0
+            self.tokens += self._counted[call.id]
+
+
+class Children:
+    """See `Branch.children`."""
+
+    def __init__(self, calls: Iterable[Call]) -> None:
+        self._found: dict[tuple[str | None, bytes], dict[bytes, list[Call]]] = {}
+        for call in calls:
+            self.arrived(call)
+
+    def arrived(self, call: Call) -> None:
+        last = call.steps[-STEP_BYTES:]
+        for step in {last, call.steps[-ENDING_BYTES:-STEP_BYTES] or last}:
+            self._found.setdefault((call.parent.id, step), {}).setdefault(last, []).append(call)
+
+    def of(self, parent: str | None, step: bytes) -> Iterable[list[Call]]:
+        return self._found.get((parent, step), {}).values()
 
 
 class CallIndex:
@@ -25,7 +65,9 @@ class CallIndex:
         self._claimed: dict[str, Call] = {}
         self._by_mark: defaultdict[str, list[Call]] = defaultdict(list)
         self.prefixes: PrefixIndex | None = None
-        self._generated: int | None = None
+        self.spending: Spending | None = None
+        self.children: Children | None = None
+        """These three are made when they are first needed."""
         for call in calls:
             self.arrived(call)
             self.recorded(call)
@@ -34,6 +76,8 @@ class CallIndex:
         self.step_bytes += len(call.steps)
         self._by_request[call.request].append(call)
         self.claimed(call)
+        if self.children:
+            self.children.arrived(call)
 
     def recorded(self, call: Call) -> None:
         for chain in call.mark.chains if call.mark else ():
@@ -44,14 +88,6 @@ class CallIndex:
             self._by_mark[mark_name(call.id)].append(call)
         if self.prefixes:
             self.prefixes.recorded(call)
-        if self._generated is not None and call.basis:
-            self._generated += generated_tokens(call.basis)
-
-    def generated(self, calls: Iterable[Call]) -> int:
-        """The tokens of all of the branch's `calls`, whatever their fates. Only a budget has them counted."""
-        if self._generated is None:
-            self._generated = sum(generated_tokens(call.basis) for call in calls if call.basis)
-        return self._generated
 
     def claimed(self, call: Call) -> None:
         if call.claim:
@@ -59,8 +95,11 @@ class CallIndex:
         if call.key:
             self._by_key[call.request, call.key] = call
 
-    def released(self, call: Call) -> None:
-        self._claimed.pop(call.id, None)
+    def moved(self, call: Call) -> None:
+        if not call.claim:
+            self._claimed.pop(call.id, None)
+        if self.spending:
+            self.spending.moved(call)
 
     @property
     def open_calls(self) -> int:

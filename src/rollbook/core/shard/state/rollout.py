@@ -8,7 +8,7 @@ a restore costs the same at any size. A rewind puts such a copy in the branch's 
 import dataclasses
 import math
 import zlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Literal, cast
@@ -17,7 +17,7 @@ from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core import facts, limits
-from rollbook.core.asked import Asked
+from rollbook.core.asked import Asked, LifeName, first_and_last
 from rollbook.core.call import (
     CUT_OFF,
     DELIVERED,
@@ -39,7 +39,7 @@ from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.saved_tokens import SavedTokens
 from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens
-from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex
+from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex, Children, Spending
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 from rollbook.core.spots import Spot
 
@@ -71,7 +71,7 @@ class Branch:
     layout: bytes = b""
     """If `branch_pool.py` has moved its copies to the rollout's `pool`, how to make it whole."""
     unkept: tuple[Asked, ...] = ()
-    """Requests with no call: those over its budget, and those whose calls a restore has left out."""
+    """Requests with no call: those refused for good, and those whose calls a restore has left out."""
     rekeyed: bool = False
     life: int = 1
     """It starts at 1 in each timeline, and each rewind adds one."""
@@ -84,6 +84,8 @@ class Branch:
     """By call, in the checkpoint that it was restored from."""
     settings: Settings | None = None
     tokens: list[SavedTokens] = field(default_factory=list)
+    newest_key: LifeName = (0, 0)
+    """In the checkpoint that it was restored from, the last life whose own key had called."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     @property
@@ -147,6 +149,19 @@ class Branch:
         index.prefixes = index.prefixes or PrefixIndex(self.calls.values())
         return index.prefixes
 
+    def spending(self) -> Spending:
+        if not (index := self.indexed()):
+            return Spending(self.calls.values())
+        index.spending = index.spending or Spending(self.calls.values())
+        return index.spending
+
+    def children(self, parent: str | None, step: bytes) -> Iterable[list[Call]]:
+        """Those with this among their last two steps, by their last. With b"", those that have no steps."""
+        if not (index := self.indexed()):
+            return Children(call for call in self.calls.values() if call.parent.id == parent).of(parent, step)
+        index.children = index.children or Children(self.calls.values())
+        return index.children.of(parent, step)
+
     def candidates(self, chain: bytes | None) -> Collection[Call]:
         """Some calls, among which are all whose reply ends in `chain`. With None, all of them."""
         index = self.indexed() if chain else None
@@ -171,6 +186,17 @@ class Branch:
 
     def trains(self, call: Call) -> bool:
         return is_trained(call.source) and (not self.settings or self.settings.train)
+
+    def requests_of(self, call: str) -> tuple[Asked, ...]:
+        """Here and below, "" stands for those with no call."""
+        return self.calls[call].asked if call else self.unkept
+
+    def put_request(self, call: str, at: int, asked: Asked) -> None:
+        if call:
+            known = self.calls[call].asked
+            self.calls[call].asked = (*known[:at], asked, *known[at + 1 :])
+        else:
+            self.unkept = (*self.unkept[:at], asked, *self.unkept[at + 1 :])
 
     def unkept_by(self, epoch: int | None) -> list[Asked]:
         return [asked for asked in self.unkept if not epoch or asked.epoch <= epoch]
@@ -316,12 +342,8 @@ class Branch:
         requests = self.unkept_by(epoch)
         for call in self.calls.values():
             if not call.kept_in(epoch):
-                parent = (call.parent.id,) if call.parent.id else ()
-                requests += (replace(each, quoted=each.quoted + parent) for each in call.asked_by(epoch))
-        earliest: dict[Asked, Asked] = {}
-        for asked in sorted(requests, key=lambda each: each.order):
-            earliest.setdefault(asked.undated, asked)
-        return tuple(earliest.values())
+                requests += (each.with_parent(call.parent.id) for each in call.asked_by(epoch))
+        return first_and_last(requests)
 
     def lost_in(self, epoch: int) -> dict[str, LostDraws]:
         """The generations that began before the checkpoint, and that none of its calls counts."""
@@ -421,16 +443,19 @@ class Branch:
         }
         begun_in = self.begun_by(epoch) or (epoch if kept else 0)
         unanswered = self.unanswered_in(epoch) if kept and not ended else {}
+        unkept = self.unkept_in(epoch)
+        every = chain(unkept, (asked for call in copies.values() for asked in call.asked))
         return Branch(
             copies,
             ended=ended,
             place=place,
             begun_in=begun_in,
             unanswered=unanswered,
-            unkept=self.unkept_in(epoch),
+            unkept=unkept,
             lost=self.lost_in(epoch),
             settings=self.settings if begun_in else None,
             tokens=[] if ended else self.tokens_in(epoch),
+            newest_key=max((asked.life_name for asked in every if asked.new_key), default=(0, 0)),
         )
 
 
@@ -566,6 +591,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     lost: dict[str, LostDraws] = {}
     settings: Settings | None = None
     tokens: list[SavedTokens] = []
+    newest_key: LifeName = (0, 0)
 
     @staticmethod
     def of(timeline: int, branch: Branch) -> "_PackedBranch":
@@ -589,6 +615,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             branch.lost,
             branch.settings,
             branch.tokens,
+            branch.newest_key,
         )
 
     def unpacked(self) -> Branch:
@@ -612,6 +639,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             self.lost,
             settings=self.settings,
             tokens=self.tokens,
+            newest_key=self.newest_key,
         )
 
 

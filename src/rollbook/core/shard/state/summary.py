@@ -177,7 +177,7 @@ class Summary(Struct, array_like=True):
     endings: int = 0
     arrivals: int = 0
     ticks: int = 0
-    """Counts permissions and deliveries, to put them in one order."""
+    """Counts requests, permissions and deliveries, to put them in one order."""
     lost_sends: int = 0
     """Counts permissions that were given up while their workers might still use them."""
     blocks: dict[int, Block] = {}

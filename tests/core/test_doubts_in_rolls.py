@@ -1,0 +1,34 @@
+"""A lost worker's doubt stands in a roll's way, whatever befalls its rollout after the cut."""
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.core.call import UNKNOWN, WORKER_LOST, Stamp
+from tests.core.lives import Shard
+
+
+@pytest.mark.parametrize("on_doubt", ["cancel", "keep"])
+@pytest.mark.parametrize("upset", ["take_over", "shelve"])
+@pytest.mark.parametrize("then", ["nothing", "cancel", "delete", "rewind"])
+def test_what_a_restore_would_undo_settles_no_doubt(then, upset, on_doubt):
+    shard = Shard()
+    first, base = shard.call("r"), shard.checkpoint()
+    call, _ = shard.arrive("r", first)
+    shard.roll()
+    held, epoch = shard.hold("r"), shard.run.epoch
+    shard.record(call)
+    shard.release(held)
+    shard.record(call, Stamp(epoch))
+    shard.ask(commands.Settle("r", call, UNKNOWN, WORKER_LOST))
+    if then == "cancel":
+        shard.declare("r", 1, ending="cancelled")
+    elif then == "delete":
+        shard.delete("r", 1)
+    elif then == "rewind":
+        assert shard.rewind(base, "r", 1) == ("rewound", 2)
+    getattr(shard, upset)()
+    assert shard.ask(commands.Seal(epoch)).calls == {call: "r"}
+    shard.ask(commands.Overrule(epoch, {call: "r"}, on_doubt == "cancel"))
+    assert shard.ask(commands.ReadProgress(epoch, doubted=True)).doubted == ["r"]
+    listed = shard.listed(shard.checkpoint())
+    assert [each.unconfirmed for each in listed.values()] == [[call]] * (on_doubt == "keep")
