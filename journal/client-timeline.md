@@ -41,7 +41,7 @@ shard confirm the worker's timeline, or the control store if that shard is slow,
 
 `follow` does not add the client's timeline to a cursor. Naming a later timeline is how a caller says that this cursor is the one saved with the checkpoint.
 Adding it by default would let a cursor from after the checkpoint skip endings in silence. With no cursor it did add it at first, which broke a program
-that restores by other means and then follows from the start. That now reads the present timeline, and the client's own stays as it was.
+that restores by other means and then follows from the start. So it read the present timeline for a while, but that [let an old trainer in](bugs/follow-lets-an-old-trainer-in.md). It names the client's again.
 
 Every request that changes anything names the client's timeline, and `View.update` checks it in the compare-and-set. A `restore` sends it with a `request_id`, and
 not as `from_timeline`: an old trainer that restored the same checkpoint as its successor would be taken for a repeat, and be let into the new timeline.
@@ -69,7 +69,7 @@ A client's first `base_url` or `key` may ask the cluster for the timeline, and b
 so the client is still in the timeline of its first URL or key.
 
 Requests that only read checkpoints, and `calls()` and `all_samples()` of the whole run, name no timeline. `follow` keeps to its cursor's unless you name another,
-and with no cursor it reads the present one.
+and with no cursor it reads the client's.
 
 ## The client's rules in detail
 

@@ -1,5 +1,8 @@
 """A run goes on before its ended rollouts have been loaded, and nobody is shown a part of them."""
 
+import pytest
+
+from rollbook import Rollbook, Unavailable
 from rollbook.core.shard.state.summary import BLOCK_ROLLOUTS
 from tests.archives.support import files, listing, moved, save
 from tests.support.http import bearer, fetch
@@ -41,6 +44,11 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     for path in "/v1/calls", f"{arrived.path}/calls", f"{arrived.path}/samples":
         answer = fetch("GET", new.cluster.next_worker() + path, None, bearer(new.cluster.token))
         assert answer.error == (503, "still_loading")
+    impatient = Rollbook.from_dir(new.cluster.dir)
+    impatient.timeline()
+    impatient._async._timeout_s = 1  # Each of its requests keeps the usual time.
+    with pytest.raises(Unavailable, match="still being loaded"):
+        impatient.endings()
     early = new.checkpoint().take()
     answer = fetch("GET", f"{new.cluster.next_worker()}{early.path}/calls", None, bearer(new.cluster.token))
     assert answer.error == (503, "still_loading")
@@ -50,6 +58,7 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     pack.write_bytes(sound)
     new.cluster.start()
     until(lambda: not arrived.show()["loading"], "the load to end")
+    assert len(Rollbook.from_dir(new.cluster.dir).endings()) == len(ended)
     assert listing(new.cluster, f"{arrived.path}/calls?include=reply,tokens") == rows
     for each in early, new.checkpoint().take():
         following = listing(new.cluster, f"{each.path}/calls")

@@ -485,14 +485,22 @@ async def test_a_retry_keeps_its_timeline_though_the_client_has_moved_on(worker)
     assert set(timelines_named(only)) == {3}
 
 
-def test_following_from_the_start_reads_the_present_timeline_and_leaves_the_client_in_its_own(worker):
-    only = worker(no_endings(4))
+def test_following_from_the_start_names_the_clients_timeline(worker):
+    only = worker(no_endings(3))
     book = Rollbook(only.url, TOKEN)
     book.enter_timeline(3)
     book.endings()
-    assert book.timeline() == 3
     book.endings("old")
-    assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [None, None]
+    assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [["3"], None]
+
+
+async def test_a_listing_that_was_left_midway_does_not_begin_again(worker):
+    rows = AsyncRollbook(worker(lines(ROW, ROW, {"end": True, "count": 2})).url, TOKEN).calls()
+    assert len([each async for each in rows]) == 2
+    async for _ in rows:
+        break
+    with pytest.raises(RuntimeError, match="second loop"):
+        await anext(aiter(rows))
 
 
 def test_checkpoints_can_be_listed_without_their_metadata(worker):

@@ -86,3 +86,14 @@ def test_a_follower_skips_those_that_are_deleted_before_it_reads_them(scene, boo
     read += feed
     assert [each.rollout for each in read] == [*order[:-2], last]
     assert all(each.samples for each in read)
+
+
+def test_a_kept_checkpoints_call_is_explained_with_its_messages(scene):
+    agent = scene.agent()
+    agent.tell("finish", last_call=(call := agent.turn())).ok()
+    path = f"/v1/calls/{call}?checkpoint={scene.checkpoint().take().name}&include=messages"
+    before = scene.cluster.get(path).ok()
+    scene.cluster.request("DELETE", f"/v1/rollouts/{agent.rollout}").ok()
+    scene.checkpoint().take().restore().ok()
+    after = scene.cluster.get(path).ok()
+    assert before["reply"] and (after["request"], after["reply"]) == (before["request"], before["reply"])

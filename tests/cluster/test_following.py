@@ -160,6 +160,36 @@ def test_a_restore_stops_a_follower_until_it_names_the_new_timeline(scene):
     assert {each.rollout for each in book.follow(saved, timeline=timeline, wait=False)} == kept
 
 
+def test_a_restore_stops_a_follower_that_has_no_cursor_yet(scene):
+    book = Rollbook.from_dir(scene.cluster.dir)
+    timeline = book.timeline()
+    scene.checkpoint().take().restore().ok()
+    with pytest.raises(TimelineEnded):
+        next(book.follow(wait=False), None)
+    assert book.timeline() == timeline
+
+
+def test_each_loop_over_an_async_feed_goes_on_from_the_last(scene):
+    book = AsyncRollbook.from_dir(scene.cluster.dir)
+    feed, names = book.follow(scene.feed()[1], wait=False), finished(scene, 9)
+
+    async def take(count):
+        batch = []
+        async for ended in feed:
+            batch.append(ended.rollout)
+            if len(batch) == count:
+                break
+            await asyncio.sleep(0)
+        return batch
+
+    async def side_by_side():
+        first, second = await asyncio.gather(take(9), take(9))
+        return first + second
+
+    given = [name for step in (take(2), take(2), side_by_side(), take(1)) for name in asyncio.run(step)]
+    assert sorted(given) == sorted(names)
+
+
 def test_a_deleted_rollout_is_not_given_as_live(scene):
     [name] = finished(scene, 1)
     scene.cluster.request("DELETE", f"/v1/rollouts/{name}").ok()

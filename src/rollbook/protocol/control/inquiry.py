@@ -115,12 +115,19 @@ class Inquiry:
         assert isinstance(trace, commands.CallTrace)
         return trace.call.failure.request if trace.call.failure else b""
 
-    async def row(self, rollout: str, call: str) -> bytes | None:
-        query = commands.ReadCalls(None, [(rollout, call)])
+    async def row(self, rollout: str, call: str, checkpoint: Checkpoint | None) -> bytes | None:
+        """From the present timeline, or else from the checkpoint that the verdict is on."""
+        checkpoint = checkpoint or next(reversed(self._past), None)
+        found = await self._row_in(None, rollout, call)
+        if not found and checkpoint and checkpoint.state == "committed" and not checkpoint.rest:
+            return await self._row_in(checkpoint.scope, rollout, call)
+        return found
+
+    async def _row_in(self, scope: commands.Scope | None, rollout: str, call: str) -> bytes | None:
         try:
-            page = await self._shards.ask_about(rollout, query)
+            page = await self._shards.ask_about(rollout, commands.ReadCalls(scope, [(rollout, call)]))
         except ApiError as error:
-            if error.code != commands.OUTLIVED_LISTING.code:
+            if error.code not in (commands.OUTLIVED_LISTING.code, commands.DELETED.code):
                 raise
             return None
         assert isinstance(page, commands.CallPage)

@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from rollbook.core import limits
+from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
 from rollbook.protocol.control import feed
@@ -47,6 +48,7 @@ class Repartition(forms.Body, kw_only=True):
 
 async def listing(request: Request) -> web.StreamResponse:
     query, shards = request.query(FeedQuery), await request.shards()
+    before = request.view.run  # The load may end after a shard has answered.
     found = await feed.read(shards, query.cursor, query.own_part(), query.timeline, query.wait_s)
 
     async def lines() -> AsyncIterator[list[dict[str, Any]]]:
@@ -57,7 +59,16 @@ async def listing(request: Request) -> web.StreamResponse:
         ]
 
     end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
+    if before.timeline != shards.timeline:  # It knew nothing of that one's load.
+        end["more"] = True
+    elif _awaits_endings(before):
+        end |= {"more": True, "loading": True}
     return await request.stream(lines(), end | {"unanswered": found.unanswered})
+
+
+def _awaits_endings(run: Run) -> bool:
+    """Whether the timeline descends from a checkpoint whose ended rollouts are still being loaded."""
+    return any((each.source or each.base) in run.loading.values() for each in run.origins[-1:])
 
 
 async def repartition(request: Request) -> dict[str, Any]:
