@@ -11,12 +11,14 @@ import subprocess
 import sys
 import threading
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
 from rollbook import Rollbook
 from rollbook.agent import rollbook_exec
+from rollbook.core.errors import ApiError
 from rollbook.wire.dialects.messages import Messages
 from tests.agent.relays import relayed
 from tests.support.cluster import ROLLBOOK, running_cluster
@@ -72,8 +74,8 @@ class Worker:
                 rollbook_exec.in_background(self._serve, sock)  # A test may have replaced it meanwhile.
 
     def _serve(self, sock):
-        sock.settimeout(PATIENCE_S)
         with suppress(OSError), sock.makefile("rb") as file:
+            sock.settimeout(PATIENCE_S)
             line, headers = file.readline(), http.client.parse_headers(file)
             if line.startswith(b"POST"):
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
@@ -309,12 +311,31 @@ def test_keep_alives_are_passed_on_and_no_other_call_follows_one_that_names_its_
         first.drop()
         if b"ping" in event:
             other.next().answer(b"the reply")
-            assert response.read() == b"the reply"
+            assert response.read() == event + b"the reply"
         else:
             with pytest.raises(http.client.IncompleteRead):
                 response.read()
             send(body=b"{}")
             assert other.next().key == first.key
+
+
+@pytest.mark.parametrize("code", ["worker_fenced", "upstream_unavailable"])
+def test_an_error_event_counts_as_its_status_would(workers, send, code):
+    own, other = workers
+    ping, error = rollbook_exec.PING, Messages({}).failure(ApiError(503, code, "No."))
+    with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
+        agent.request("POST", "/r/r/v1/messages", b"{}")
+        (first := own.next()).sock.sendall(STREAM + rollbook_exec.chunk(ping))
+        response = agent.getresponse()
+        until(lambda: own.probes > 3, "the others to be known")
+        first.sock.sendall(rollbook_exec.chunk(error) + b"0\r\n\r\n")
+        if code == "worker_fenced":
+            assert other.next().answer(b"the reply").key == first.key
+            assert response.read().replace(ping, b"") == b"the reply"
+        else:
+            assert response.read() == ping + error
+            send(body=b"{}")
+            assert own.next().key == first.key
 
 
 def test_it_takes_a_chunked_upload_and_passes_on_interim_responses(own, send):
@@ -365,6 +386,32 @@ def test_it_says_what_is_wrong(own, command, env, code, words):
     process = run(own, command, **env)
     [said] = process.communicate()[1].splitlines()
     assert words in said and process.returncode == code
+
+
+def test_neither_the_agent_nor_its_relay_has_the_launchers_secrets(own):
+    names = "ROLLBOOK_TOKEN", "ROLLBOOK_UPSTREAM_KEY", "ROLLBOOK_UPSTREAM_ADMIN_KEY"
+    with run(own, "sh", "-c", "echo; read line", **dict.fromkeys(names, "a-made-up-secret")) as process:
+        process.stdout.readline()
+        environments = []
+        for each in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if os.getpgid(int(each.name)) == process.pid:
+                    environments.append((each / "environ").read_bytes())
+    assert [b"a-made-up-secret" in each for each in environments] == [False, False]
+
+
+def test_the_relay_is_no_child_of_the_agent(own):
+    process = run(own, sys.executable, "-c", "import os; os.waitpid(-1, os.WNOHANG)")
+    assert "ChildProcessError" in process.communicate()[1]
+
+
+@pytest.mark.parametrize("closed", ["<&-", "<&- >&- 2>&-"])
+def test_it_needs_no_standard_streams(own, closed):
+    agent = "import os, urllib.request as u; u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}')"
+    launcher = "sh", "-c", f'exec "$@" {closed}', "sh", ROLLBOOK, "exec"
+    with run(own, sys.executable, "-c", agent, launcher=launcher) as process:
+        own.next().answer()
+    assert process.returncode == 0
 
 
 def test_an_agent_that_is_told_to_stop_can_still_call_and_nothing_outlives_it(own):

@@ -15,8 +15,9 @@ import openai
 import pytest
 from aiohttp import web
 
+from rollbook import connections
 from rollbook.adapters.net.client_socket import ignore_peer
-from rollbook.agent import AsyncHttpClient, HttpClient, failover, network, receipts, route, transport
+from rollbook.agent import AsyncHttpClient, HttpClient, network, receipts, rollbook_exec, route, transport
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 
@@ -153,7 +154,9 @@ def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_si
 def test_a_call_stays_with_a_worker_that_refuses_connections_only_if_it_drains(
     workers, pool, monkeypatch, why
 ):
-    monkeypatch.setitem(network._KEEP_ALIVE, "TCP_KEEPCNT", 127)  # So the kernel does not end the call.
+    monkeypatch.setitem(
+        connections.KEEP_ALIVE, "TCP_USER_TIMEOUT", 256_000
+    )  # So the kernel does not end the call.
     other = workers[0]
     with socket.create_server(("127.0.0.1", 0)) as port, ExitStack() as stack:
         own = f"http://127.0.0.1:{port.getsockname()[1]}"
@@ -202,7 +205,7 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
 def test_a_worker_that_is_dead_from_the_start_needs_spares(workers, refusing, monkeypatch):
     assert sdk(refusing, [workers[1].url]).chat.completions.create(**ASK).id == workers[1].url
     assert tries(workers[1])[0][1] == "0"
-    monkeypatch.setattr(failover, "PATIENCE_S", 0)
+    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0)
     with pytest.raises(openai.APIConnectionError):
         sdk(refusing).chat.completions.create(**ASK)
 
@@ -217,8 +220,8 @@ def test_a_spare_of_another_cluster_gets_no_call(workers, refusing):
 
 @pytest.mark.parametrize("drops", [3, 5])
 def test_a_long_call_outlives_dropped_connections_up_to_a_limit(workers, monkeypatch, drops):
-    monkeypatch.setattr(failover, "PATIENCE_S", 0.5)
-    monkeypatch.setattr(failover, "LONG_TRIES", 3)
+    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0.5)
+    monkeypatch.setattr(rollbook_exec, "LONG_TRIES", 3)
     own, _ = workers
     own.listing, own.drops, own.drop_after_s = None, drops, 0.6
     with pytest.raises(openai.APIConnectionError) if drops > 3 else nullcontext():
@@ -302,6 +305,30 @@ def test_a_stream_has_a_receipt_only_if_it_is_read_to_its_end(workers):
         assert len(list(client.chat.completions.create(**ASK, stream=True))) == 3
         until(lambda: own.receipts, "a receipt that goes by itself")
     assert own.receipts == [("receipts", "1:c3")]
+
+
+@pytest.mark.parametrize("how", ["gives up", "dies"])
+def test_a_worker_sees_an_agent_leave_though_it_has_a_forked_child(workers, how):
+    own, _ = workers
+    own.generating = True
+    script = f"""
+import asyncio, os, sys, openai
+from rollbook.agent import AsyncHttpClient
+async def main():
+    client = openai.AsyncOpenAI(base_url="{own.url}/r/r/v1", api_key="k", http_client=AsyncHttpClient())
+    call = asyncio.create_task(client.chat.completions.create(**{ASK}))
+    await asyncio.to_thread(input)
+    if os.fork():
+        call.cancel() if {how == "gives up"} else os._exit(0)
+        await asyncio.wait([call])
+    sys.stdin.read()
+    os._exit(0)
+asyncio.run(main())
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, bufsize=0) as agent:
+        until(lambda: own.calls, "the call")
+        agent.stdin.write(b"\n")
+        until(lambda: own.left, "its connection to be closed")
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

@@ -35,13 +35,14 @@ def test_of_two_names_prepared_at_once_one_is_busy(scene):
         by_status[200].commit().ok()
 
 
-def test_two_commits_of_one_attempt_are_told_the_same_metadata(scene):
+def test_of_two_commits_of_one_attempt_only_that_whose_metadata_is_kept_succeeds(scene):
     checkpoint = scene.checkpoint()
     [held] = checkpoint.hold(scene.agent())
     one, other = race(
         partial(checkpoint.commit, metadata="one"), partial(checkpoint.commit, metadata="other")
     )
-    assert one.ok() == other.ok() == checkpoint.show()
+    winner, loser = {"one": (one, other), "other": (other, one)}[checkpoint.show()["metadata"]]
+    assert (winner.ok(), loser.error) == (checkpoint.show(), (409, "metadata_changed"))
     assert checkpoint.kinds() == {held.answer().id: "held"}
 
 

@@ -16,15 +16,13 @@ from typing import Any, NamedTuple
 import aiohttp
 from yarl import URL
 
+from rollbook.connections import new_socket
 from rollbook.threads import addresses_of
 
 CONNECT_S = 3.0
 RESOLVED_S = 30.0
 AVOID_FAILED_S, AVOID_REFUSED_S = 30.0, 5.0
 _IDLE_S = 60.0
-_KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20}
-"""A restored memory image learns from the first probe that its connection is gone. The count outlasts a
-pause, in which a sandbox's network may be stopped while its kernel runs."""
 UNACKNOWLEDGED_S = 3.0
 """A machine that can be reached acknowledges keep-alives more often."""
 _LAST_ACK_MS = struct.Struct("=56xI")
@@ -168,18 +166,9 @@ class Body(aiohttp.Payload):
 
 def _session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=_new_socket),
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=new_socket),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_S),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=["Accept-Encoding"],
         read_bufsize=2**20,
     )
-
-
-def _new_socket(address: tuple[Any, ...]) -> socket.socket:
-    sock = socket.socket(*address[:3])
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for name, value in _KEEP_ALIVE.items():
-        if hasattr(socket, name):  # macOS lacks the first.
-            sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
-    return sock
