@@ -4,10 +4,10 @@ import json
 
 import pytest
 
+from rollbook.core.errors import ApiError
 from rollbook.core.request import ToolMark
 from rollbook.wire import marks, rows
 from rollbook.wire.dialects.chat_dialect import Chat
-from rollbook.wire.fingerprints import transcript
 from rollbook.wire.fingerprints.transcript import Bookmarks, Place
 from tests.wire.samples import assistant, call, generation, result, understood, user
 
@@ -52,8 +52,8 @@ def test_the_engine_the_chain_and_the_row_get_the_ids_as_generated(id, options, 
 def test_ids_before_the_bookmark_are_not_read_again(monkeypatch):
     place, replies = Place(Bookmarks(), "r"), [marked(n, f"call_00000{n}") for n in range(5)]
     read(turns(*replies[:4]), place)
-    seen, find = [], marks.find
-    monkeypatch.setattr(transcript.marks, "find", lambda id: seen.append(id) or find(id))
+    seen, find = [], marks.Taken.find
+    monkeypatch.setattr(marks.Taken, "find", lambda taken, id: seen.append(id) or find(taken, id))
     read(turns(*replies), place)
     assert seen == replies[4] * 2
 
@@ -113,3 +113,9 @@ def test_requests_that_go_on_from_two_equal_replies_are_not_repeats():
     one, other = (read(turns(marked(number, "functions.run:0"))).fingerprint for number in (1, 2))
     assert one.quote == other.quote
     assert one.request != other.request
+
+
+def test_ids_with_more_would_be_marks_than_a_worker_has_time_for_are_refused():
+    with pytest.raises(ApiError) as caught:
+        read(turns([f"{'R' * 250}{n}" for n in range(1000)]), Place(Bookmarks(), "r"))
+    assert caught.value.status == 413

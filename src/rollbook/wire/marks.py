@@ -12,11 +12,14 @@ from functools import lru_cache
 from typing import Any
 
 from rollbook.core.request import ToolMark, mark_name
+from rollbook.wire.parsing.bounds import too_complex
 
 SIZE = 10
 _KEPT = 8
 _SEARCHED = 256
 """How much of an id's end."""
+_MOST_MISSES = 2**17
+"""In one request. A random id has less than one."""
 _DIGITS = string.digits + string.ascii_letters
 _VALUES = {digit: value for value, digit in enumerate(_DIGITS)}
 _CHECK_BITS = 16
@@ -46,15 +49,6 @@ def _read(digits: str) -> ToolMark | None:
     return ToolMark(f"{payload >> 1:09x}", bool(payload & 1)) if sound else None
 
 
-def find(id: str) -> tuple[int, ToolMark] | None:
-    """The last mark in an id, and where it starts. A harness may have added to either end."""
-    at = max(0, len(id) - SIZE + 1)
-    while (at := id.rfind("R", max(0, len(id) - _SEARCHED), at)) >= 0:
-        if mark := _read(id[at + 1 : at + SIZE]):
-            return at, mark
-    return None
-
-
 def add(completion: dict[str, Any]) -> None:
     """To each tool call of a recorded chat completion."""
     calls = completion["choices"][0]["message"].get("tool_calls")
@@ -71,6 +65,18 @@ class Taken:
 
     def __init__(self, earlier: Iterable[ToolMark] = ()) -> None:
         self._marks = {mark.name: mark for mark in earlier}
+        self._misses = 0
+
+    def find(self, id: str) -> tuple[int, ToolMark] | None:
+        """The last mark in an id, and where it starts. A harness may have added to either end."""
+        at = max(0, len(id) - SIZE + 1)
+        while (at := id.rfind("R", max(0, len(id) - _SEARCHED), at)) >= 0:
+            if mark := _read(id[at + 1 : at + SIZE]):
+                return at, mark
+            self._misses += 1
+            if self._misses > _MOST_MISSES:
+                raise too_complex(f"{_MOST_MISSES} capital R's in the ids of its tool calls")
+        return None
 
     @property
     def marks(self) -> tuple[ToolMark, ...]:
@@ -78,7 +84,7 @@ class Taken:
 
     def off(self, id: str) -> str:
         """The id as the engine gave it."""
-        return self.take(id, *found) if (found := find(id)) else id
+        return self.take(id, *found) if (found := self.find(id)) else id
 
     def take(self, id: str, at: int, mark: ToolMark) -> str:
         if mark.last or mark.name not in self._marks:

@@ -58,7 +58,7 @@ class _Unmarking(marks.Taken):
         )
 
     def _cut(self, id: str, start: int, end: int) -> str:
-        if not (found := marks.find(id)):
+        if not (found := self.find(id)):
             return id
         at, spelled = start + found[0], id[found[0] : found[0] + marks.SIZE]
         if end - start != len(id):
