@@ -148,6 +148,12 @@ def test_a_responses_request_with_everything():
     }
 
 
+def test_a_null_is_not_passed_on_since_sglang_refuses_some():
+    tools = [{"type": "function", "name": "run", "parameters": {"type": "object"}}]
+    sent = for_engine(Responses, input="Hi", tools=tools, parallel_tool_calls=None, temperature=None)
+    assert not sent.keys() & {"parallel_tool_calls", "temperature"}
+
+
 def test_custom_and_namespaced_tools_go_there_and_back():
     patch = {"type": "custom", "name": "patch", "format": {"type": "grammar", "definition": "start: /.+/"}}
     files = {

@@ -105,7 +105,8 @@ def chat_body(body: Json, own_fields: frozenset[str], translated: Json, stored: 
 
     The first `stored` messages are as an earlier call had them, and stay so.
     """
-    chat = {key: value for key, value in body.items() if key not in own_fields} | without_blanks(translated)
+    chat = {key: value for key, value in body.items() if key not in own_fields and value is not None}
+    chat |= without_blanks(translated)
     chat["messages"] = _results_in_call_order(chat["messages"], stored)
     if "tools" not in chat:  # Engines refuse these without tools.
         chat.pop("tool_choice", None)
