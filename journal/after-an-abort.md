@@ -33,7 +33,7 @@ Getting the remaining tokens is easy. The trouble is that a chat endpoint parses
 | Parse `<think>` and `<tool_call>` in the worker | It is wrong for any other notation. Token-in mode does this, since there the user names the format |
 | **The server's own parser, on its own route** | vLLM has `derender`, but only with `--enable-scale-out`. SGLang has two routes |
 
-SGLang's route is not told whether the prompt opened the reasoning. So it is first tried on the aborted text, and used only if it finds what the chat endpoint found.
+SGLang's route is not told whether the prompt opened the reasoning. So that is read from what the chat endpoint made of the aborted text, [for the parsers that are known](safe-breaks.md).
 The rest is asked of vLLM's text endpoint, which has the same sampling defaults as its chat endpoint. SGLang's has not, but its chat endpoint takes `input_ids`.
 
 Penalties, images and grammars [take more](bugs/aborted-reply-is-drawn-again.md).
@@ -75,7 +75,7 @@ Some requests take more than a prompt of ids. A default penalty of vLLM's counts
 | The request has | It goes on |
 | --- | --- |
 | `frequency_penalty` | With a `logit_bias` for the tokens so far. vLLM's newer model runner takes up to 1,024 different ones |
-| `presence_penalty` | In the same way, but with **one request for each token**, for about 10 s. If that does not finish it, it starts again, and for ten minutes that worker starts such replies again at once. It also starts again if one token waits for over 3 s while the server makes others. So pause in a mode that aborts nothing |
+| `presence_penalty` | In the same way, but with **one request for each token**, for about 10 s. If that does not finish it, it starts again, and for ten minutes that worker starts such replies of that server again at once. It also starts again if one token waits for over 3 s while the server makes others. So pause in a mode that aborts nothing |
 | Images | On vLLM from its ids. On SGLang from its text, if that is tokenised as it was sampled. One token is made first, to check the prompt |
 | A grammar, in a chat request | While the model is still thinking. On vLLM, `strict` tools also allow it until the first call begins. On SGLang, a forced call never does |
 

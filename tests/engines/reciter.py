@@ -47,6 +47,7 @@ class Reciter:
         """SGLang makes `step` more tokens for an aborted request. Text hides the `special` ones."""
         self.routes = {}
         """They take the place of the usual ones."""
+        self.order, self.fault = [], None
         self.paths, self.failing, self.paused, self.silent_on = Counter(), Counter(), False, None
 
     def decode(self, tokens, *, special=False):
@@ -72,6 +73,9 @@ class Reciter:
         @web.middleware
         async def watch(request, handler):
             self.paths[request.path] += 1
+            self.order.append(request.path)
+            if self.fault and (instead := await self.fault(request)) is not None:
+                return instead
             while request.path == self.silent_on:
                 await asyncio.sleep(0.01)
             if request.path in self.routes:
@@ -115,7 +119,8 @@ class Reciter:
             if made[-1] == END:
                 return made, text, "stop", END if self.sglang else None
             if made[-1] in body.get("stop_token_ids", ()):
-                return made, self.decode(made[:-1]), "stop", made[-1]
+                kept = not self.sglang and body.get("include_stop_str_in_output")
+                return made, text if kept else self.decode(made[:-1]), "stop", made[-1]
             if len(made) == body.get("max_tokens") or len(PROMPT) + start + len(made) == self.context:
                 return made, text, "length", None
 
@@ -190,6 +195,7 @@ class Reciter:
 @pytest.fixture(autouse=True)
 def no_back_off(monkeypatch):
     monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
+    monkeypatch.setattr("rollbook.engines.servers.routes._WAITS_S", (0, 0, 0, 0))
 
 
 async def ask(upstreams, route, fields):

@@ -19,8 +19,11 @@ class Saves:
         self.chunks[index:] = [data]
         self._left -= 1
         if not self._left:
-            self._task.cancel()
+            self.lose()
         return True
+
+    def lose(self):
+        self._task.cancel()
 
     async def during(self, asking):
         """The generation, or None if the call was lost."""

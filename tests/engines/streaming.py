@@ -29,7 +29,7 @@ class Streaming(Splitting):
         return web.json_response([{"sampling_params": await request.json(), "content_parts": None}])
 
     async def server_info(self, _):
-        found = {"reasoning_parser": "stub", "tool_call_parser": "stub"} | (self.options or {})
+        found = {"reasoning_parser": "qwen3", "tool_call_parser": "qwen"} | (self.options or {})
         return web.json_response(found | {"incremental_streaming_output": self.incremental})
 
     async def natively(self, request):

@@ -19,6 +19,7 @@ from rollbook.engines.upstream import Rejected
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import read_generation
 from rollbook.wire.parsing.jsontext import dumps
+from rollbook.wire.spellings import spellings
 from tests.engines.formats import MEDIA, TOOLS, talk, variant  # noqa: F401
 from tests.engines.support import SMOL, error
 from tests.support.threaded import serving
@@ -427,3 +428,54 @@ async def test_a_server_that_splits_text_in_a_way_of_its_own_gets_no_call(server
     with pytest.raises(ApiError) as caught:
         await server.talk()
     assert (caught.value.code, server.sent) == ("wrong_tokenizer", [])
+
+
+GATHERING = """\
+{% for m in messages if m.role == 'system' %}{{ m.content }}{% endfor %}\
+""" + TEMPLATE.replace("in messages", "in messages if m.role != 'system'")
+
+
+@pytest.mark.parametrize("ours", [GATHERING, TEMPLATE], ids=["both", "only the server's"])
+async def test_a_later_system_message_that_the_template_puts_first_reaches_the_model(server, ours):
+    server.template = GATHERING
+    (server.folder / "chat_template.jinja").write_text(ours)
+    first = request([user("Hi")])
+    second = request([user("Hi"), assistant("Yes."), {"role": "system", "content": "Stop."}, user("So?")])
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        basis = first.row(b"{}", await engine.generate("r", first.for_engine, "c"), None)[0]
+        await engine.generate("r", second.for_engine, "d", basis)
+    assert server.tokenizer.decode(server.sent[-1]["prompt"]).startswith("Stop.")
+
+
+async def test_vllm_is_not_asked_for_the_options_that_only_sglang_has(server):
+    paths, handle = [], server.handle
+
+    async def note(http):
+        paths.append(http.path)
+        return await handle(http)
+
+    server.handle = note
+    assert await server.talk() and "/server_info" not in paths
+
+
+async def test_stop_token_ids_that_are_no_list_get_a_400(server):
+    with pytest.raises(ApiError, match="stop_token_ids") as caught:
+        await server.talk(stop_token_ids=2)
+    assert caught.value.status == 400
+
+
+async def test_logprobs_have_the_bytes_of_the_tokens_that_sglang_names_in_latin_1(server):
+    ids, handle = server.tokenizer.convert_tokens_to_ids(["Ã©", "ç", "ĭ", "Ĳ"]), server.handle
+    listed = {"tokens": ["é", "\xe7", "\x8b", "\x90"], "token_logprobs": [-1.0] * 4}
+
+    async def as_sglang(http):
+        if http.path != "/v1/completions":
+            return await handle(http)
+        made = answer(prompt=(await http.json())["prompt"], tokens=ids, text="é狐", matched_stop=None)
+        made["choices"][0]["logprobs"] = listed
+        return web.json_response(made)
+
+    server.handle = as_sglang
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        made = await engine.generate("r", request([user("Hi")], max_tokens=9).for_engine, "c")
+    assert b"".join(spellings(made.completion["choices"][0])).decode() == "é狐"

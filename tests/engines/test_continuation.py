@@ -153,6 +153,16 @@ async def test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks
     assert len(served) == engine.decode(made.token_ids).count("<call>")
 
 
+@either_engine
+async def test_a_reply_that_may_make_one_call_is_cut_after_it(name):
+    one = '<tool_call>\n{"name": "sh", "arguments": {"a": "b"}}\n</tool_call>'
+    engine = Reciter(name, f"{one}\n{one}")
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
+    served = made.completion["choices"][0]["message"]["tool_calls"]
+    assert (len(served), engine.decode(made.token_ids).strip()) == (1, one)
+
+
 async def test_an_abort_behind_a_tool_call_goes_on_too():
     engine = Reciter("vllm", "<call>sh{}</call><call>sh{}</call>")
     engine.aborts, engine.release = [12], "vllm-0.32.0"

@@ -231,7 +231,12 @@ async def test_a_redrawn_reply_that_is_still_shorter_outlasts_failures():
         return web.Response(status=500) if next(fails) else await engine.complete(request)
 
     engine.aborts, engine.routes["/v1/completions"] = [10, 1], flaky
-    engine.failing["/v1/models"] = 1
+
+    async def hide_defaults_at_first(request):
+        hidden = len(engine.requests) == 1 and request.path.endswith(("/render", "/responses"))
+        return web.Response(status=404) if hidden else None
+
+    engine.fault = hide_defaults_at_first
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", {"presence_penalty": 1.5, "max_tokens": 12})
     assert (len(made.token_ids), engine.generated) == (12, 22)

@@ -92,7 +92,7 @@ class Constraining(Splitting):
 
     async def options(self, _):
         return web.json_response(
-            {"reasoning_parser": "r", "tool_call_parser": "t", "grammar_backend": "xgrammar"}
+            {"reasoning_parser": "qwen3", "tool_call_parser": "qwen", "grammar_backend": "xgrammar"}
         )
 
     async def chat(self, request):

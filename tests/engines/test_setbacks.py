@@ -187,9 +187,11 @@ async def test_an_old_release_that_will_not_say_is_refused_by_name():
     assert (caught.value.status, caught.value.code) == (502, "unknown_ending")
 
 
-@pytest.mark.xfail(strict=True, reason="SGLang erases `matched_stop` once a tool call has parsed")
 async def test_nan_that_ends_a_reply_after_a_tool_call_is_noticed():
     broken = answer(assistant(None, call("a")), finish_reason="tool_calls", matched_stop=None)
+    async with asking(scripted(broken)[0]) as upstreams:
+        await upstreams.generate("r", BODY)
+    broken["choices"][0]["logprobs"]["content"][-1] |= {"token": "", "bytes": []}
     async with asking(scripted(broken)[0]) as upstreams:
         with pytest.raises(ApiError, match="NaN"):
             await upstreams.generate("r", BODY)

@@ -24,7 +24,9 @@ def test_the_first_sieve_catches_just_the_texts_with_a_tag_or_an_escape():
 
 def test_a_models_sieve_catches_each_text_that_may_have_its_tags():
     controls = guard._Controls({"<s>", "[INST]", "]~b]"}, {"<think>", "[e~["})
-    matching = [text for text in texts() if controls.may_be_in(text) or guard._ESCAPED.search(text)]
+    patterns = guard._patterns(frozenset(controls.tags))
+    matching = [text for text in texts() if any(each.search(text) for each in patterns)]
+    assert all(map(guard._ANY_ESCAPE.catches, filter(guard._ESCAPED.search, texts())))
     sieve = guard._sieve_for(frozenset(controls.tags))
     assert len(matching) > 1000
     assert all(map(sieve.catches, matching))

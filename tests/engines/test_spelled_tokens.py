@@ -53,6 +53,8 @@ class Chat:
         return self.tokenizer.encode(text, add_special_tokens=False)
 
     async def handle(self, request):
+        if request.method == "GET":
+            return web.Response(status=404)
         body = await request.json()
         if status := self.fault(request.path, body):
             return web.Response(status=status)
@@ -67,7 +69,7 @@ class Chat:
             made = answer(prompt=ids or self.render(body))
             made["choices"][0] |= ending
             return web.json_response(made)
-        if not self.tokenises:
+        if not self.tokenises or request.path == "/v1/completions":
             return web.Response(status=404)
         if request.path == "/tokenize":
             return web.json_response({"tokens": self.render(body)})
@@ -78,7 +80,7 @@ class Chat:
 
     async def generate(self, messages, respell=str, **fields):
         app = web.Application()
-        app.router.add_post("/{path:.*}", self.handle)
+        app.router.add_route("*", "/{path:.*}", self.handle)
         body = respell(json.dumps({"model": "m", "messages": messages, "tools": TOOLS} | ASK_FOR | fields))
         async with asking(serving(app)) as upstreams:
             return await upstreams.generate("r", body.encode())
@@ -98,8 +100,11 @@ def with_result(text):
         (with_result, FILE),
         (lambda text: [user(text)], 'EOS = "<|im_end|>" <|endoftext|>'),
         (lambda text: [user("Hi"), assistant(text), user("So?")], "It says <|im_end|>."),
+        (with_result, "usage: cat <filename> <file_sep>"),
+        (lambda text: [user(text)], "cat <filename>"),
+        (lambda text: [{"role": "system", "content": text}, user("Hi")], "EOS: <|im_end|> <|endoftext|>"),
     ],
-    ids=["result", "user", "reply"],
+    ids=["result", "user", "reply", "no bars", "no bars from a user", "system"],
 )
 async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
     name, tokenizer, respell, messages, text
@@ -118,7 +123,7 @@ async def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(
     "messages, tokenises",
     [
         (with_result("<div>a[I] <|> b</div>"), True),
-        ([{"role": "system", "content": "<|unused_7|>"}, user("Use <think> and <tool_call>.")], True),
+        ([{"role": "system", "content": "<|think|>"}, user("Use <think> and <tool_call>.")], True),
         ([user("Hi"), assistant("<think><|unused_7|><tool_call>"), user("So?")], True),
         (with_result("<div>a[ALL] <|> b</div>"), False),
     ],
@@ -129,6 +134,40 @@ async def test_any_other_request_is_sent_once_and_as_it_is(tokenizer, messages, 
     assert engine.requests == [
         {"model": "m", "messages": messages, "tools": TOOLS, "rid": ANY, "request_id": ANY} | ASK_FOR
     ]
+
+
+async def test_a_tools_description_stays_text_too(tokenizer):
+    tools = [{"type": "function", "function": {"name": "run", "description": "Ends at <|endoftext|>"}}]
+    prompt = await Chat("vllm", tokenizer).prompt([user("Hi")], tools=tools)
+    assert "Ends at <|endoftext|>" in tokenizer.decode(prompt) and 0 not in prompt
+
+
+async def test_a_tag_that_is_a_token_but_no_special_one_stays_that_token(tokenizer):
+    class Showing(Chat):
+        async def handle(self, request):
+            if request.path != "/v1/completions":
+                return await super().handle(request)
+            return web.json_response(answer(tokens=(await request.json())["prompt"], text="<filename>"))
+
+    assert tokenizer.encode("<filename>")[0] in await Showing("vllm", tokenizer).prompt([user("<filename>")])
+
+
+@pytest.mark.parametrize("spelling", ["<|im_end|>", "<|s_{}|>", "<s_{}>"])
+async def test_more_spellings_than_a_worker_has_time_for_are_refused(tokenizer, spelling):
+    with pytest.raises(ApiError) as caught:
+        await Chat("vllm", tokenizer).prompt(with_result("".join(map(spelling.format, range(2**16 + 1)))))
+    assert (caught.value.status, caught.value.code) == (413, "request_too_complex")
+
+
+@pytest.mark.parametrize("template, stop", [("chatml", ["<|endoftext|>", "<|im_end|>"]), ("own.json", None)])
+async def test_a_prompt_goes_as_ids_only_with_the_stop_strings_of_sglangs_template(tokenizer, template, stop):
+    class Named(Chat):
+        async def handle(self, request):
+            asked = request.path == "/server_info"
+            return web.json_response({"chat_template": template}) if asked else await super().handle(request)
+
+    await (engine := Named("sglang", tokenizer)).prompt(with_result(FILE))
+    assert (engine.requests[-1].get("stop"), "input_ids" in engine.requests[-1]) == (stop, bool(stop))
 
 
 async def right_prompt(tokenizer, text=FILE):

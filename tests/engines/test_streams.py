@@ -53,6 +53,11 @@ async def lost_at_each_save(upstreams, route, fields):
     "route, text, fields",
     [
         *((route, PROSE, fields) for route in ("chat", "ids") for fields in ({"max_tokens": 9}, STOPS, KEPT)),
+        *(
+            (route, PROSE, {"stop_token_ids": [20]} | more)
+            for route in ("chat", "ids")
+            for more in ({}, STOPS)
+        ),
         *((route, PROSE, {"stop": ["o é☃ o"]}) for route in ("chat", "ids")),
         ("chat", WORK, {"tools": TOOLS}),
     ],
@@ -119,7 +124,7 @@ async def test_a_long_reply_that_no_stream_could_save_hides_none_that_one_could(
     assert second.chunks and not first.chunks
 
 
-async def test_a_streamed_reply_that_the_server_will_not_parse_is_asked_for_whole():
+async def test_a_streamed_reply_that_the_server_will_not_parse_is_asked_for_whole_and_in_time_all_are():
     engine = Streaming("vllm", THOUGHT)
 
     def stop_parsing(_, chunks):
@@ -128,9 +133,9 @@ async def test_a_streamed_reply_that_the_server_will_not_parse_is_asked_for_whol
 
     engine.mishap = stop_parsing
     async with asking(engine.serve()) as upstreams:
-        assert (await Saves().during(ask(upstreams, "chat", JSON))).restarts == 1
-        engine.derenders = True
-        assert (await Saves().during(ask(upstreams, "chat", JSON))).restarts == 0
+        for restarts in 1, 1, 1, 0:
+            engine.derenders = True
+            assert (await Saves().during(ask(upstreams, "chat", JSON))).restarts == restarts
 
 
 async def test_vllm_is_never_sent_a_larger_bias_than_it_takes(monkeypatch):
@@ -179,12 +184,14 @@ class SpecialThoughts(Streaming):
 
     def __init__(self):
         super().__init__("sglang", "(_Hm ☃, so)_It is so. Go")
+        self.options = {"reasoning_parser": "apertus2509"}
         self.marks = {10: b"<think>", 22: b"</think>"}
         self.pieces |= self.marks
         self.special |= self.marks
 
     def answer(self, body, *, chat):
-        special, self.special = self.special, {reciter.END: b"<end>"} if chat else self.special
+        shown = chat or body.get("skip_special_tokens") is False
+        special, self.special = self.special, {reciter.END: b"<end>"} if shown else self.special
         answer = super().answer(body, chat=chat)
         self.special = special
         for token, mark in self.marks.items():
@@ -225,6 +232,33 @@ def test_tokens_that_sglang_spells_alike_keep_their_own_logprobs():
     listed = loads(stream.answer().body)["choices"][0]["logprobs"]
     assert listed["tokens"] == ["token_id:7"]
     assert listed["top_logprobs"] == [{"token_id:7": -1, "token_id:8": -2, "a": -3, "token_id:10": -4}]
+
+
+def test_the_abort_of_a_retracted_request_repeats_all_even_in_an_incremental_stream():
+    stream, listed = SglangStream(b"1,", incremental=True), [(-1.0, 7, "a"), (-2.0, 8, "b"), (-3.0, 9, "c")]
+    for text, ids, ending in ("ab", [7, 8], None), ("abc", [9], {"type": "abort"}):
+        meta = {
+            "finish_reason": ending,
+            "completion_tokens": len(text),
+            "output_token_logprobs": listed[: len(text)],
+        }
+        stream.feed(b"data: %b\n\n" % dumps({"text": text, "output_ids": ids, "meta_info": meta}))
+    stream.catch_up()
+    [choice] = loads(stream.answer().body)["choices"]
+    assert (choice["text"], choice["token_ids"], choice["finish_reason"]) == ("abc", [7, 8, 9], "abort")
+
+
+async def test_a_streamed_reply_that_is_only_its_end_token_is_kept():
+    engine = Streaming("vllm", "")
+
+    async def refuse_nothing(request):
+        empty = request.path.endswith("derender") and b'"token_ids":[]' in await request.read()
+        return web.Response(status=400) if empty else None
+
+    engine.fault = refuse_nothing
+    async with asking(engine.serve()) as upstreams:
+        made = await Saves().during(ask(upstreams, "chat", {"tools": STRICT}))
+    assert (made.token_ids, made.restarts, engine.paths["/inference/v1/generate"]) == (engine.tokens, 0, 1)
 
 
 def ending_with(*last):

@@ -65,12 +65,22 @@ async def test_the_rest_leaves_a_paused_server_that_is_removed():
 
 async def test_a_question_is_taken_back_from_a_server_that_has_hung():
     async with two_servers() as (upstreams, first, second):
-        second.silent_on = "/detokenize"
+        first.silent_on = "/detokenize"
         call = asyncio.create_task(ask(upstreams, "ids", {}))
-        await asked(second, "/detokenize")
-        upstreams.pool.obey([Health(second.url, "hung")])
+        await asked(first, "/detokenize")
+        upstreams.pool.obey([Health(first.url, "hung")])
         made = await call
-        assert (made.token_ids, made.restarts, first.generated) == (first.tokens, 0, len(first.tokens))
+        assert (made.token_ids, made.restarts, second.generated) == (first.tokens, 0, len(first.tokens) - 2)
+
+
+@pytest.mark.parametrize("aborts, moves", [([2], False), ([0], False), ([1, 2, 3], True)])
+async def test_an_aborted_reply_stays_with_its_prefix_cache_unless_that_server_only_aborts(
+    aborts, moves, monkeypatch
+):
+    monkeypatch.setattr("rollbook.engines.upstream._BETWEEN_UPDATES_S", 600)
+    async with two_servers() as (upstreams, first, second):
+        first.aborts = aborts
+        assert ((await ask(upstreams, "ids", {})).token_ids, bool(second.requests)) == (first.tokens, moves)
 
 
 async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):

@@ -47,8 +47,15 @@ def test_a_reply_is_telling_past_32_bits_unless_its_own_prompt_had_it():
 
 def test_reasoning_does_not_make_a_likely_answer_telling():
     reply = assistant("All done.", reasoning_content="A long and unlikely thought.")
-    assert not mark_of(reply, [-9.0] * 6 + [-0.1] * 4).telling
+    assert not mark_of(reply, [-9.0] * 6 + [-0.1] * 10).telling
     assert mark_of(reply, [-0.1] * 6 + [-9.0] * 4).telling
+
+
+@pytest.mark.parametrize("text", ["狐狸跳过了懒狗", '{"a":[1,2],"b":"cde"}'])
+def test_an_answer_with_no_spaces_counts_all_of_its_tokens_and_no_others(text):
+    reply, size = assistant(text, reasoning_content="Hm."), len(text.encode())  # Each token is one byte.
+    assert mark_of(reply, [-0.1] * 6 + [-1.1] * size + [0]).telling
+    assert not mark_of(reply, [-9.0] * 6 + [-1.0] * size + [0]).telling
 
 
 def echoes_of_ids(prompt, *, asked=(1, 2), logprob=-1.0, finish="stop", discarded=False):

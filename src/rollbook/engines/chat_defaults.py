@@ -20,7 +20,7 @@ from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.engines.upstream import Rejected
 from rollbook.wire.engine_answer import TokenIds
-from rollbook.wire.engine_failures import Dropped, unusable
+from rollbook.wire.engine_failures import failure, unusable
 from rollbook.wire.parsing.fields import Json, invalid
 from rollbook.wire.parsing.jsontext import dumps
 
@@ -117,8 +117,8 @@ class ChatDefaults:
     def _differs(self, probe: Conversation, tokens: list[int]) -> bool:
         with suppress(ValueError):  # The call's own join then says what the format cannot take.
             ours, theirs = (after_stand_in(self._format, ids) for ids in (self._format.render(probe), tokens))
-            if ours and theirs and _SAID in (text := self._format.decode(theirs)):
-                return text != self._format.decode(ours)
+            if ours and theirs and _SAID in self._format.decode(tokens):
+                return self._format.decode(theirs) != self._format.decode(ours)
         return False
 
     async def render(self, rollout: str, conversation: Conversation) -> list[int]:
@@ -168,15 +168,10 @@ class ChatDefaults:
         return None
 
     async def _card(self, rollout: str, model: Any) -> Json | None:
-        return questions.model_card(await self._remembered(rollout, "models", _models, needed=True), model)
+        return questions.model_card(await self._remembered(rollout, "models", _models), model)
 
-    async def _remembered(
-        self, rollout: str, key: Hashable, question: Question[T], *, needed: bool = False
-    ) -> T | None:
-        """One call asks again when an answer is old, while the others go on with that one.
-
-        A gateway may hang up on a path that it lacks, so that counts as no answer unless one is `needed`.
-        """
+    async def _remembered(self, rollout: str, key: Hashable, question: Question[T]) -> T | None:
+        """One call asks again when an answer is old, while the others go on with that one."""
         until, answer = self._known.get(key, (0, None))
         if time.monotonic() < until:
             return cast(T | None, answer)
@@ -184,11 +179,9 @@ class ChatDefaults:
             self._known[key] = time.monotonic() + questions.KNOWN_S, answer
 
         async def once(server: Server) -> Any:
-            with suppress(*(() if needed else (Dropped,))):
-                fresh = await question(server)
-                self._known[key] = time.monotonic() + questions.KNOWN_S, fresh
-                return fresh
-            return answer
+            fresh = await question(server)
+            self._known[key] = time.monotonic() + questions.KNOWN_S, fresh
+            return fresh
 
         try:
             found: T | None = await self._ask(rollout, once)
@@ -220,6 +213,8 @@ def _probe(conversation: Conversation, role: str, *, in_parts: bool) -> Conversa
 
 async def _demand(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> bytes:
     status, answer = await questions.ask(server, path, body, root=root)
+    if status == questions.NOT_IMPLEMENTED:
+        raise failure(status, answer)
     if status != 200:
         raise Rejected(status, answer, {b"content-type": b"application/json"})
     return answer

@@ -17,7 +17,8 @@ _QUIET_S = 10
 _WHY_NOT = {
     "grammar": "the engine cannot take up a grammar part way through an aborted reply",
     "media": "the server took no images with an aborted reply's tokens. Give vLLM --enable-scale-out",
-    "sampling": "a setting such as `repetition_penalty` depends on where an aborted reply began",
+    "sampling": "a setting is unknown, or like `repetition_penalty` depends on where an aborted reply began",
+    "template": "the stop strings of SGLang's own chat template are not known. Give it a .jinja file",
     "no_parser": "the server parses no continued reply. Give vLLM --enable-scale-out, or use token-in mode",
     "unsupported": "the server gave no tokens to go on from, or did not take them back",
 }

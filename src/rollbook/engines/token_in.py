@@ -16,10 +16,18 @@ from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, TOKENISED_BYTES
 from rollbook.engines.chat_defaults import ChatDefaults
-from rollbook.engines.forms.engine_tokens import MARKER, Conversation, Parsed, check_vocabulary, framing_of
+from rollbook.engines.forms.engine_tokens import (
+    MARKER,
+    Conversation,
+    Parsed,
+    bytes_of,
+    check_vocabulary,
+    framing_of,
+)
 from rollbook.engines.forms.last_turns import Seen
 from rollbook.engines.forms.partial import Partial
 from rollbook.engines.rendering.control_tokens import ControlTokens
+from rollbook.engines.rendering.fragments import sglangs_bytes
 from rollbook.engines.rendering.loading import generation_config, load_format
 from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
 from rollbook.engines.upstream import Rejected, Upstreams
@@ -258,7 +266,14 @@ class TokenIn(Upstreams):
             ids = self._format.extend(tail, reply, conversation)
         else:
             turns = after_stand_in(self._format, rendered)
-            ids = turns and tail + closed_by(reply, turns)
+            said = self._format.decode(turns or [])
+            # Its template may have put some of them before the reply, where the parent's tokens lack them.
+            has_all = all(
+                each["content"].strip() in said
+                for each in conversation.since_reply()
+                if each["role"] == "system"
+            )
+            ids = tail + closed_by(reply, turns) if turns and has_all else None
         if not ids or ids[: len(tail)] != tail:
             return None
         ids = self._controls.unmasked(ids[len(tail) :], conversation)
@@ -279,7 +294,8 @@ class TokenIn(Upstreams):
             parsed = closed if closed.calls else parsed
         if conversation.one_call and len(parsed.calls) > 1:
             made, parsed = self._to_first_call(conversation, made, tail, parsed)
-        return conversation.as_chat(made, parsed, call)
+        spell = partial(sglangs_bytes, self._format) if "matched_stop" in choice else bytes_of
+        return conversation.as_chat(made, parsed, call, spell)
 
     def _to_first_call(
         self, conversation: Conversation, made: Generation, tail: list[int], parsed: Parsed

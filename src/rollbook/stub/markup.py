@@ -2,6 +2,7 @@
 
 import json
 import re
+import secrets
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -49,7 +50,9 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ra
 
     def derender(body: Json) -> Json:
         text = vocabulary.decode(body["generate_response"]["choices"][0]["token_ids"])
-        return {"object": "chat.completion", "choices": [{"index": 0, "message": parse(text)}]}
+        for call in (message := parse(text)).get("tool_calls", ()):
+            call["id"] = f"chatcmpl-tool-{secrets.token_hex(8)}"
+        return {"object": "chat.completion", "choices": [{"index": 0, "message": message}]}
 
     def render(_: Json) -> Json:
         return {
@@ -64,7 +67,7 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ra
         return {"normal_text": text, "calls": [{"name": name, "parameters": given} for name, given in calls]}
 
     async def server_info(_: web.Request) -> web.Response:
-        parsers = {"reasoning_parser": "stub", "tool_call_parser": "stub"}
+        parsers = {"reasoning_parser": "qwen3", "tool_call_parser": "qwen"}
         return web.json_response({**parsers, "internal_states": [{}] * ranks})
 
     app.router.add_post("/detokenize", _handler(detokenize))

@@ -22,6 +22,8 @@ _NOT_JSON = "Out of range float values are not JSON compliant"
 """vLLM answers 400 for any `ValueError`, such as this one of its encoder's for a logprob that is NaN."""
 _TOO_LONG = "running timeout"
 _GATEWAY_TIMEOUTS = (504, 524)
+BUSY = (408, 429, 503)
+"""Such a status says nothing of the request or its route, and will pass."""
 _REASON_CHARACTERS = 300
 
 

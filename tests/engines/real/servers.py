@@ -51,7 +51,7 @@ def _command(name, port, options):
     return [*map(str, [HOME / "python/bin/python", "-m", *_ARGUMENTS[name], *named, *options])]
 
 
-def _environment(name):
+def environment(name):
     return _BOTH | _ENVIRONMENT[name] | os.environ | {"PYTHONPATH": str(HOME / name)}
 
 
@@ -63,7 +63,7 @@ def running(directory, name, *options, **variables):
         root = f"http://127.0.0.1:{port}"
         child = subprocess.Popen(
             _command(name, port, options),
-            env=_environment(name) | variables,
+            env=environment(name) | variables,
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -86,4 +86,4 @@ def running(directory, name, *options, **variables):
 
 if __name__ == "__main__":
     command = _command(sys.argv[1], sys.argv[2], sys.argv[3:])
-    os.execve(command[0], command, _environment(sys.argv[1]))
+    os.execve(command[0], command, environment(sys.argv[1]))

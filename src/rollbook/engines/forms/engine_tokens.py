@@ -3,9 +3,9 @@
 import json
 import re
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from copy import copy
-from itertools import chain, takewhile
+from itertools import chain, repeat, takewhile
 from typing import Any, NamedTuple
 
 from msgspec import Raw
@@ -16,10 +16,14 @@ from rollbook.text import utf8
 from rollbook.wire.engine_answer import Generation, keeps_stop, token_limit, with_prompt
 from rollbook.wire.engine_failures import unusable
 from rollbook.wire.origins import text_of
-from rollbook.wire.parsing.fields import mapping
+from rollbook.wire.parsing.fields import invalid, mapping
 from rollbook.wire.parsing.jsontext import dumps, dumps_for_tokenizer, loads
 
 Message = dict[str, Any]
+Spell = Callable[[str, int | None], bytes | None]
+"""Given a token's name, and its id if that is known."""
+
+HALF_A_CHARACTER = "\ufffd"
 
 _CHAT_ONLY = (
     "messages",
@@ -58,6 +62,10 @@ class Parsed(NamedTuple):
     content: str
     reasoning: str | None
     calls: list[ToolCall]
+
+
+def bytes_of(name: str, token: int | None) -> bytes | None:
+    return None if HALF_A_CHARACTER in name or _NAMED_BY_ID.fullmatch(name) else utf8(name)
 
 
 def _options(body: dict[str, Any]) -> dict[str, Any]:
@@ -215,7 +223,9 @@ class Conversation:
         """The setting that stops the model at the end of its turn."""
         if self._body.get("ignore_eos"):
             return {}
-        return {"stop_token_ids": [*(self._body.get("stop_token_ids") or ()), *stop_ids]}
+        if not isinstance(own := self._body.get("stop_token_ids") or [], list):
+            raise invalid("`stop_token_ids` must be a list of token ids.")
+        return {"stop_token_ids": [*own, *stop_ids]}
 
     def completion_body(self, prompt: bytes, added: dict[str, Any]) -> bytes:
         """`prompt` is as in a `Generation`. If the request has no limit, `added` must, or it would be 16."""
@@ -223,9 +233,13 @@ class Conversation:
         body = {key: value for key, value in self._body.items() if key not in dropped and value is not None}
         body["max_tokens"] = self.max_tokens
         body["logprobs"] = self._body.get("top_logprobs") or 0
+        if type(body["logprobs"]) is not int:
+            raise invalid("`top_logprobs` must be a whole number.")
         return with_prompt(dumps(body | added), prompt)
 
-    def as_chat(self, generation: Generation, parsed: Parsed, call: str) -> Generation:
+    def as_chat(
+        self, generation: Generation, parsed: Parsed, call: str, spell: Spell = bytes_of
+    ) -> Generation:
         choice = dict(generation.completion["choices"][0])
         choice.pop("text", None)
         content, reasoning, calls = parsed
@@ -242,11 +256,11 @@ class Conversation:
         given = choice.get("logprobs") or {}
         choice |= {"message": message, "logprobs": None}
         if self.lists_logprobs:
-            entries = chat_logprobs(given, self._body.get("top_logprobs") or 0)
+            entries = chat_logprobs(given, self._body.get("top_logprobs") or 0, spell, generation.token_ids)
             # As objects they may be millions.
             choice["logprobs"] = {"content": Raw(b"[%b]" % b",".join(map(dumps, entries)))}
         completion = generation.completion | {"object": "chat.completion", "choices": [choice]}
-        return generation._replace(completion=completion)
+        return generation._replace(completion=completion, names=given.get("tokens") or ())
 
 
 def marked_reply(calls: list[dict[str, Any]]) -> Message:
@@ -302,21 +316,18 @@ def _wire_call(tool_call: ToolCall, call: str, index: int) -> dict[str, Any]:
     return {"id": id, "type": "function", "function": {"name": name, "arguments": text}}
 
 
-def chat_logprobs(logprobs: dict[str, Any], most: int) -> Iterator[dict[str, Any]]:
+def chat_logprobs(
+    logprobs: dict[str, Any], most: int, spell: Spell = bytes_of, ids: Iterable[int] = ()
+) -> Iterator[dict[str, Any]]:
     """The text endpoint lists the sampled token among the likeliest even if that makes one too many."""
-    tokens, values = logprobs.get("tokens") or (), logprobs.get("token_logprobs") or ()
-    tops = logprobs.get("top_logprobs") or [None] * len(tokens)
-    return (
-        _entry(token, value)
-        | {
-            "top_logprobs": [
-                _entry(*each) for each in list((top or {}).items())[: None if most < 0 else most]
-            ]
-        }
-        for token, value, top in zip(tokens, values, tops, strict=False)
-    )
 
+    def entry(name: Any, logprob: float, id: int | None) -> dict[str, Any]:
+        spelled = spell(str(name), id)
+        return {"token": name, "logprob": logprob, "bytes": None if spelled is None else list(spelled)}
 
-def _entry(token: Any, logprob: float) -> dict[str, Any]:
-    spelled = None if _NAMED_BY_ID.fullmatch(str(token)) else list(utf8(str(token)))
-    return {"token": token, "logprob": logprob, "bytes": spelled}
+    names, values = logprobs.get("tokens") or (), logprobs.get("token_logprobs") or ()
+    tops = logprobs.get("top_logprobs") or [None] * len(names)
+    for name, value, top, id in zip(names, values, tops, chain(ids, repeat(None)), strict=False):
+        likeliest = list((top or {}).items())[: None if most < 0 else most]
+        listed = [entry(each[0], each[1], id if each == (name, value) else None) for each in likeliest]
+        yield entry(name, value, id) | {"top_logprobs": listed}

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from rollbook.engines.forms.engine_tokens import chat_logprobs
+from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER, chat_logprobs
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, matched_stop
 from rollbook.wire.engine_extras import Experts, Span
@@ -23,8 +23,8 @@ _GRAMMARS = (
     *("structured_outputs", "regex", "ebnf", "json_schema", "structural_tag"),
     *("guided_json", "guided_regex", "guided_choice", "guided_grammar"),
 )
-_WITH_MEMORY = (
-    *("bad_words", "stop_regex", "thinking_token_budget"),
+WITH_MEMORY = (
+    *("bad_words", "stop_regex", "thinking_token_budget", "max_thinking_tokens", "custom_params"),
     *("repetition_detection", "custom_logit_processor", "use_beam_search", "watermark", "watermarking"),
     *("echo", "prompt_logprobs", "functions", "truncate_prompt_tokens"),
 )
@@ -34,7 +34,6 @@ _MOST_BIAS = 100
 _LISTS = ("content", "tokens", "token_logprobs", "top_logprobs", "text_offset")
 _MARKUP = re.compile(r"<.+>|\[.+\]")
 """How every special token is spelled."""
-HALF_A_CHARACTER = "\ufffd"
 
 
 class CannotContinue(Exception):
@@ -61,10 +60,7 @@ def counts_tokens(request: Json) -> bool:
 
 def samples_otherwise(request: Json, *, sglang: bool) -> bool:
     """Whether it would, if its first tokens were part of its prompt, in a way that nothing makes up for."""
-    if any(request.get(key) for key in _WITH_MEMORY):
-        return True
-    numbers = [*(request.get(key) or 0 for key in ADDED_PENALTIES), *mapping(request, "logit_bias").values()]
-    if counts_tokens(request) and any(type(number) not in (int, float) for number in numbers):
+    if any(request.get(key) for key in WITH_MEMORY):
         return True
     # vLLM's repetition penalty takes in the prompt too, so there it does not matter where a token stands.
     # But it multiplies a bias, and not the penalty that this stands in for.
@@ -207,11 +203,6 @@ class Partial:
         """The tokens from `start` on that may be special, with their spellings."""
         named = zip(self.token_ids[start:], self.names(start), strict=False)
         return {token: name for token, name in named if _MARKUP.fullmatch(name)}
-
-    def hidden_among(self, tokens: list[int]) -> list[str]:
-        """The spellings of those that the text lacks."""
-        hidden = self._hidden.intersection(tokens)
-        return [name for token, name in self.markup(0).items() if token in hidden] if hidden else []
 
     @property
     def shown_ids(self) -> list[int]:

@@ -126,9 +126,15 @@ class Template:
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
         messages = conversation.stand_in(whole=self.counts_turns).everything()
-        _, marker, after = self._text(messages, conversation).rpartition(MARKER)
+        before, marker, after = self._text(messages, conversation).rpartition(MARKER)
         if not marker or self._closer not in after:
             return None
+        start = len(messages) - len(conversation.since_reply()) + 1
+        # A template may gather instructions at the top, where the parent's tokens lack the new ones.
+        if any(each["role"] == "system" or each["content"].strip() not in after for each in messages[start:]):
+            blanked = messages[:start] + [each | {"content": MARKER[::-1]} for each in messages[start:]]
+            if not self._text(blanked, conversation).startswith(before):
+                return None
         return prompt + closed_by(reply, self.encode(after[after.index(self._closer) :]))
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:

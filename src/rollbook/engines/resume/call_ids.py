@@ -1,10 +1,13 @@
-"""The ids of the tool calls in a reply that went on after an abort on vLLM, whose parser's route gives none.
+"""The ids of the tool calls in a reply that went on after an abort on vLLM.
 
-Most models' ids mean nothing. Kimi writes its own, such as `functions.bash:0`, and its template names the
-function nowhere else.
+Its parser's route is shown no history, and in older releases gives any model's calls the same form of id.
+Kimi writes its own, such as `functions.bash:0`, and its template names the function nowhere else. Mistral's
+templates take only nine letters and digits.
 """
 
 import re
+import secrets
+import string
 from typing import Any
 
 from cachetools import LRUCache
@@ -16,6 +19,7 @@ from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import ASK_FOR, Generation
 
 _WRITTEN = re.compile(r">\s*((?:functions\.)?([^\s<>]+):\d+)\s*(?=<)")
+_MISTRALS = re.compile("[A-Za-z0-9]{9}")
 _TOOL = {"type": "function", "function": {"name": "greet", "parameters": {"type": "object"}}}
 _FORCED = {
     "tools": [_TOOL],
@@ -27,18 +31,20 @@ _FORCED = {
 class CallIds:
     def __init__(self) -> None:
         self._meaningful: LRUCache[Server, bool] = LRUCache(1024)
+        self._mistrals: LRUCache[Server, bool] = LRUCache(1024)
 
     def learn(self, server: Server, made: Generation) -> None:
         match made.completion["choices"][0].get("message"):
             case {"tool_calls": [{"id": str(id), "function": {"name": str(name)}}, *_]}:
                 self._meaningful[server] = id.rpartition(":")[0].removeprefix("functions.") == name
+                self._mistrals[server] = bool(_MISTRALS.fullmatch(id))
 
     async def given(
         self, server: Server, model: Any, tokens: list[int], calls: list[ToolCall]
     ) -> list[ToolCall]:
         """`calls` with the ids written in `tokens`, if the model needs those. Raises `CannotContinue`."""
         if self._meaningful.get(server) is False:
-            return calls
+            return self._in_form(server, calls)
         written = _WRITTEN.findall(await questions.text_of(server, tokens, model, False) or "")[-len(calls) :]
         if [name for _, name in written] == [call.name for call in calls]:
             return [call._replace(id=id) for call, (id, _) in zip(calls, written, strict=True)]
@@ -49,4 +55,10 @@ class CallIds:
         # A model that always thinks may not get to that call, but this reply shows whether it writes ids.
         if self._meaningful.setdefault(server, bool(written)):
             raise CannotContinue("no_parser")
-        return calls
+        return self._in_form(server, calls)
+
+    def _in_form(self, server: Server, calls: list[ToolCall]) -> list[ToolCall]:
+        if not self._mistrals.get(server):
+            return calls
+        letters = string.ascii_letters + string.digits
+        return [call._replace(id="".join(secrets.choice(letters) for _ in range(9))) for call in calls]

@@ -4,20 +4,20 @@ Starting again would waste them, and would favour the replies that are short eno
 """
 
 import asyncio
-import math
 import re
 import secrets
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
+
+from cachetools import TTLCache
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms import sglang_generate
-from rollbook.engines.forms.engine_tokens import Conversation
+from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER, Conversation
 from rollbook.engines.forms.partial import (
     ADDED_PENALTIES,
-    HALF_A_CHARACTER,
     CannotContinue,
     Partial,
     counts_tokens,
@@ -27,7 +27,7 @@ from rollbook.engines.forms.partial import (
     may_be_json,
     samples_otherwise,
 )
-from rollbook.engines.resume import reply_parsers, split_chat
+from rollbook.engines.resume import known_settings, reply_parsers, sglang_parsers, split_chat
 from rollbook.engines.resume.call_ids import CallIds
 from rollbook.engines.resume.chunks import Piece
 from rollbook.engines.resume.default_penalty import DefaultPenalty
@@ -40,12 +40,13 @@ from rollbook.engines.servers.setup import Setup
 from rollbook.protocol.waiting import beside, now
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, Interrupted, token_limit, with_prompt
-from rollbook.wire.engine_failures import Dropped, Failed
+from rollbook.wire.engine_failures import BUSY, Dropped, Failed, Paused
 from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.fields import Json, mapping
 from rollbook.wire.parsing.jsontext import dumps, loads
 from rollbook.wire.tool_use import tool_use
 
+T = TypeVar("T")
 Generate = Callable[[bytes, bytes, Stream | None, int], Awaitable[Generation]]
 """Given a body, its path, the stream that it asks for, and how many more rows of routed experts to skip."""
 CHAT, TEXT = b"/chat/completions", b"/completions"
@@ -62,7 +63,7 @@ _STEPPING_S = 10.0
 """How long a reply may go on one token at a time. On a full server each token waits in the queue."""
 _STEP_S = 0.5
 _NO_STEPPING_S = 600.0
-"""So long afterwards none tries, or each would lose that time between any two updates."""
+"""So long afterwards none tries there, or each would lose that time between any two updates."""
 _FRAMING_EVERY_TURN = ("beam", "response_template")
 """These parsers of SGLang's make a grammar for a request with no tools too."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
@@ -74,7 +75,7 @@ class Habits:
     def __init__(self) -> None:
         self.setup = Setup()
         self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty(self.setup)
-        self.no_stepping_until = -math.inf
+        self.too_slow_for_steps: TTLCache[Server, bool] = TTLCache(1024, _NO_STEPPING_S)
 
     def learn(self, server: Server, body: bytes, made: Generation) -> None:
         """From the answer to `body`."""
@@ -86,9 +87,20 @@ class Continuation:
     """It keeps what it has through any setback, so `finish` can be tried again, on any server."""
 
     def __init__(
-        self, body: bytes, pieces: list[Piece], habits: Habits, *, chat: bool, experts: bool = False
+        self,
+        body: bytes,
+        pieces: list[Piece],
+        habits: Habits,
+        *,
+        chat: bool,
+        name: Callable[[], str | None],
+        experts: bool = False,
     ) -> None:
-        """The last of the `pieces` was aborted. With `experts`, the reply must have its routed experts."""
+        """The last of the `pieces` was aborted. With `experts`, the reply must have its routed experts.
+
+        `name` gives the model to ask for now. The weights that began the reply may have been unloaded.
+        """
+        self._name = name
         self._body, self._aborted, self._habits = body, pieces[0].made, habits
         self.pieces = pieces
         """All so far. Only the first has its prompt."""
@@ -117,17 +129,28 @@ class Continuation:
     def tokens(self) -> int:
         return sum(len(each.made.token_ids) for each in self.pieces)
 
-    def ask_for(self, model: str) -> None:
-        """From now on. The weights that began the reply may have been unloaded."""
-        self._request["model"] = model
+    def _renew_name(self) -> None:
+        if name := self._name():
+            self._request["model"] = name
 
     async def finish(self, server: Server, generate: Generate) -> Generation:
         """Raises `CannotContinue`, or what `generate` does."""
-        if not self._reply:
+        return await self._under_one_name(partial(self._finish, server, generate))
+
+    async def _under_one_name(self, work: Callable[[], Awaitable[T]]) -> T:
+        """A server refuses every question about an adapter that it has unloaded."""
+        while True:
+            name = self._name()
+            self._renew_name()
             try:
-                self._reply = await self._begin(server)
-            except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
-                raise CannotContinue("unsupported") from None
+                return await work()
+            except CannotContinue:
+                if self._name() == name:
+                    raise
+
+    async def _finish(self, server: Server, generate: Generate) -> Generation:
+        if not self._reply:
+            self._reply = await self._begin(server)
             for each in self.pieces[1:]:
                 self._torn |= each.torn
                 self._join(self._reply, each)
@@ -146,7 +169,7 @@ class Continuation:
             # One token at a time, for as long as the join may lie inside a stop string or a character.
             # So too with a presence penalty, which a token that came again would get on top of its bias.
             if to_the_end := bool(self._request.get("presence_penalty")):
-                self._check_pace()
+                self._check_pace(server)
             self._stepped = self._torn or reply.may_be_in_stop() or to_the_end
             if self._outgrows_bias(reply, []):
                 raise CannotContinue("sampling")
@@ -161,9 +184,21 @@ class Continuation:
             reply.end(len(reply.token_ids), reply.text, None)
         if self._streamed and reply.sglang and isinstance(reply.stop, str):
             await self._cut_at_stop(server, reply)
+        elif self._streamed and not reply.sglang and reply.stops and not reply.keeps_stop:
+            reply.text = reply.text.removesuffix(await self._text_of_stop(server, reply))
+        self._streamed = False
         if self._experts and not reply.has_experts:
             raise CannotContinue("unsupported")
         return await self._as_chat(server, reply) if self._chat else reply.whole()
+
+    async def _text_of_stop(self, server: Server, reply: Partial) -> str:
+        """Asked to keep a stop string in its text, vLLM keeps a token that it stops at too."""
+        if isinstance(reply.stop, str):
+            return reply.stop
+        if reply.choice["finish_reason"] != "stop":
+            return ""
+        tail = reply.token_ids[-_TAIL_TOKENS:]
+        return (await self._known_text(server, tail)).removeprefix(await self._known_text(server, tail[:-1]))
 
     async def _cut_at_stop(self, server: Server, reply: Partial) -> None:
         """SGLang streams the start of a stop string, if a chunk ends inside one of its characters."""
@@ -180,11 +215,21 @@ class Continuation:
 
         Its one piece need only be the server's answer to some request of the same kind, or `unbegun`.
         """
+        await self._under_one_name(partial(self._try_out, server))
+
+    async def _try_out(self, server: Server) -> None:
         if self._keeps_tools:
             raise self._needs_more_than_ids()
         reply, request = await self._begin(server), self._request
         if self._grammar:
             raise CannotContinue("grammar")
+        if not known_settings.are_all_known(request):
+            raise CannotContinue("sampling")
+        if self._chat and reply.sglang:
+            options = await self._habits.setup.sglangs_options(server)
+            # Its chat endpoint reads a thought in the light of a prefill, which no other route is shown.
+            if options is None or (options.get("reasoning_parser") and request.get("continue_final_message")):
+                raise CannotContinue("no_parser")
         # A bias stands in for a frequency penalty, and vLLM limits its size.
         if request.get("presence_penalty") or (counts_tokens(request) and not reply.sglang):
             raise CannotContinue("sampling")
@@ -201,8 +246,11 @@ class Continuation:
     async def needs_stream_throughout(self, server: Server) -> bool:
         """Whether it is vLLM, and could go on from some of the reply's tokens but not surely from all."""
         request = self._request
-        if token_limit(request) == 1:
+        if token_limit(request) == 1 or not known_settings.are_well_typed(request):
             return False
+        if not known_settings.are_all_known(request):
+            return False
+        self._renew_name()
         asked = request if self._chat else {"model": request.get("model")}
         if (
             not (settled := await split_chat.settled(server, _given(asked), [0]))
@@ -231,11 +279,11 @@ class Continuation:
             reply.sglang and await self._habits.steps.settle(server, self._request, reply, self._limit)
         )
 
-    def _check_pace(self) -> None:
+    def _check_pace(self, server: Server) -> None:
         """The longest step is left out, since the server may have held it through an update."""
         if self._steps_s - self._longest_step_s > _STEPPING_S:
-            self._habits.no_stepping_until = now() + _NO_STEPPING_S
-        if now() < self._habits.no_stepping_until:
+            self._habits.too_slow_for_steps[server] = True
+        if server in self._habits.too_slow_for_steps:
             raise CannotContinue("sampling")
 
     async def _begin(self, server: Server) -> Partial:
@@ -244,6 +292,8 @@ class Continuation:
         sglang = "matched_stop" in choice
         if not sglang and "stop_reason" not in choice:
             raise CannotContinue("unsupported")
+        if not known_settings.are_well_typed(request):
+            raise CannotContinue("sampling")
         if self._grammar and (not self._chat or (sglang and forces_a_call(request))):
             raise CannotContinue("grammar")
         if not sglang:
@@ -259,21 +309,41 @@ class Continuation:
             return Partial(request, aborted, str(choice.get("text") or ""))
         if reply_parsers.may_call(request):
             request["skip_special_tokens"] = False  # As the chat endpoint has it: markup may be special.
-        plain = reply_parsers.plain_text(request, aborted)
+        options = await self._allow_for_sglangs_options(server) if sglang else None
+        # Some parsers serve an unfinished thought as content, and any leaves an empty one out.
+        plain = (
+            None
+            if options and options.get("reasoning_parser")
+            else reply_parsers.plain_text(request, aborted)
+        )
         self._plain = bool(plain)
-        if (text := plain or await self._text_of(server, aborted.token_ids)) is not None:
-            self._parser = await (
-                reply_parsers.sglangs(
-                    server, await self._habits.setup.sglangs_options(server), request, aborted, text
-                )
-                if sglang
-                else reply_parsers.vllms(server, request, aborted)
-            )
-        if text is None or not (self._parser or plain):
+        if (text := plain or await self._text_of(server, aborted.token_ids)) is None:
+            raise CannotContinue("no_parser")
+        if not sglang:
+            self._parser = await reply_parsers.vllms(server, request, aborted)
+        elif options is not None:
+            self._parser = await sglang_parsers.parser(server, options, request, aborted, text)
+        if not (self._parser or plain):
             raise CannotContinue("no_parser")
         if sglang and not self._grammar:
             self._grammar = await self._sglang_adds_grammar(server)
         return Partial(request, aborted, text)
+
+    async def _allow_for_sglangs_options(self, server: Server) -> Json | None:
+        """Has the request say what its chat endpoint does unasked, and returns those options."""
+        request, setup = self._request, self._habits.setup
+        if (options := await setup.sglangs_options(server)) is None:
+            return None
+        # It would begin each piece inside the thought, with a new budget that no route shows.
+        if options.get("enable_strict_thinking"):
+            raise CannotContinue("grammar")
+        if "input_ids" not in request:  # Otherwise the first piece had no stops but its own.
+            if (stops := await setup.sglangs_stops(server, request)) is None:
+                raise CannotContinue("template")
+            request |= {"stop": stops} if stops else {}
+        if sglang_parsers.shows_special(options):
+            request["skip_special_tokens"] = False
+        return options
 
     async def _sglang_adds_grammar(self, server: Server) -> bool:
         """Or may."""
@@ -287,9 +357,8 @@ class Continuation:
 
     async def _find_limit(self, server: Server, *, sglang: bool) -> int | None:
         """How many tokens the whole reply may have. None leaves that to SGLang's chat endpoint."""
-        model, asked = self._request.get("model"), token_limit(self._request)
-        if asked is not None and type(asked) is not int:
-            raise CannotContinue("unsupported")
+        model = self._request.get("model")
+        asked: int | None = token_limit(self._request)
         if not self._chat:
             limit = asked or _TEXT_LIMIT
             return (
@@ -384,8 +453,12 @@ class Continuation:
         except ApiError as error:
             if error.status >= 500 and error.code != "no_token_ids":
                 raise
+            if error.status in BUSY:
+                raise Paused(f"answered {error.status}") from None
             if not stream or len(reply.token_ids) > before:
                 raise CannotContinue("unsupported") from None  # The client's own request was taken.
+        finally:
+            self._renew_name()
         self._stream_failed = True
         return await self._piece(server, reply, generate, most)
 
@@ -396,11 +469,10 @@ class Continuation:
             self._check_prompt(reply, await piece(1))
         self._add(reply, made := await piece(most))
         self._ended = not (self._stepped and reply.choice["finish_reason"] == "length" and made.token_ids)
-        if self._streamed and not reply.sglang and isinstance(reply.stop, str) and not reply.keeps_stop:
-            reply.text = reply.text.removesuffix(reply.stop)
 
     async def _keep(self, server: Server, reply: Partial, part: Generation) -> list[Piece] | None:
         """As `Stream.keep`."""
+        self._renew_name()
         request = self._request
         if self._outgrows_bias(reply, part.token_ids):
             return None
@@ -449,21 +521,18 @@ class Continuation:
         request = _given(self._request | reply.settings(most, stops=not self._stepped, new_seed=new_seed))
         chunk, coarse = self._chunk_tokens(most), dict[str, Any]()
         if chunk and not reply.sglang:  # It would hold back text that may begin a stop string, but no token.
-            coarse = {"stream_interval": chunk, "include_stop_str_in_output": True}
+            coarse = {"stream_interval": chunk} | (
+                {"include_stop_str_in_output": True} if reply.stops else {}
+            )
         elif chunk and (streamed := await self._sglangs_stream(server, reply, request, chunk)):
             return streamed
-        try:
-            if reply.sglang and self._chat:
-                return dumps(_given(request | await self._for_sglang(server, reply))), CHAT, None
-            # Its text endpoint streams no routed experts.
-            if body := await self._for_vllms_ids(
-                server, reply, request, anyway=bool(coarse) and self._experts
-            ):
-                body["sampling_params"] |= coarse | {"routed_experts_prompt_start": skip_experts}
-                body["stream"] = bool(coarse)
-                return dumps(body), split_chat.GENERATE, Stream(reply.prompt) if coarse else None
-        except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            raise self._needs_more_than_ids() from None
+        if reply.sglang and self._chat:
+            return dumps(_given(request | await self._for_sglang(server, reply))), CHAT, None
+        # Its text endpoint streams no routed experts.
+        if body := await self._for_vllms_ids(server, reply, request, anyway=bool(coarse) and self._experts):
+            body["sampling_params"] |= coarse | {"routed_experts_prompt_start": skip_experts}
+            body["stream"] = bool(coarse)
+            return dumps(body), split_chat.GENERATE, Stream(reply.prompt) if coarse else None
         if self._keeps_tools:
             raise self._needs_more_than_ids()
         stream = Stream(reply.prompt) if coarse and not self._experts else None
@@ -481,9 +550,7 @@ class Continuation:
     async def _sglangs_stream(
         self, server: Server, reply: Partial, request: Json, chunk: int
     ) -> tuple[bytes, bytes, Stream] | None:
-        options = None
-        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            options = await self._habits.setup.sglangs_options(server)
+        options = await self._habits.setup.sglangs_options(server)
         if options is None or self._keeps_tools:
             return None
         if self._chat and not sglang_generate.samples_as_chat_does(request, options):
@@ -501,7 +568,7 @@ class Continuation:
         if self._chat and (self._keeps_tools or reply_parsers.may_call(request)):
             return await self._for_vllm(server, reply, request)
         if anyway and not request.get("return_tokens_as_token_ids"):
-            with suppress(CannotContinue, Dropped, Failed):
+            with suppress(CannotContinue):
                 if self._chat:
                     return await self._for_vllm(server, reply, request)
                 settled = await split_chat.settled_text(

@@ -9,7 +9,8 @@ from typing import Any
 
 from cachetools import TTLCache
 
-from rollbook.engines.forms.partial import HALF_A_CHARACTER, CannotContinue, Partial
+from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER
+from rollbook.engines.forms.partial import CannotContinue, Partial
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import Generation

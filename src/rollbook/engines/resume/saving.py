@@ -14,6 +14,8 @@ from contextlib import suppress
 from contextvars import Context
 from typing import Any
 
+from cachetools import TTLCache
+
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.core.weights import Provisional
@@ -31,7 +33,7 @@ from rollbook.protocol.deadlines import Deadlines
 from rollbook.protocol.waiting import beside, now
 from rollbook.wire.engine_answer import ASK_FOR, Generation, Interrupted, settings_of
 from rollbook.wire.engine_extras import Span
-from rollbook.wire.engine_failures import Aborted, Dropped, Failed, Setback
+from rollbook.wire.engine_failures import Aborted, Setback
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
 from rollbook.wire.sieve import Sieve
@@ -54,8 +56,10 @@ _HARD_SETTINGS = re.compile(
     rb'|parallel_tool_calls": ?f|tool_choice": ?("r|\{))'
 )
 _MEDIUM = Sieve(b'_url":{', b'_url": {')
-_NO_BREAKS_S = 600.0
-"""After a reply could not go on from a break, a worker makes none for so long. Each might cost a reply."""
+_LOSSES, _NO_BREAKS_S = 3, 600.0
+"""Once saving has cost so many replies in a row at a server, none is saved there for so long."""
+_ASKINGS = 8
+"""Only the process of vLLM's that has a request can abort it, so a few askings in vain mean nothing."""
 
 
 class Savers:
@@ -70,7 +74,8 @@ class Savers:
     ) -> None:
         self.every_s, self.habits, self.tally, self.label = every_s, habits, tally, label
         self.restored_rolls: Callable[[], tuple[str, ...]] = tuple
-        self.no_breaks_until = -math.inf
+        self.losses: TTLCache[str, list[str]] = TTLCache(1024, _NO_BREAKS_S)
+        """For each server, why its latest replies could not go on from being saved."""
         self.queued: set[str] = set()
         """The servers whose last first token was late. Every request to one has a scout."""
         self.had_unbreakable = False
@@ -79,6 +84,14 @@ class Savers:
         self.short_in_a_row = 0
         """Of the replies that might have had to be streamed from their start."""
         self.long = Deadlines[Saver](Saver.prepare_break)
+
+    def note_loss(self, url: str, why: str) -> None:
+        self.losses[url] = [*self.losses.get(url, ()), why][-_LOSSES:]
+
+    def distrust(self, server: Informant) -> str | None:
+        """Why no reply is saved there for now, if none is."""
+        losses = self.losses.get(server.member.url, [])
+        return losses[-1] if len(losses) == _LOSSES else None
 
     def note_wait(self, server: Informant, waited_s: float) -> None:
         """For a first token."""
@@ -93,7 +106,9 @@ class Saver:
 
     _broke = False
     """The latest request was told to stop."""
-    _had_break = _is_long = _scouted = _sglang = False
+    _split_at = ""
+    """The server at which this generation was last made to go in pieces for the sake of saving."""
+    _is_long = _scouted = _sglang = False
     _may_open, _examined, _opened = True, False, False
     """Whether it may yet get an `opening`, was looked at for one, and has one."""
     _scout: asyncio.Task[None] | None = None
@@ -106,7 +121,18 @@ class Saver:
     """Which generation the ledger has, in how many chunks, and how many pieces those hold."""
     _due = 0
 
-    def __init__(self, savers: Savers, drawing: Drawing, body: bytes, start: Start, *, chat: bool) -> None:
+    def __init__(
+        self,
+        savers: Savers,
+        drawing: Drawing,
+        body: bytes,
+        start: Start,
+        *,
+        chat: bool,
+        name: Callable[[], str | None],
+    ) -> None:
+        """`name` is as for a `Continuation`."""
+        self._name = name
         self._savers, self._drawing, self._body, self._start, self._chat = savers, drawing, body, start, chat
 
     async def inherited(self) -> list[Piece]:
@@ -143,15 +169,14 @@ class Saver:
         hard = savers.had_unbreakable or self._drawing.strict
         hard = hard or bool(_HARD_SETTINGS.search(settings_of(self._body)))
         # A pass over every history would add 2% to a call.
-        hard = hard or (savers.ended < _SHORT_IN_A_ROW and _MEDIUM.catches(self._body))
-        return hard and now() >= savers.no_breaks_until
+        return hard or (savers.ended < _SHORT_IN_A_ROW and _MEDIUM.catches(self._body))
 
     async def opening(
         self, server: Informant, generate: Callable[[bytes], Awaitable[Generation]]
     ) -> Generation | None:
         """A first piece with only the prompt, if the reply is to be streamed from its start."""
         self._examined, made = True, None
-        if await self._needs_opening(server):
+        if not self._savers.distrust(server) and await self._needs_opening(server):
             self._known_safe = False
             try:
                 made = await generate(dumps(loads(self._body) | ONE_TOKEN))
@@ -161,6 +186,7 @@ class Saver:
                 if error.status >= 500:  # Any refusal is to be of the client's own request.
                     raise
         self._may_open, self._opened = False, bool(made)
+        self._split_at = server.member.url if made else ""
         return made and without_tokens(made)
 
     async def follow(
@@ -244,17 +270,22 @@ class Saver:
         self._scout = None
 
     def prepare_break(self) -> None:
-        if self._wanted and self._known_safe is not False and now() >= self._savers.no_breaks_until:
+        if self._wanted and self._known_safe is not False:
             self._breaking = asyncio.create_task(self._break(*self._request), context=Context())
 
     async def _break(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
+        if distrust := self._savers.distrust(server):
+            self._go_unsaved(server.member.url, distrust)
+            return
         while self._known_safe is None:
             try:
                 await self._try_going_on(server, rank)
             except (Setback, Unreached):
                 await asyncio.sleep(_ASK_AGAIN_S)
             except (CannotContinue, ApiError) as why:
-                self._go_unsaved(server, str(why) if isinstance(why, CannotContinue) else "unsupported")
+                self._go_unsaved(
+                    server.member.url, str(why) if isinstance(why, CannotContinue) else "unsupported"
+                )
                 if str(why) in ("grammar", "media", "sampling") and not (self._sglang or self._examined):
                     with suppress(Unreached):
                         await self._examine_in_hindsight(server)
@@ -263,18 +294,23 @@ class Saver:
             await self._scout
         await asyncio.sleep(self._sent_at + self._savers.every_s - self._unsaved_s - now())
         self._broke, stopper, wait_s = True, server.member.stopper, _ASK_AGAIN_S / 4
+        missed_at, askings = now() + self._savers.every_s, 0
         with stopper.interrupting(name):
             while await stopper.interrupt(name, path, sglang=self._sglang) is not False:
                 await asyncio.sleep(wait_s := min(1.2 * wait_s, self._savers.every_s))
+                askings += 1
+                if askings >= _ASKINGS and now() >= missed_at:  # A gateway may have renamed the request.
+                    missed_at = math.inf
+                    self._savers.tally.unsaved(server.member.url, "no_abort")
         self._broke = False
-        self._go_unsaved(server, "no_abort")
+        self._go_unsaved(server.member.url, "no_abort")
 
     async def _try_going_on(self, server: Informant, rank: int | None) -> None:
         """A token would wait in any queue, so one is asked for only if the server's options do not tell."""
         try:
             self._sglang = await self._savers.habits.setup.is_sglang(server)
             await self._trial(unbegun(sglang=self._sglang)).require_it_goes_on_anywhere(server)
-        except (CannotContinue, Dropped, Failed):  # A gateway may fail on a path that it lacks.
+        except CannotContinue:
             if not (token := await self._one_token(server, rank)):
                 raise CannotContinue("unsupported") from None
             self._sglang = "matched_stop" in token.completion["choices"][0]
@@ -282,13 +318,13 @@ class Saver:
         self._known_safe = True
 
     def _trial(self, made: Generation) -> Continuation:
-        return Continuation(self._body, [Piece(made)], self._savers.habits, chat=self._chat)
+        return Continuation(self._body, [Piece(made)], self._savers.habits, chat=self._chat, name=self._name)
 
     async def _one_token(self, server: Informant, rank: int | None) -> Generation | None:
         request: Json = loads(settings_of(self._body))
         asked: Any = {"messages": questions.GREETING} if self._chat else {"prompt": [0]}
         asked |= {key: request[key] for key in _COPIED if key in request} | _PROBE
-        asked |= {"model": self._drawing.sent_name} if self._drawing.sent_name else {}
+        asked |= {"model": name} if (name := self._name()) else {}
         asked |= {} if self._chat else {"logprobs": 0}
         return await questions.generated(server._replace(rank=rank), asked)
 
@@ -302,9 +338,14 @@ class Saver:
             return await self._trial(unbegun(sglang=False)).needs_stream_throughout(server)
         return False
 
-    def _go_unsaved(self, server: Informant, why: str) -> None:
+    def _go_unsaved(self, url: str, why: str) -> None:
         self._known_safe = False
-        self._savers.tally.unsaved(server.member.url, why)
+        self._savers.tally.unsaved(url, why)
+
+    def _lose(self, url: str, why: str) -> None:
+        """Saving has cost this reply a generation, and must not cost it another."""
+        self._savers.note_loss(url, why)
+        self._go_unsaved(url, why)
 
     # Saves
 
@@ -313,7 +354,7 @@ class Saver:
         broke, self._broke = self._broke, False
         self._is_long |= broke
         if broke and abort.loses_tokens:
-            self._savers.no_breaks_until = now() + _NO_BREAKS_S
+            self._lose(self._request[0].member.url, "unsupported")
         if not (reply and isinstance(abort, Interrupted)):
             if broke and self._scouted:  # Its first token takes longer, and would never come between breaks.
                 self._unsaved_s -= now() - self._sent_at
@@ -321,7 +362,7 @@ class Saver:
                 self._savers.note_wait(self._request[0], now() - self._sent_at)
             return broke and not abort.loses_tokens
         if broke:
-            self._had_break = True
+            self._split_at = self._request[0].member.url
             self._savers.tally.count_saving("interrupted")
         self._unsaved_s = max(0.0, self._unsaved_s) + now() - self._sent_at
         if broke or (self._drawing.saves and 0 < self._savers.every_s <= self._unsaved_s):
@@ -338,11 +379,15 @@ class Saver:
         by_an_update = lost_for in ("grammar", "sampling")  # A stream alone never ends in those.
         opened, self._opened = self._opened, False
         self._may_open |= opened and by_an_update
-        if self._had_break or (opened and lost_for and not by_an_update):
-            self._savers.no_breaks_until = now() + _NO_BREAKS_S
+        if self._split_at and lost_for and not (opened and by_an_update):
+            self._lose(self._split_at, lost_for)
         self._stop_writing()
         self._unsaved_s, self._chunks, self._pieces = 0.0, 0, 0
-        self._had_break, self._wanted = False, True
+        self._split_at, self._wanted = "", True
+
+    def finished(self) -> None:
+        """The reply has gone on to its end."""
+        self._savers.losses.pop(self._split_at, None)
 
     def close(self) -> None:
         if self._scout:

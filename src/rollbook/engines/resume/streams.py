@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec import Raw
 
-from rollbook.engines.forms.partial import HALF_A_CHARACTER
+from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER
 from rollbook.engines.resume.chunks import Piece
 from rollbook.engines.servers.engine_http import Answer
 from rollbook.wire import rows
@@ -150,11 +150,14 @@ class SglangStream(Stream):
         if ending.get("status_code"):
             self._fail(ending["status_code"], ending)
             return
-        start = 0 if self._incremental else known
-        sampled = (meta.get("output_token_logprobs") or [])[start:]
+        listed = meta.get("output_token_logprobs") or []
+        # A request that is aborted in the queue, after a retraction, gets all so far in any case.
+        whole = not self._incremental or len(listed) == meta["completion_tokens"]
+        start = known * whole
+        sampled = listed[start:]
         if known + len(sampled) != meta["completion_tokens"]:
             raise ValueError
-        repeats = not self._incremental or len(chunk["output_ids"]) > len(sampled)  # An abort's chunk may.
+        repeats = whole or len(chunk["output_ids"]) > len(sampled)  # Another abort's chunk may.
         text = chunk["text"][self._said * repeats :]
         logprobs = {
             "tokens": [_name(token, text) for _, token, text in sampled],

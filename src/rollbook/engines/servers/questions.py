@@ -14,15 +14,14 @@ KNOWN_S = 60
 GREETING = [{"role": "user", "content": "Say hello."}]
 NO_THOUGHT = {"enable_thinking": False, "thinking": False}
 RENDER = b"/chat/completions/render"
-_NOT_IMPLEMENTED = 501
-_TRIES = 3
+NOT_IMPLEMENTED = 501
 _SLACK_TOKENS = 32
 """SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 _LIMIT = re.compile(r"max_tokens=(\d+)")
 
 
 class Server(Protocol):
-    """A worker's is the pool's `Informant`, so that no question outlasts a server's health."""
+    """A worker's is the pool's `Informant`, which bounds the wait and tells a missing route from a fault."""
 
     async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer: ...
 
@@ -35,7 +34,7 @@ async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = Fal
     for _ in range(2):
         with suppress(Unfinished):
             status, _, answer = await server.exchange(path, None if body is None else dumps(body), root=root)
-            if status >= 500 and status != _NOT_IMPLEMENTED:
+            if status >= 500 and status != NOT_IMPLEMENTED:
                 raise failure(status, answer)
             return status, answer
     raise Dropped(f"did not finish its answer to {path.decode()}")
@@ -71,21 +70,19 @@ def room_for_reply(card: dict[str, Any], used: int) -> int:
 
 
 async def sampling_defaults(server: Server) -> Any:
-    """SGLang's word for where its chat endpoint takes them from. It is `model` unless it was changed."""
+    """SGLang's word for where its chat endpoint takes them from. It is `model` unless it was changed.
+
+    vLLM gets `vllm`, and is not asked, since that route of its own crashes on some installations.
+    """
+    with suppress(Dropped, Failed):  # A gateway may list no models, and a fault shows in the next question.
+        if is_vllm(model_card(await look_up(server, b"/models"), None)):
+            return "vllm"
     found = await look_up(server, b"/server_info", root=True)
     return found.get("sampling_defaults") if isinstance(found, dict) else None
 
 
 async def text_of(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
     """Only SGLang's route skips special tokens, which it does unless it is told not to."""
-    for _ in range(_TRIES):
-        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            return await detokenised(server, tokens, model, skip_special)
-    return None
-
-
-async def detokenised(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
-    """One try of `text_of`, which raises as `ask` does."""
     asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}
     body = {key: value for key, value in asked.items() if value is not None}
     match await look_up(server, b"/detokenize", body, root=True):

@@ -1,14 +1,12 @@
 """What a server does to a request because of how it was started, and shows in no answer."""
 
-from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
 
-from rollbook.engines.servers import questions
+from rollbook.engines.servers import named_templates, questions
 from rollbook.engines.servers.memory import Memory
 from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import ASK_FOR
-from rollbook.wire.engine_failures import Dropped, Failed
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.tool_use import ToolUse
 
@@ -30,6 +28,20 @@ class Setup(Memory):
         """vLLM may have that route too."""
         return "tool_call_parser" in (await self.sglangs_options(server) or {})
 
+    async def sglangs_stops(self, server: Server, request: Json) -> list[Any] | None:
+        """The `stop` that a chat completion needs if its prompt goes as ids. None if that is not known."""
+        own = request.get("stop") or []
+        own = own if isinstance(own, list) else [own]
+        if request.get("ignore_eos") or not (options := await self.sglangs_options(server)):
+            return own
+
+        async def about_model() -> Json:
+            found = await questions.look_up(server, b"/model_info", root=True)
+            return found if isinstance(found, dict) else {}
+
+        added = named_templates.stops(options, await self.recall((server, "model"), about_model))
+        return None if added is None else [each for each in added if each not in own] + own
+
     async def vllms_penalties(self, server: Server, model: Any) -> Json | None:
         """What a request gets that names none. It may lack `repetition_penalty`."""
         return await self.recall((server, str(model)), partial(_penalties, server, model))
@@ -37,10 +49,8 @@ class Setup(Memory):
     async def vllms_text_cap(self, server: Server, model: Any) -> int | None:
         """Its `max_new_tokens`, which it would grant anew to each piece of a reply."""
 
-        async def question() -> int | None:
-            with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-                return await questions.text_cap(server, model) or 0
-            return None
+        async def question() -> int:
+            return await questions.text_cap(server, model) or 0
 
         return await self.recall((server, str(model), "cap"), question) or None
 
@@ -57,12 +67,11 @@ class Setup(Memory):
         """Of tools that are offered in this way. Servers of one kind are taken to be set up alike."""
 
         async def question() -> Shown:
-            with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-                if not sglang:
-                    return await _vllm_makes_grammar(server, model, use)
-                if (options := await self.sglangs_options(server)) is not None:
-                    has_grammars = options.get("grammar_backend", "none") != "none"
-                    return has_grammars and await _sglang_makes_grammar(server, model, use)
+            if not sglang:
+                return await _vllm_makes_grammar(server, model, use)
+            if (options := await self.sglangs_options(server)) is not None:
+                has_grammars = options.get("grammar_backend", "none") != "none"
+                return has_grammars and await _sglang_makes_grammar(server, model, use)
             return "unknown"
 
         return await self.recall((sglang, use), question, within_s=within_s)
@@ -95,12 +104,11 @@ async def _sglang_makes_grammar(server: Server, model: Any, use: ToolUse) -> Sho
 async def _seeds_by_position(server: Server, model: Any) -> bool:
     """A few tokens are drawn, and then all but the first again."""
     body = _AT_RANDOM | ASK_FOR | {"model": model, "logprobs": 0}
-    with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-        whole = await questions.generated(server, body | {"prompt": [0], "max_tokens": 4})
-        if whole and sum(whole.logprobs[1:]) < _UNLIKELY:
-            first, *others = whole.token_ids
-            rest = await questions.generated(server, body | {"prompt": [0, first], "max_tokens": 3})
-            return bool(rest and rest.token_ids == others)
+    whole = await questions.generated(server, body | {"prompt": [0], "max_tokens": 4})
+    if whole and sum(whole.logprobs[1:]) < _UNLIKELY:
+        first, *others = whole.token_ids
+        rest = await questions.generated(server, body | {"prompt": [0, first], "max_tokens": 3})
+        return bool(rest and rest.token_ids == others)
     return False
 
 
@@ -110,10 +118,7 @@ async def _penalties(server: Server, model: Any) -> Json | None:
         (questions.RENDER, {"messages": questions.GREETING}),
         (b"/responses", {"input": questions.GREETING, "max_output_tokens": 1, "store": False}),
     ):
-        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            match await questions.look_up(server, path, body | {"model": model}):
-                case {"sampling_params": {"presence_penalty": _} as found} | (
-                    {"presence_penalty": _} as found
-                ):
-                    return {key: found[key] for key in _PENALTIES if key in found}
+        match await questions.look_up(server, path, body | {"model": model}):
+            case {"sampling_params": {"presence_penalty": _} as found} | ({"presence_penalty": _} as found):
+                return {key: found[key] for key in _PENALTIES if key in found}
     return None

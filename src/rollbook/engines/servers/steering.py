@@ -8,6 +8,11 @@ def session(rollout: str) -> bytes:
     return f"X-Session-ID: {rollout}\r\nX-SMG-Routing-Key: {rollout}\r\n".encode()
 
 
+def named(name: bytes) -> bytes:
+    """vLLM prefers it to the name in the body, and a gateway may add its own to a request that has none."""
+    return b"X-Request-Id: %b\r\n" % name
+
+
 def to_rank(rank: int) -> bytes:
     """vLLM and SGLang both take it."""
     return b"X-data-parallel-rank: %d\r\n" % rank

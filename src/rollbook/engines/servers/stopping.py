@@ -16,6 +16,8 @@ from itertools import count
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.servers.engine_http import Server, Unfinished, Unreached
+from rollbook.engines.servers.questions import NOT_IMPLEMENTED
+from rollbook.wire.engine_failures import BUSY
 
 _PATIENCE_S = 4.0
 _VLLM_ROUTES = b"/inference/v1/abort_requests", b"/abort_requests"
@@ -28,6 +30,10 @@ _VLLM_GENERATE = b'"generate-tokens-*"'
 def naming(name: bytes) -> bytes:
     """Fields for a request: SGLang's, and vLLM's."""
     return b'"rid":"%b","request_id":"%b"' % (name, name)
+
+
+def _taken(status: int) -> bool | None:
+    return None if status in BUSY or (status >= 500 and status != NOT_IMPLEMENTED) else status == 200
 
 
 class Stopper:
@@ -54,7 +60,7 @@ class Stopper:
             self.interrupted.remove(name)
 
     async def interrupt(self, name: bytes, path: bytes, *, sglang: bool) -> bool | None:
-        """False if the server will not. Ask until the request is answered.
+        """False if the server will not, and None if it failed to say. Ask until the request is answered.
 
         Only the process of vLLM's that has the request can abort it, so each asking has a new connection.
         """
@@ -62,13 +68,15 @@ class Stopper:
             async with asyncio.timeout(_PATIENCE_S):
                 if sglang:
                     body = b'{"rid":"%b"}' % name
-                    return (await self._server.exchange(b"/abort_request", body, root=True)).status == 200
+                    return _taken((await self._server.exchange(b"/abort_request", body, root=True)).status)
                 body = b'{"request_ids":[%b]}' % _VLLM_NAMES.get(path, _VLLM_GENERATE).replace(b"*", name)
+                refused = True
                 with closing(self._connect()) as server:
                     for route in _VLLM_ROUTES:
-                        if (await server.exchange(route, body, root=True)).status == 200:
+                        if taken := _taken((await server.exchange(route, body, root=True)).status):
                             return True
-                return False
+                        refused &= taken is False
+                return False if refused else None
         return None
 
     def stop(self, name: bytes) -> None:

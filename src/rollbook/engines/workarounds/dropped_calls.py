@@ -2,17 +2,15 @@
 
 Unless its parser has a grammar, vLLM lets the model write more calls, and takes them out of the message
 alone. Such a reply is cut after its first. One that can be neither cut nor cleared is drawn again with
-more allowed, so that vLLM takes nothing out.
+more allowed, so that vLLM takes nothing out. SGLang serves them all, and its reply is cut in the same way.
 """
 
 import asyncio
 import re
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
-import msgspec
-
-from rollbook.engines.forms.partial import HALF_A_CHARACTER, Partial
+from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER
+from rollbook.engines.forms.partial import Partial
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.engines.workarounds.first_call import cut_short, first_call
@@ -20,6 +18,7 @@ from rollbook.engines.workarounds.only_call import is_only_call
 from rollbook.wire.engine_answer import Generation, settings_of
 from rollbook.wire.parsing.fields import Json, mapping
 from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.spellings import spellings
 
 _ONE_CALL = re.compile(rb'"parallel_tool_calls"\s*:\s*false')
 
@@ -27,24 +26,16 @@ _TextTo = Callable[[int], Awaitable[str | None]]
 """What so many of a reply's tokens say."""
 
 
-class _Token(msgspec.Struct, gc=False):
-    spelled: list[int] = msgspec.field(name="bytes")
-
-
-class _Listed(msgspec.Struct):
-    content: list[_Token]
-
-
 def calls_of(made: Generation) -> int:
-    """None count on SGLang, which serves every call."""
     match made.completion["choices"][0]:
-        case {"message": {"tool_calls": [dict(), *more]}} as choice if "matched_stop" not in choice:
+        case {"message": {"tool_calls": [dict(), *more]}}:
             return 1 + len(more)
     return 0
 
 
 def may_have_more(body: bytes, made: Generation) -> bool:
-    if not calls_of(made) or not _ONE_CALL.search(settings := settings_of(body)):
+    serves_all = "matched_stop" in made.completion["choices"][0]
+    if calls_of(made) <= serves_all or not _ONE_CALL.search(settings := settings_of(body)):
         return False
     return loads(settings).get("parallel_tool_calls") is False
 
@@ -55,12 +46,12 @@ def allowing_more(body: bytes) -> bytes:
 
 async def with_one_call(server: Server, body: bytes, made: Generation) -> Generation | None:
     """`made`, or else its start, whose tokens have just its first call. None if that is unsure."""
-    request, spellings = loads(body), _spellings(made)
+    request, pieces = loads(body), _spellings(made)
     model, offered = request.get("model"), _offered(request)
     del request
 
     async def spelled(count: int) -> str:
-        return b"".join(spellings[:count]).decode(errors="replace")
+        return b"".join(pieces[:count]).decode(errors="replace")
 
     async def detokenised(count: int) -> str | None:
         """Older releases spell a token without its leading space, or its part of a character."""
@@ -76,10 +67,9 @@ def _offered(request: Json) -> list[str]:
 
 def _spellings(made: Generation) -> list[bytes]:
     """Empty unless the logprobs have them."""
-    with suppress(ValueError):
-        listed = msgspec.json.decode(dumps(made.completion["choices"][0].get("logprobs")), type=_Listed)
-        return [bytes(token.spelled) for token in listed.content]
-    return []
+    listed = spellings(made.completion["choices"][0])
+    known = [each for each in listed if each is not None]
+    return known if len(known) == len(listed) else []
 
 
 async def _as_read(made: Generation, offered: list[str], text_to: _TextTo) -> Generation | None:

@@ -3,28 +3,49 @@
 `History` takes the digests of replies of text. Those of token ids are taken here. See journal/marks.md.
 """
 
+import re
 from collections.abc import Sequence
 from hashlib import sha256
+from itertools import accumulate, takewhile
 
 from rollbook.core.commands import SentReply
+from rollbook.text import utf8
 from rollbook.wire import rows
+from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints.canonical import ECHO_BYTES, Turn
+from rollbook.wire.spellings import spellings
 
 _TELLING_LOGPROB = -22.2
 """32 bits."""
 _SOUGHT_REPLIES, _SOUGHT_IDS = 16, 12
+_RESPELLED = re.compile(r"\\u....|\\.|\s")
+"""A parser may have put these into a call's arguments."""
+_UNSPELLED_BYTES = 8
+"""More than a token has that is part of a character."""
 
 
 def is_telling(logprobs: Sequence[float]) -> bool:
     return sum(logprobs) < _TELLING_LOGPROB
 
 
-def after_reasoning(logprobs: Sequence[float], reply: Turn) -> Sequence[float]:
-    """An echo need not have the reasoning. Engines do not say where that ends, but a word takes a token."""
-    if not reply.reasoning:
-        return logprobs
-    texts = *(part for part in reply.parts if isinstance(part, str)), *(c.arguments for c in reply.calls)
-    return logprobs[-1 - sum(len(text.split()) for text in texts) :]
+def has_telling_answer(made: Generation, reply: Turn) -> bool:
+    """An echo need not have the reasoning, and engines do not say where that ends.
+
+    But a word takes a token, and the last tokens that have no more bytes than the answer are all within it.
+    """
+    if not (telling := is_telling(made.logprobs)) or not reply.reasoning:
+        return telling
+    said, arguments = (
+        [part for part in reply.parts if isinstance(part, str)],
+        [c.arguments for c in reply.calls],
+    )
+    if is_telling(made.logprobs[-1 - sum(len(text.split()) for text in said + arguments) :]):
+        return True
+    size = sum(len(utf8(text)) for text in said + [_RESPELLED.sub("", each) for each in arguments])
+    spelled = [utf8(str(name)) for name in made.names] or spellings(made.completion["choices"][0])
+    # The last token may be the one that ends the turn, which no text has.
+    sizes = accumulate(_UNSPELLED_BYTES if each is None else len(each) or 1 for each in spelled[-2::-1])
+    return is_telling(made.logprobs[-1 - sum(1 for _ in takewhile(size.__ge__, sizes)) :])
 
 
 def digest_of_ids(text: bytes) -> bytes:
