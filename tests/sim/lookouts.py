@@ -35,7 +35,7 @@ class Server:
     A lame one has a rank that is stuck.
     """
 
-    models = ()
+    models, version, unlabelled, flawed = (), None, False, ""
 
     def __init__(self, url):
         self.url, self.state, self.asked = url, "well", Counter()
@@ -57,6 +57,12 @@ class Server:
 
     async def paused(self):
         return self.state == "paused" if await self._unless("frozen", for_s=2) else None
+
+    async def weight_version(self):
+        return self.version
+
+    async def flaw(self):
+        return self.flawed if self.state == "well" else None
 
     async def count_ranks(self):
         return 0

@@ -78,6 +78,8 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
     """Keep each in step with the run's record, and look after its servers."""
     process, tables = worker.process, config.tables()
     process.policy = next((model.role for model in models if model.role.only), None)
+    trained = [model.pool.versions for model in models if model.role.trained]
+    process.engine_versions = lambda: [version for each in trained for version in each.in_use]
     for model in models:
         name = model.role.name
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)

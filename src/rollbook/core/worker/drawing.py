@@ -49,7 +49,7 @@ class Drawing:
 
 
 @lru_cache(1)
-def salt_for(cluster: str, timeline: int, weight_version: str | None, *named: Weights) -> str:
+def salt_for(cluster: str, timeline: int, weight_version: str | None, *named: Weights | str) -> str:
     """For a rollout that starts now. After a restore, a version's name is given to other weights."""
     return _digest(msgpack.encode((cluster, timeline, weight_version, *named)))
 

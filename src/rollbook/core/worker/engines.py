@@ -11,6 +11,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from rollbook.core.weights import UNTOLD
+
 State = Literal["ok", "paused", "hung", "unreachable", "failing", "unknown"]
 AILING: tuple[State, ...] = ("hung", "unreachable", "failing")
 
@@ -47,9 +49,11 @@ class Health(Struct, frozen=True, array_like=True, gc=False):
     move: bool = False
     """The calls that wait on it should start again elsewhere."""
     barred: bool = False
-    """It may serve another model than the policy, so it gets no call even if no other server is well."""
+    """It may serve another model or give wrong samples, so it gets no call even if no other is well."""
     ranks: int = 0
     """How many data parallel ranks it has. It is 0 until it has shown that."""
+    version: str | None = UNTOLD
+    """What it calls its weights."""
 
 
 @dataclass(slots=True)
@@ -76,6 +80,15 @@ class Case:
     models: tuple[str, ...] = ()
     """What it has listed, if anything."""
     barred: bool = False
+    flaw: str | None = None
+    """Why it cannot give right samples. Empty if it can, and None until it has been looked at."""
+    version: str | None = UNTOLD
+    unlabelled: bool = False
+    """It could name a version, and has been given none."""
+    lost_version: bool = False
+    """It had one before that, so it has been started again."""
+    behind_since: float = math.inf
+    """Since when it has been unlabelled while another has named a version."""
     ranks: int = 0
     state: State = "unknown"
     state_since: float = -math.inf
@@ -132,8 +145,9 @@ class Judge:
 
     def verdicts(self, cases: Collection[Case], now: float) -> list[Health]:
         self._bar_other_models(cases)
-        found = []
+        found, named = [], any(case.version and not case.refusal for case in cases)
         for case in cases:
+            case.behind_since = min(case.behind_since, now) if named and case.unlabelled else math.inf
             asked = case.owes_answer_since < now - SILENT_S
             refuge = asked and any(other.is_refuge_from(case, now) for other in cases)
             state, detail, move = self._verdict(case, now, refuge=refuge)
@@ -141,7 +155,10 @@ class Judge:
                 first = case.state == "unknown" and state == "ok"
                 case.state, case.state_since = state, -math.inf if first else now
             for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
-            found.append(Health(case.url, state, detail, for_s, move and refuge, case.barred, case.ranks))
+            barred = case.barred or bool(case.flaw)
+            found.append(
+                Health(case.url, state, detail, for_s, move and refuge, barred, case.ranks, case.version)
+            )
         return found
 
     def _bar_other_models(self, cases: Collection[Case]) -> None:
@@ -160,6 +177,8 @@ class Judge:
         if case.barred and not case.refusal:
             serves = f"serves {case.models[0][:200]!r}, and " if case.models else ""
             return "failing", f"{serves}has no model in common with the other servers", False
+        if case.flaw and not case.refusal:
+            return "failing", case.flaw.removesuffix("."), False
         if case.refusal and now - case.generated > SILENT_S:
             return *case.refusal, False  # One that is shutting down may yet finish its generations.
         if silent_s > SILENT_S:
@@ -170,6 +189,9 @@ class Judge:
         if case.rank_hung_since <= now:
             return "hung", "has a rank that generates nothing", True
         if stalled_s <= STALLED_S:
+            # A first update reaches each in turn.
+            if now - case.behind_since >= (0 if case.lost_version else STEADY_S):
+                return "failing", "names no weight version, though other servers do", False
             return "ok" if case.heard > -math.inf else "unknown", None, False
         if patient and self.weights_changed > case.generated and not refuge:
             return "paused", "has generated nothing since the weights were changed", False

@@ -11,6 +11,7 @@ from rollbook.core.weights import UNTOLD
 from rollbook.core.worker.engines import State
 from rollbook.engines.servers import questions, steering
 from rollbook.engines.servers.engine_http import Answer, Server, Unfinished, Unreached
+from rollbook.engines.servers.flaws import flaw_of
 from rollbook.protocol.waiting import beside, every
 from rollbook.protocol.workers.engine_monitor import Sign
 from rollbook.wire.engine_answer import model_names
@@ -61,6 +62,7 @@ class EngineProbe:
         self._server, self._model = server, model
         self._token_in = token_in
         self.models: tuple[str, ...] = ()
+        self.unlabelled = False
         self._ranks: dict[bytes, list[bytes]] = {}
         self._hung_ranks: set[bytes] = set()
 
@@ -94,6 +96,12 @@ class EngineProbe:
         except _NO_ANSWER:
             return None
 
+    async def flaw(self) -> str | None:
+        with suppress(*_NO_ANSWER, Setback):
+            async with asyncio.timeout(PROGRESS_S):
+                return await flaw_of(self._server, token_in=self._token_in) or ""
+        return None
+
     async def weight_version(self) -> str | None:
         with suppress(*_NO_ANSWER):
             async with asyncio.timeout(VERSION_S):
@@ -101,9 +109,11 @@ class EngineProbe:
                     status, _, body = await self._get(path)
                     match questions.parsed(status, body):
                         case {"weight_version": str(version)} if version.isprintable():
+                            self.unlabelled = version == UNLABELLED
                             return (
                                 None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
                             )
+                self.unlabelled = False
                 return None
         return UNTOLD
 

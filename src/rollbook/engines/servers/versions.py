@@ -1,0 +1,72 @@
+"""What a model's servers call their weights, as far as one worker knows."""
+
+import asyncio
+import math
+import random
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextvars import Context
+
+from rollbook.core.weights import UNTOLD
+from rollbook.protocol.waiting import every, now
+
+Ask = Callable[[], Awaitable[str | None]]
+
+_FRESH_S = 0.05
+"""No update is over so soon."""
+
+
+class Versions:
+    def __init__(self) -> None:
+        self._named: dict[str, str] = {}
+        self._told: dict[str, str | None] = {}
+        self._last: str | None = None
+        self._replied_under: int | None = None
+        """How many updates the trainer had announced, when a reply that names a version was asked for."""
+        self._asked_at = -math.inf
+        self._asking: asyncio.Task[None] | None = None
+
+    @property
+    def in_use(self) -> list[str]:
+        return sorted({*self._named.values()})
+
+    def keep_only(self, urls: Collection[str]) -> None:
+        self._named = {url: each for url, each in self._named.items() if url in urls}
+        self._told = {url: each for url, each in self._told.items() if url in urls}
+
+    def _note(self, url: str, version: str | None) -> None:
+        if version:
+            self._named[url] = self._last = version
+        elif version != UNTOLD:
+            self._named.pop(url, None)
+
+    def replied(self, url: str, version: str | None, updates: int) -> None:
+        self._note(url, version)
+        if version:
+            self._replied_under = max(updates, self._replied_under or 0)
+
+    def told(self, url: str, version: str | None) -> None:
+        """By the worker that watches the servers. Only a change is news, since a reply may be newer."""
+        if version != UNTOLD and self._told.get(url) != version:
+            self._told[url] = version
+            self._note(url, version)
+
+    def should_be_named(self, trainers: str | None, updates: int) -> bool:
+        """Whether the present weights have a name at the servers, so that one with none has other weights."""
+        return (
+            bool(self._named) or self._replied_under == updates or bool(trainers and trainers == self._last)
+        )
+
+    async def renew(self, servers: Mapping[str, Ask]) -> None:
+        """Those who need it at the same time share one asking."""
+        if not self._asking or self._asking.done():
+            if not servers or now() - self._asked_at < _FRESH_S:
+                return
+            self._asked_at, self._asking = now(), asyncio.create_task(self._ask(servers), context=Context())
+        await asyncio.shield(self._asking)
+
+    async def _ask(self, servers: Mapping[str, Ask]) -> None:
+        """Any one server shows an update of all."""
+        url = random.choice([*servers])
+        if await servers[url]() != self._named.get(url):
+            for url, version in zip(servers, await every(ask() for ask in servers.values()), strict=True):
+                self._note(url, version)

@@ -1,0 +1,117 @@
+"""What the servers call their weights, and what a worker makes of a server that differs."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+
+from rollbook.config import Engine
+from rollbook.core.errors import ApiError, Elsewhere
+from rollbook.core.worker.engines import Health
+from rollbook.engines.servers import pool
+from rollbook.engines.upstream import Upstreams
+from tests.engines.reciter import PROSE, Reciter, ask, either_engine
+from tests.engines.support import BODY, asking, running_engine
+from tests.sim.lookouts import Cluster, in_virtual_time
+
+
+@either_engine
+@pytest.mark.parametrize("learns_from", ["a reply", "another server"])
+async def test_a_server_that_has_lost_its_version_does_not_get_the_trainers(name, learns_from):
+    with running_engine(name) as engine:
+        other = "http://127.0.0.1:1/v1"
+        async with Upstreams([engine.url, other], Engine(), lambda: "120") as upstreams:
+            upstreams.pool.obey([Health(other, "hung")])
+            assert (await upstreams.generate("r", BODY)).weight_version == "120"
+            if learns_from == "a reply":
+                engine.label("step-120")
+                await upstreams.generate("r", BODY)
+                engine.label("default")
+            else:
+                upstreams.pool.obey([Health(other, "hung", version="step-120")])
+            assert (await upstreams.generate("r", BODY)).spans == ()
+
+
+@in_virtual_time
+async def test_a_server_that_has_lost_its_version_is_unwell_until_it_gets_one():
+    cluster = Cluster()
+    first, second = cluster.servers
+    first.version, second.unlabelled = "1", True
+    assert await cluster.after(5) == ["ok", "ok"]
+    second.version, second.unlabelled = "1", False
+    assert await cluster.after(20) == ["ok", "ok"]
+    second.version, second.unlabelled = None, True
+    assert await cluster.after(4) == ["ok", "failing"]
+    second.version, second.unlabelled = "1", False
+    assert await cluster.after(4) == ["ok", "ok"]
+
+
+@in_virtual_time
+async def test_a_server_that_was_still_loading_is_checked_once_it_answers():
+    cluster = Cluster()
+    cluster.servers[1].flawed = "is SGLang's Rust server."
+    assert await cluster.after(5, "well", "refusing") == ["ok", "unreachable"]
+    assert await cluster.after(5, "well", "well") == ["ok", "failing"]
+    assert [each.barred for each in cluster.lookouts["w1"].health] == [False, True]
+    cluster.servers[1].flawed = ""
+    assert await cluster.after(5) == ["ok", "ok"]
+
+
+@either_engine
+async def test_a_version_that_the_trainer_did_not_announce_is_known_before_a_rollout_starts(name):
+    with running_engine(name) as engine:
+        async with Upstreams([engine.url]) as upstreams:
+            engine.label("1")
+            await upstreams.generate("r", BODY)
+            engine.label("2")
+            async with asyncio.timeout(30):
+                while upstreams.pool.versions.in_use != ["2"]:  # A busy machine may not answer in time.
+                    await upstreams.learn_versions()
+                    await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize(
+    "owner, name, sent",
+    [
+        ("sglang", "lora", "m:lora"),
+        ("sglang", "m:lora", "m:lora"),
+        ("sglang", "m", "m"),
+        ("vllm", "lora", "lora"),
+    ],
+)
+async def test_an_adapter_is_asked_for_under_the_name_that_applies_it(owner, name, sent):
+    async def models(_):
+        cards = {"id": "m", "max_model_len": 99}, {"id": "lora", "parent": "m"}
+        return web.json_response({"data": [card | {"owned_by": owner} for card in cards]})
+
+    engine = Reciter(owner, PROSE)
+    engine.routes["/v1/models"] = models
+    async with asking(engine.serve()) as upstreams:
+        upstreams.served_as, upstreams._weight_version = lambda: name, lambda: "121"
+        assert ((await ask(upstreams, "chat", {})).weight_version, engine.requests[0]["model"]) == (
+            "121",
+            sent,
+        )
+        if owner == "sglang":
+            upstreams.served_as = lambda: "unloaded"
+            with pytest.raises(ApiError, match="base model"):
+                await ask(upstreams, "chat", {})
+
+
+@pytest.mark.parametrize("silent", [True, False], ids=["dropped", "refused"])
+async def test_a_worker_that_alone_cannot_reach_the_servers_sends_its_agents_elsewhere(silent, monkeypatch):
+    monkeypatch.setattr(pool, "CUT_OFF_S", 0.05)
+    monkeypatch.setattr("rollbook.engines.servers.probe.PING_S", 0.05)
+    writers = []
+    server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0)
+    url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/v1"
+    if not silent:
+        server.close()
+    async with Upstreams([url]) as upstreams, asyncio.timeout(30):
+        call = asyncio.create_task(upstreams.generate("r", BODY))
+        while not call.done():
+            upstreams.pool.obey([Health(url, "ok")])
+            await asyncio.sleep(0.01)
+    for each in server, *writers:
+        each.close()
+    assert isinstance(error := call.exception(), Elsewhere) and error.code == "worker_cut_off"
