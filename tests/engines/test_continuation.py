@@ -9,6 +9,7 @@ from aiohttp import web
 from rollbook.config import Sampling
 from rollbook.engines.resume.reply_parsers import plain_text
 from rollbook.engines.upstream import Rejected
+from rollbook.stub import markup
 from rollbook.wire.engine_answer import read_generation
 from rollbook.wire.engine_extras import Span
 from rollbook.wire.parsing.jsontext import dumps, loads
@@ -239,10 +240,16 @@ async def test_vllms_cap_counts_the_whole_reply(route):
     assert (made.token_ids, made.completion["choices"][0]["finish_reason"]) == (engine.tokens[:9], "length")
 
 
-@pytest.mark.xfail(strict=True, reason="No route shows SGLANG_MAX_NEW_TOKENS_LIMIT")
-async def test_sglangs_cap_counts_the_whole_reply():
+HIDDEN = pytest.mark.xfail(strict=True, reason="Unasked, no route shows SGLANG_MAX_NEW_TOKENS_LIMIT")
+
+
+@pytest.mark.parametrize("shown", [{"SGLANG_MAX_NEW_TOKENS_LIMIT": "9"}, pytest.param({}, marks=HIDDEN)])
+async def test_sglangs_cap_counts_the_whole_reply(shown):
+    async def options(_):
+        return web.json_response({"internal_states": [{"env_vars": shown}]})
+
     engine = Reciter("sglang", PROSE)
-    engine.aborts, engine.cap = [4], 9
+    engine.aborts, engine.cap, engine.routes["/server_info"] = [4], 9, options
     async with asking(engine.serve()) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens[:9]
 
@@ -369,6 +376,19 @@ async def test_plain_text_shows_no_special_token_that_vllms_parser_would():
 
     engine.routes["/v1/chat/completions/derender"] = derender
     assert await text_after(engine, [2]) == await text_after(engine, [])
+
+
+async def test_nor_does_the_answer_after_a_thought():
+    engine = Reciter("vllm", "<think>Hmm</think>Go__ on.")
+    engine.special[30] = b"<tag>"
+
+    async def derender(request):
+        [choice] = (body := await request.json())["generate_response"]["choices"]
+        text = engine.decode(choice["token_ids"], special="chat_request" in body)
+        return web.json_response({"choices": [{"message": markup.parse(text)}]})
+
+    engine.routes["/v1/chat/completions/derender"] = derender
+    assert await text_after(engine, [5]) == await text_after(engine, []) == "Go on."
 
 
 async def test_reasoning_is_left_out_here_since_vllm_would_leave_out_the_tokens_too():

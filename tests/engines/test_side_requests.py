@@ -134,3 +134,24 @@ async def test_an_abort_that_fails_once_is_asked_for_again(name):
         return web.Response(status=status) if status else await handler(request)
 
     assert await first_outcome(stub(name, fail)) == ["interrupted"]
+
+
+async def test_a_reply_is_saved_by_breaks_if_its_gateway_holds_streams_back(monkeypatch):
+    monkeypatch.setattr("rollbook.engines.resume.saving._SILENT_S", 0)
+
+    async def unstreamed(request, handler):
+        request._read_bytes = (await request.read()).replace(b'"stream":true', b'"stream":false')
+        return await handler(request)
+
+    async with asking(stub("vllm", unstreamed), save_every_s=0.3) as upstreams:
+        assert await Saves(lost_after=3).during(hello(upstreams, 15)) is None
+
+
+@pytest.mark.parametrize("soon, restarts", [(True, 0), (False, 1)])
+@pytest.mark.parametrize("how", ["503", "retracted"])
+async def test_a_late_try_that_may_hide_its_tokens_is_among_the_restarts(how, soon, restarts, monkeypatch):
+    monkeypatch.setattr("rollbook.engines.upstream._MAY_HAVE_BEGUN_S", 600 * soon)
+    engine = Faulty("sglang", PROSE, [0] * (how == "503"), 503)
+    engine.aborts = [0] * (how == "retracted")
+    async with asking(engine.serve(), routed_experts=True) as upstreams:
+        assert (await ask(upstreams, "ids", {})).restarts == restarts

@@ -24,6 +24,7 @@ _WHY_NOT = {
 }
 _WHY_UNSAVED = _WHY_NOT | {
     "no_abort": "it aborts no single request. Give vLLM --enable-scale-out, or rollbook SGLang's admin key",
+    "no_stream": "no part of its stream has come. Have the server's gateway pass streams on at once",
     "media": "it has images",
 }
 

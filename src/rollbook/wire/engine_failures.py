@@ -50,6 +50,10 @@ class Unstarted(Aborted):
 
     loses_tokens = False
 
+    def __init__(self, *, sglangs: bool = False) -> None:
+        super().__init__()
+        self.sglangs = sglangs
+
 
 class Paused(Setback):
     outcome, passing, loses_tokens = "paused", True, False

@@ -118,7 +118,7 @@ async def test_a_greedy_reply_that_is_cut_at_any_token_equals_the_uncut_one(tmp_
             upstreams.pool.generate = cut
             thinks = repeating("<think>Let me see.</think>It is so.")
             for fields in (
-                thinks,
+                repeating("<think>Let me see.</think>It is<filename> so."),
                 thinks | {"chat_template_kwargs": {"force_nonempty_content": True}},
                 repeating("<think>\n</think>It is so.") | {"stop": [" so"]},
                 *[repeating(f"<think>Hm.</think>{CALL}") | {"tools": TOOLS}] * (name == "vllm"),

@@ -359,15 +359,10 @@ class Continuation:
         """How many tokens the whole reply may have. None leaves that to SGLang's chat endpoint."""
         model = self._request.get("model")
         asked: int | None = token_limit(self._request)
-        if not self._chat:
-            limit = asked or _TEXT_LIMIT
-            return (
-                limit
-                if sglang
-                else min(limit, await self._habits.setup.vllms_text_cap(server, model) or limit)
-            )
-        if sglang:
-            return asked
+        setup, asked = self._habits.setup, asked if self._chat else asked or _TEXT_LIMIT
+        if sglang or not self._chat:
+            cap = await (setup.sglangs_cap(server) if sglang else setup.vllms_text_cap(server, model))
+            return min(filter(None, (asked, cap)), default=asked)
         if not (card := questions.model_card(await questions.look_up(server, b"/models"), model)):
             if not asked:
                 raise CannotContinue("unsupported")

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from rollbook.engines.forms.engine_tokens import Parsed, ToolCall
 from rollbook.engines.forms.partial import Partial
+from rollbook.engines.resume import split_chat
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
 from rollbook.wire import rows
@@ -43,9 +44,10 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
     async def parse(server: Server, reply: Partial) -> Parsed | None:
         stop, stopped = reply.stop, reply.choice["finish_reason"] == "stop"
         hides_last = stopped and not isinstance(stop, str) and not reply.keeps_stop
-        if not (tokens := reply.token_ids[: -1 if hides_last else None]):
-            return Parsed("", None, [])  # That route refuses an empty reply.
+        tokens = reply.token_ids[: -1 if hides_last else None]
         parsed = await _derender(server, request, prompt, tokens)
+        if parsed and (hidden := await _hidden_by_chat(server, request, reply, parsed)):
+            parsed = await _derender(server, request, prompt, [each for each in tokens if each not in hidden])
         if parsed and not may_call(request):  # That route finds gpt-oss's calls even so.
             parsed = parsed._replace(calls=[])
         return _cut(parsed, stop, reply) if parsed and isinstance(stop, str) else parsed
@@ -53,7 +55,27 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
     return parse if await _derender(server, request, prompt[-1:], aborted.token_ids[:1] or [0]) else None
 
 
+async def _hidden_by_chat(server: Server, request: Json, reply: Partial, parsed: Parsed) -> set[int]:
+    """That route shows a parser every special token. The chat endpoint does only if the parser asks."""
+    said = "".join([parsed.content, parsed.reasoning or "", *(call.arguments for call in parsed.calls)])
+    if not (shown := {token: name for token, name in reply.markup(0).items() if name in said}):
+        return set()
+    settled = await split_chat.settled(server, request | {"max_tokens": 1, "min_tokens": 0}, [0])
+    if not settled or settled["sampling_params"].get("skip_special_tokens") is False:
+        return set()
+    unparsed = {
+        "model": request.get("model"),
+        "generate_response": {"choices": [{"index": 0, "token_ids": [*shown]}]},
+    }
+    match await questions.look_up(server, b"/chat/completions/derender", unparsed):
+        case {"choices": [{"message": {"content": str() | None as text}}]}:
+            return {token for token, name in shown.items() if name not in (text or "")}
+    return set()
+
+
 async def _derender(server: Server, request: Json, prompt: list[int], reply: list[int]) -> Parsed | None:
+    if not reply:  # That route refuses it.
+        return Parsed("", None, [])
     made = {"prompt_token_ids": prompt, "choices": [{"index": 0, "token_ids": reply}]}
     asked = request | {"messages": questions.GREETING}
     body = {"model": request.get("model"), "chat_request": asked, "generate_response": made}

@@ -12,7 +12,7 @@ import re
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from contextvars import Context
-from typing import Any
+from typing import Any, NamedTuple
 
 from cachetools import TTLCache
 
@@ -49,6 +49,7 @@ _STREAM_SAVES = 0.8
 """Of `save_every_s`. The rest is for the tokens that the engine has yet to send."""
 _LOOKS = 8
 """At a stream, for each save."""
+_SILENT_S = 1.5
 _SHORT_IN_A_ROW = 16
 """After so many, replies are no longer streamed from their start, until one proves long."""
 _HARD_SETTINGS = re.compile(
@@ -60,6 +61,15 @@ _LOSSES, _NO_BREAKS_S = 3, 600.0
 """Once saving has cost so many replies in a row at a server, none is saved there for so long."""
 _ASKINGS = 8
 """Only the process of vLLM's that has a request can abort it, so a few askings in vain mean nothing."""
+
+
+class Request(NamedTuple):
+    """One that generates."""
+
+    server: Informant
+    rank: int | None
+    path: bytes
+    name: bytes
 
 
 class Savers:
@@ -116,7 +126,7 @@ class Saver:
     _known_safe: bool | None = None
     _breaking: asyncio.Task[None] | None = None
     _writing: asyncio.Task[None] | None = None
-    _wanted = True
+    _wanted = _streams = True
     _draw = _chunks = _pieces = 0
     """Which generation the ledger has, in how many chunks, and how many pieces those hold."""
     _due = 0
@@ -157,7 +167,8 @@ class Saver:
 
     @property
     def streaming_every_s(self) -> float:
-        return self._savers.every_s if self._wanted and (self._is_long or self._opened) else 0.0
+        streamed = self._wanted and self._streams and (self._is_long or self._opened)
+        return self._savers.every_s if streamed else 0.0
 
     def may_need_opening(self) -> bool:
         """That must not depend on the reply's own tokens, or it would favour some."""
@@ -191,7 +202,7 @@ class Saver:
 
     async def follow(
         self,
-        server: Informant,
+        request: Request,
         stream: Stream,
         send: Callable[[], Awaitable[Answer]],
         label: Callable[[Generation], Awaitable[Generation]],
@@ -202,12 +213,14 @@ class Saver:
             return await send()
 
         between_s, asked_at = _STREAM_SAVES * self._savers.every_s, now()
-        self._broke, self._sent_at = False, asked_at
+        self._broke, self._sent_at, self._request = False, asked_at, request
         with beside(exchange()) as answering:
-            while not stream.chunks and not answering.done():
-                self._sent_at = now()
-                await asyncio.wait([answering], timeout=between_s / _LOOKS)
-            self._savers.note_wait(server, self._sent_at - asked_at)
+            with beside(self._break_silent_stream(request)):
+                while not stream.chunks and not answering.done():
+                    self._sent_at = now()
+                    await asyncio.wait([answering], timeout=between_s / _LOOKS)
+            if stream.chunks:
+                self._savers.note_wait(request.server, self._sent_at - asked_at)
             while not answering.done():
                 left_s = self._sent_at + between_s - self._unsaved_s - now()
                 await asyncio.wait([answering], timeout=max(left_s, between_s / _LOOKS))
@@ -220,6 +233,21 @@ class Saver:
         if not stream.ended:
             raise Unfinished("its stream has no last chunk")
         return stream.answer()
+
+    async def _break_silent_stream(self, request: Request) -> None:
+        """A gateway may hold a stream back. A later request's token shows that it is not just queued."""
+        wait_s = max(self._savers.every_s / 2, _SILENT_S)
+        while True:
+            await asyncio.sleep(wait_s)
+            with suppress(Setback, Unreached, ApiError):
+                await self._one_token(request.server, request.rank)
+                break
+        await asyncio.sleep(wait_s)
+        if self._known_safe is False:
+            self._savers.tally.unsaved(request.server.member.url, "no_stream")
+        elif await self._may_break(request):
+            self._streams, self._scouted = False, True
+            await self._interrupt(request)
 
     async def _save_from(self, stream: Stream, label: Callable[[Generation], Awaitable[Generation]]) -> None:
         stream.catch_up()
@@ -253,10 +281,10 @@ class Saver:
         self._scout = asyncio.create_task(scout(), context=Context())
         await asyncio.wait([self._scout], timeout=_HEAD_START_S)
 
-    def sending(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
+    def sending(self, request: Request) -> None:
         self._broke, self._sent_at, self._scouted = False, now(), bool(self._scout)
         if self._savers.every_s and self._drawing.saves:
-            self._request = server, rank, path, name
+            self._request = request
             self._savers.long.set(self, self._sent_at + (self._savers.every_s - self._unsaved_s) / 2)
 
     def answered(self) -> None:
@@ -271,12 +299,19 @@ class Saver:
 
     def prepare_break(self) -> None:
         if self._wanted and self._known_safe is not False:
-            self._breaking = asyncio.create_task(self._break(*self._request), context=Context())
+            self._breaking = asyncio.create_task(self._break(self._request), context=Context())
 
-    async def _break(self, server: Informant, rank: int | None, path: bytes, name: bytes) -> None:
+    async def _break(self, request: Request) -> None:
+        if await self._may_break(request):
+            if self._scout:
+                await self._scout
+            await asyncio.sleep(self._sent_at + self._savers.every_s - self._unsaved_s - now())
+            await self._interrupt(request)
+
+    async def _may_break(self, request: Request) -> bool:
+        server, rank = request.server, request.rank
         if distrust := self._savers.distrust(server):
             self._go_unsaved(server.member.url, distrust)
-            return
         while self._known_safe is None:
             try:
                 await self._try_going_on(server, rank)
@@ -289,10 +324,10 @@ class Saver:
                 if str(why) in ("grammar", "media", "sampling") and not (self._sglang or self._examined):
                     with suppress(Unreached):
                         await self._examine_in_hindsight(server)
-                return
-        if self._scout:
-            await self._scout
-        await asyncio.sleep(self._sent_at + self._savers.every_s - self._unsaved_s - now())
+        return self._known_safe
+
+    async def _interrupt(self, request: Request) -> None:
+        server, _, path, name = request
         self._broke, stopper, wait_s = True, server.member.stopper, _ASK_AGAIN_S / 4
         missed_at, askings = now() + self._savers.every_s, 0
         with stopper.interrupting(name):
@@ -354,15 +389,15 @@ class Saver:
         broke, self._broke = self._broke, False
         self._is_long |= broke
         if broke and abort.loses_tokens:
-            self._lose(self._request[0].member.url, "unsupported")
+            self._lose(self._request.server.member.url, "unsupported")
         if not (reply and isinstance(abort, Interrupted)):
             if broke and self._scouted:  # Its first token takes longer, and would never come between breaks.
                 self._unsaved_s -= now() - self._sent_at
             elif broke:
-                self._savers.note_wait(self._request[0], now() - self._sent_at)
+                self._savers.note_wait(self._request.server, now() - self._sent_at)
             return broke and not abort.loses_tokens
         if broke:
-            self._split_at = self._request[0].member.url
+            self._split_at = self._request.server.member.url
             self._savers.tally.count_saving("interrupted")
         self._unsaved_s = max(0.0, self._unsaved_s) + now() - self._sent_at
         if broke or (self._drawing.saves and 0 < self._savers.every_s <= self._unsaved_s):

@@ -28,6 +28,13 @@ class Setup(Memory):
         """vLLM may have that route too."""
         return "tool_call_parser" in (await self.sglangs_options(server) or {})
 
+    async def sglangs_cap(self, server: Server) -> int | None:
+        """It would grant that anew to each piece. It shows it only with `SGLANG_EXPOSE_OWN_ENV_VARS`."""
+        match await self.sglangs_options(server):
+            case {"internal_states": [{"env_vars": {"SGLANG_MAX_NEW_TOKENS_LIMIT": str(cap)}}, *_]}:
+                return int(cap) or None if cap.isdecimal() else None
+        return None
+
     async def sglangs_stops(self, server: Server, request: Json) -> list[Any] | None:
         """The `stop` that a chat completion needs if its prompt goes as ids. None if that is not known."""
         own = request.get("stop") or []
