@@ -202,7 +202,7 @@ Two trained on a reply that the agent lacked, and one still breaks a listed [ass
 The fixes for 7001418 and 7028887 each let the new agent's requests count despite such an ack. In other orders, each then trained on replies that the rewarded agent lacked,
 which is worse than masking. [Whose requests count](proofs.md#whose-requests-count) has both orders.
 
-Four later seeds failed at `fda38a4a`, and are [known issues](../docs/known-issues.md).
+Four later seeds failed at `fda38a4a`. They run differently since the protocol's timing changed. The first two were the simulator's own faults, which remain, and the third is [fixed](bugs/new-leader-is-sought-through-the-lost-rack.md).
 
 | Seed | Check | Cause |
 | --- | --- | --- |

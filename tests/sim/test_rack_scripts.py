@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol import timing
@@ -260,3 +262,25 @@ def test_a_call_on_a_detour_through_a_lost_rack_waits_no_longer_than_others():
             stage.world.fail("racks", f"It waited {waited_s:.2f} s.")
 
     play(lose_the_relay, "racks", racks="abc")
+
+
+def test_a_call_whose_leader_and_detour_are_in_the_lost_rack_waits_no_longer_than_others():
+    async def lose_both(stage):
+        racks, leader = stage.world.shape.rack_names, stage.leader
+        lost = [host for host in stage.cluster.hosts if racks[host] == racks[leader]]
+        own = next(host for host in stage.cluster.hosts if host not in (*lost, *placement(stage).voters))
+        await stage.call(worker := f"{own}/w0")
+        routes = stage.program(worker).process.routes
+        routes.third_keepers = lambda _: [f"{leader}/k"]
+        for voter in set(placement(stage).voters) - {leader}:
+            await stage.start(worker, routes.missed(f"{voter}/k", stage.cluster.lives[worker].loop.time()))
+        del routes.third_keepers
+        destroy(stage, *lost)
+        began, call = stage.world.now, stage.send(worker)
+        call.generate_s = 0
+        await call.over
+        assert call.exchange.read
+        if (waited_s := call.exchange.written_at - began) > WAIT_S:
+            stage.world.fail("racks", f"It waited {waited_s:.2f} s.")
+
+    play(lose_both, "racks", racks="aabbcc", hosts=6)
