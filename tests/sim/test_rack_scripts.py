@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol import timing
