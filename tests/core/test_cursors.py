@@ -7,7 +7,7 @@ import pytest
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
-from rollbook.core.worker.cursors import Cursor, NewRanks, OldRanks, Reached
+from rollbook.core.worker.cursors import Cursor, NewRanks, OldRank, OldRanks, Reached
 
 
 def test_a_cursor_of_the_first_version_is_that_of_a_single_rank():
@@ -45,7 +45,7 @@ def test_new_ranks_have_read_just_what_the_old_had(seed):
     for rollout, shard, place, read in endings:
         new.add(rollout, shard, place, read=read)
         new.end(shard, place)
-    ranks = OldRanks(new.cursors("abc", 1, 5))
+    ranks = OldRanks([*map(OldRank, new.cursors("abc", 1, 5))])
     assert [ranks.have_read(*each[:3]) for each in endings] == [each[3] for each in endings]
 
 

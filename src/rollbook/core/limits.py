@@ -73,6 +73,12 @@ ANCESTRY_BYTES = 2 * BODY_BYTES
 WORKER_REQUESTS = 20_000
 WORKER_BYTES = 2048 * MIB
 """Of the requests and replies that it holds, from a body's first byte until the answer."""
+WORKER_LISTINGS = 64
+WORKER_FORKS = 4
+WORKER_CONTROL_BYTES = 32 * MIB
+"""Of control requests' bodies, and as much again of commits', and of the metadata that is being read."""
+LARGE_CONTROL_BYTES = 2**16
+"""Smaller bodies and metadata wait for no room."""
 ROLLOUT_SHARE = 4
 """One rollout may take one part in this many of a worker's bytes."""
 PIECES_SHARE = 4

@@ -5,6 +5,8 @@ within a *numbering*: one cluster's, from its start or from one load on.
 """
 
 import re
+from array import array
+from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -16,6 +18,8 @@ from rollbook.core.parts import Part
 
 _NUMBER = "[0-9]{1,19}"
 _CURSOR = re.compile(rf"([12])\.([^.]+)((?:\.{_NUMBER}(?:-{_NUMBER})*)+)")
+_MOST_DOTS, _MOST_BYTES = 1100, 2**18
+"""Room for the most shards, and for the longest backlog."""
 _HEAD = {"1": 1, "2": 5}
 """The numbers that come before the places. Version 1 has only the timeline."""
 
@@ -64,7 +68,9 @@ class Cursor:
 
     @classmethod
     def parse(cls, text: str) -> "Cursor":
-        if not (match := _CURSOR.fullmatch(text)) or text.count("-") > limits.BACKLOG:
+        if len(text) > _MOST_BYTES or text.count(".") > _MOST_DOTS:
+            raise invalid()
+        if text.count("-") > limits.BACKLOG or not (match := _CURSOR.fullmatch(text)):
             raise invalid()
         numbers, size = match[3][1:].split("."), _HEAD[match[1]]
         if len(numbers) <= size or not all(map(str.isdigit, numbers[:size])):
@@ -82,39 +88,48 @@ class Cursor:
         return ".".join([head, *(each.text for each in self.shards)])
 
 
+class OldRank:
+    """A cursor that is only read. A repartition's may list millions of places, so they are packed."""
+
+    def __init__(self, text: str) -> None:
+        cursor = Cursor.parse(text)
+        self.cluster, self.timeline, self.part = cursor.cluster, cursor.timeline, cursor.part
+        self.numbering, self.shards = cursor.numbering, len(cursor.shards)
+        self.starts = array("q", [each.start for each in cursor.shards])
+        self.places = array("q", [each.place for each in cursor.shards])
+        self._unread = array("q", [place for each in cursor.shards for place in reversed(each.unread)])
+        self._bounds = array("q", accumulate((len(each.unread) for each in cursor.shards), initial=0))
+
+    def has_read(self, shard: int, place: int) -> bool:
+        at = bisect_left(self._unread, place, self._bounds[shard], end := self._bounds[shard + 1])
+        return place <= self.places[shard] and (at == end or self._unread[at] != place)
+
+
 class OldRanks:
     """What the ranks of one world have read."""
 
-    def __init__(self, texts: Sequence[str | None]) -> None:
-        self._cursors = [Cursor.parse(text) if text is not None else None for text in texts]
+    def __init__(self, ranks: Sequence[OldRank | None]) -> None:
+        self._cursors = ranks
         self.given = [each for each in self._cursors if each]
-        if not texts:
+        if not ranks:
             raise invalid("`cursors` is empty. Give one for each old rank, with null for one that has none.")
-        self._part = Part(0, len(texts), self.given[0].part.group_until if self.given else "")
+        self._part = Part(0, len(ranks), self.given[0].part.group_until if self.given else "")
         for rank, cursor in enumerate(self._cursors):
-            if cursor and cursor.part != (due := Part(rank, len(texts), self._part.group_until)):
+            if cursor and cursor.part != (due := Part(rank, len(ranks), self._part.group_until)):
                 raise invalid(f"`cursors[{rank}]` is for {cursor.part}, where that of {due} is due.")
         numberings = {each.numbering for each in self.given} - {0}
-        if len(numberings) > 1 or len({(each.cluster, len(each.shards)) for each in self.given}) > 1:
+        if len(numberings) > 1 or len({(each.cluster, each.shards) for each in self.given}) > 1:
             raise invalid("These cursors are from different clusters, or from either side of a load.")
         self.numbering = max(numberings, default=0)
-        self._unread = [
-            {(shard, place) for shard, reached in enumerate(each.shards) for place in reached.unread}
-            if each
-            else set()
-            for each in self._cursors
-        ]
 
     def span(self, shard: int) -> tuple[int, int]:
         """Every ending up to the first place has been read, and none after the second."""
-        reached = [each.shards[shard] if each else Reached() for each in self._cursors]
-        return min(each.start for each in reached), max(each.place for each in reached)
+        start = min(each.starts[shard] if each else 0 for each in self._cursors)
+        return start, max((each.places[shard] for each in self.given), default=0)
 
     def have_read(self, rollout: str, shard: int, place: int) -> bool:
-        cursor = self._cursors[rank := self._part.rank_of(rollout)]
-        return bool(
-            cursor and place <= cursor.shards[shard].place and (shard, place) not in self._unread[rank]
-        )
+        cursor = self._cursors[self._part.rank_of(rollout)]
+        return bool(cursor and cursor.has_read(shard, place))
 
 
 @dataclass

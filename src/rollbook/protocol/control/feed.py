@@ -5,13 +5,13 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
-from rollbook.core import commands
+from rollbook.core import commands, limits
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Ended
 from rollbook.core.parts import Part
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
-from rollbook.core.worker.cursors import Cursor, NewRanks, OldRanks, Reached, invalid
+from rollbook.core.worker.cursors import Cursor, NewRanks, OldRank, OldRanks, Reached, invalid
 from rollbook.protocol import timing
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import Signal, beside, every, now
@@ -125,8 +125,14 @@ class _Reading:
 
 async def repartition(shards: Shards, texts: Sequence[str | None], world: int, group_until: str) -> list[str]:
     """A cursor for each of `world` ranks. Between them they have unread just what the old ranks had."""
-    run, old = shards.session.view.run, OldRanks(texts)
-    own = [each for each in old.given if (each.cluster, len(each.shards)) == (run.cluster, run.shards)]
+    if len(texts) > limits.WORLD:
+        raise invalid(f"`cursors` has one for each old rank, and those are at most {limits.WORLD:,}.")
+    ranks: list[OldRank | None] = []
+    for text in texts:
+        ranks.append(None if text is None else OldRank(text))
+        await asyncio.sleep(0)
+    run, old = shards.session.view.run, OldRanks(ranks)
+    own = [each for each in old.given if (each.cluster, each.shards) == (run.cluster, run.shards)]
     asked = commands.ListPlaces(0, 0, sorted({each.timeline for each in own}))
     heads = await every(_places(shards, shard, asked) for shard in shards.numbers)
     numbering, loaded = heads[0].numbering, heads[0].loaded
@@ -149,7 +155,7 @@ async def repartition(shards: Shards, texts: Sequence[str | None], world: int, g
             )
         if ending.former.numbering != old.numbering:
             raise invalid("These cursors were not saved with the checkpoint that this run has loaded.")
-        former_shard = shard_of(ending.rollout, len(old.given[0].shards))
+        former_shard = shard_of(ending.rollout, old.given[0].shards)
         return old.have_read(ending.rollout, former_shard, ending.former.place)
 
     async def divide(shard: int) -> None:

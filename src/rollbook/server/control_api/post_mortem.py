@@ -14,7 +14,7 @@ from rollbook.protocol.control import records, search
 from rollbook.protocol.control.inquiry import training
 from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.server.control_api import forms
-from rollbook.server.control_api.request import Request
+from rollbook.server.control_api.request import Request, bulky
 from rollbook.server.control_api.unreadable import noting_unreadable
 
 
@@ -28,6 +28,7 @@ class SearchQuery(forms.TimelineQuery, forbid_unknown_fields=True):
     cursor: Annotated[str, Meta(description="That of the page before.")] = ""
 
 
+@bulky
 async def listing(request: Request) -> dict[str, Any]:
     query, at = request.query(SearchQuery), request.worker.process.unix_time()
     since_ms = None if query.idle_over_s is None else int(1000 * (at - query.idle_over_s))
@@ -51,6 +52,7 @@ def _line(each: Overview, at: float) -> dict[str, Any]:
     }
 
 
+@bulky
 async def transcript(request: Request) -> web.StreamResponse:
     """Its calls, their fates and the verdicts on them are those of one moment."""
     shards, rollout = await request.shards_in(), request.rollout

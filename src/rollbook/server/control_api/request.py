@@ -1,9 +1,10 @@
 """One control request: reading its names and options, and streaming a list in answer."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
-from typing import Any
+from functools import wraps
+from typing import Any, TypeVar
 
 from aiohttp import web
 from msgspec import json
@@ -19,15 +20,19 @@ from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.bulk import Lane
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.list_forms import LINES, ListForm
 from rollbook.server.http import arrival, intake
 
 _GUARDS = ("timeline", "epoch", "dry_run", "force")
+_HIDE_SIZE = ("Content-Encoding", "Transfer-Encoding")
 _AT_ONCE_BYTES = 2**14
 """A socket takes an answer of this size without waiting for its reader."""
 _FLUSH_POLL_S = 0.02
+
+T = TypeVar("T")
 
 
 class Request:
@@ -41,13 +46,38 @@ class Request:
         self.checkpoint = names.get("checkpoint", "")
         self.rollout = names.get("rollout", "")
         self.host = names.get("host", "")
+        self._lanes: set[Lane] = set()
+
+    async def _take_room(self, lane: Lane, size: int) -> None:
+        """Only once, or two requests could wait for each other's."""
+        if size > limits.LARGE_CONTROL_BYTES and lane not in self._lanes:
+            self._lanes.add(lane)
+            await lane.take(size)
+
+    async def read(self, most_bytes: int) -> bytes:
+        """A checkpoint's steps wait behind no other kind of request."""
+        http, bulk = self.http, self.worker.bulk
+        lane, size = bulk.commits if self.checkpoint else bulk.bodies, http.content_length or 0
+        if most_bytes > limits.CONTROL_BODY_BYTES and any(map(http.headers.get, _HIDE_SIZE)):
+            size = max(size, most_bytes)
+        if size <= most_bytes:
+            await self._take_room(lane, size)
+        await self._take_room(lane, len(body := await intake.read(http, most_bytes)))
+        return body
+
+    async def with_metadata(self, checkpoint: Checkpoint, most_bytes: int = 0) -> Checkpoint:
+        """A request that reads several gives the size of the largest."""
+        lane = self.worker.bulk.readings if self.http.method == "GET" else self.worker.bulk.changes
+        if checkpoint.attached:
+            await self._take_room(lane, most_bytes or checkpoint.attached.size)
+        return await Metadata(self.worker).fill(checkpoint)
 
     async def body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
         body = await self._body(kind, most_bytes)
         return replace(body, timeline=self.named_timeline(body.timeline))
 
     async def _body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
-        return forms.parse(await intake.read(self.http, most_bytes), kind)
+        return forms.parse(await self.read(most_bytes), kind)
 
     def identity(self, body: forms.Body) -> str | None:
         """Equal for the copies of one request, if it has a `request_id`."""
@@ -112,7 +142,7 @@ class Request:
         checkpoint = await self.with_progress(checkpoint)
         if self.http.method == "GET" and not self.query(forms.CheckpointQuery).metadata:
             return filled(checkpoint, b"null")
-        return await Metadata(self.worker).fill(checkpoint)
+        return await self.with_metadata(checkpoint)
 
     def accepts(self, form: ListForm) -> bool:
         """Only if it names the form, so that `*/*` keeps getting JSON."""
@@ -146,6 +176,17 @@ class Request:
             await response.write_eof(form.last(last))
             await _flush(self.http)
         return response
+
+
+def bulky(route: Callable[[Request], Coroutine[Any, Any, T]]) -> Callable[[Request], Coroutine[Any, Any, T]]:
+    """For a route whose work grows with the ledger, and that no checkpoint waits for."""
+
+    @wraps(route)
+    async def in_turn(request: Request) -> T:
+        await request.worker.bulk.listings.take()
+        return await request.worker.bulk.turns.share(route(request))
+
+    return in_turn
 
 
 async def send_if_large(http: web.Request, worker: Worker, response: web.Response) -> None:

@@ -1,0 +1,20 @@
+# Control requests within the limits swamp a worker
+
+**Found by** a model testing limits from outside.
+
+**How it showed.**
+
+| Requests | Before | Now |
+| --- | --- | --- |
+| 2,000 forks at once | Other calls waited 20 s, and some failed | They wait 0.2 s. 703 forks got a 503 after 20 s |
+| 64 readers of 35 MiB of metadata | The worker reached 4,255 MiB, or died under a cap | 256 MiB, and all are served |
+| One repartition of 15 MiB | 6 s of silence, 1,263 MiB and a fenced worker | No silence, and 147 MiB |
+
+**Cause.** Each request paced itself, and nothing bounded their number. A repartition unpacked all its cursors in one step, into sets.
+
+**Fix.** Forks, listings, large bodies and large metadata each wait for room of their own, so none holds up a checkpoint. All listings together take about 30 ms of each turn of the loop.
+A repartition reads one cursor in each step, and packs its places.
+
+**Cost.** A request that finds no room within 20 s gets a 503. Readers that stop reading keep their room, so 64 such listings, or two of large metadata, send later ones to another worker.
+
+**Test.** `tests/limits/test_crowds.py` and `tests/limits/test_bulk.py`.

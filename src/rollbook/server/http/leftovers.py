@@ -1,0 +1,32 @@
+"""Frees the bodies of failed calls, which the worker's buffer no longer counts.
+
+An error's traceback has the frames that handled its request, and those often lead back to the error. Only the
+cycle collector frees that, and it goes by the count of objects, however large each is.
+"""
+
+import asyncio
+import gc
+
+from rollbook.core.limits import BODY_BYTES, MIB
+
+
+def unlink(error: BaseException | None) -> None:
+    """For one that has been answered, and that no log needs."""
+    if error and error.__traceback__:
+        error.__traceback__ = None
+        unlink(error.__cause__)
+        unlink(error.__context__)
+
+
+class Leftovers:
+    """For the errors that never get that far, such as those of earlier tries and of clients that left."""
+
+    def __init__(self) -> None:
+        self._bytes = 0
+
+    def add(self, size: int) -> None:
+        """Small calls make enough objects to bring on a collection themselves."""
+        self._bytes += size * (size > MIB)
+        if self._bytes >= BODY_BYTES:
+            self._bytes = 0
+            asyncio.get_running_loop().call_soon(gc.collect)

@@ -1,0 +1,93 @@
+"""Costly control requests take bounded room, and a bounded part of each turn of the loop."""
+
+import asyncio
+from itertools import pairwise
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.protocol.control import forking
+from rollbook.protocol.workers.bulk import Bulk, Lane, Turns
+from rollbook.protocol.workers.scheduler import TURN_S
+from rollbook.server.control_api import rollouts
+
+
+async def test_a_lane_keeps_order_and_frees_room_however_a_request_ends():
+    lane, inside, go = Lane(4, "forks"), [], asyncio.Event()
+
+    async def request(name, size):
+        await lane.take(size)
+        inside.append(name)
+        await go.wait()
+
+    tasks = [asyncio.create_task(request(*each)) for each in zip("abcde", (99, 1, 2, 2, 1), strict=True)]
+    await asyncio.sleep(0)
+    assert inside == ["a", "b"]
+    tasks[0].cancel()
+    tasks[2].cancel()
+    go.set()
+    await asyncio.wait(tasks)
+    await asyncio.sleep(0)
+    assert (inside, lane._free) == (["a", "b", "d", "e"], 4)
+
+
+async def test_a_request_that_finds_no_room_in_time_is_refused():
+    lane = Lane(2, "forks", 0.01)
+    await lane.take()
+    await lane.take()
+    with pytest.raises(ApiError) as refusal:
+        await lane.take()
+    assert (refusal.value.status, refusal.value.code) == (503, "worker_busy")
+
+
+async def test_a_crowd_of_listings_takes_little_of_each_turn_and_each_gets_its_share():
+    steps, seen = [], [0]
+    turns = Turns(lambda: len(steps) * TURN_S / 2.5)
+
+    async def listing(name):
+        for _ in range(3):
+            steps.append(name)
+            await asyncio.sleep(0)
+        return name
+
+    async def request(name):
+        return await turns.share(listing(name))
+
+    crowd = asyncio.gather(*map(request, range(200)))
+    while not crowd.done():
+        await asyncio.sleep(0)
+        seen.append(len(steps))
+    assert crowd.result() == [*range(200)]
+    assert max(later - earlier for earlier, later in pairwise(seen)) <= 6
+    assert len(set(steps[:300])) == 200
+
+
+async def test_shared_work_keeps_its_own_time_limits_and_errors():
+    async def work():
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0.001):
+                await asyncio.Future()
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        await Turns(float).share(work())
+
+
+async def test_a_worker_makes_only_a_few_forks_at_once(monkeypatch):
+    under_way, counts = set(), []
+
+    async def fork(*_):
+        under_way.add(task := asyncio.current_task())
+        await asyncio.sleep(0)
+        counts.append(len(under_way))
+        under_way.remove(task)
+        return ["forked"]
+
+    monkeypatch.setattr(forking, "fork", fork)
+    request = AsyncMock(rollout="parent", worker=SimpleNamespace(bulk=Bulk(), lookouts={}))
+    request.body.return_value = SimpleNamespace(timeline=1, at="call", into=["child"])
+    await asyncio.gather(*(rollouts.fork(request) for _ in range(50)))
+    assert (len(counts), max(counts)) == (50, limits.WORKER_FORKS)

@@ -1,0 +1,64 @@
+"""Requests that are within the limits, many at once or one after another, on a real worker."""
+
+import json
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from rollbook.core.limits import MIB
+from tests.support.cluster import health
+from tests.support.http import Exchange, bearer
+
+
+@pytest.fixture(scope="module")
+def scene(start_scene):
+    with start_scene(hosts=1, workers=1) as scene:
+        yield scene
+
+
+def send(scene, method, path, body=None):
+    return Exchange(method, scene.cluster.workers[0] + path, body, bearer(scene.cluster.token))
+
+
+@contextmanager
+def growing_by_less_than(mib, scene):
+    before = health(worker := scene.cluster.workers[0])
+    process = Path(f"/proc/{before['pid']}")
+
+    def peak_mib():
+        return int(re.search(r"VmHWM:\s+(\d+)", (process / "status").read_text())[1]) // 1024
+
+    (process / "clear_refs").write_text("5")
+    start = peak_mib()
+    yield
+    assert peak_mib() - start < mib
+    assert health(worker) == before
+
+
+def test_refused_calls_leave_no_bodies_behind(scene):
+    body = json.dumps({"model": "m", "previous_response_id": "resp_0", "input": "word " * 2 * MIB}).encode()
+    with growing_by_less_than(200, scene):
+        for _ in range(40):
+            assert send(scene, "POST", "/r/lost/v1/responses", body).answer().status in (400, 404)
+
+
+def test_readers_of_large_metadata_take_turns(scene):
+    checkpoint = scene.checkpoint()
+    checkpoint.prepare().ok()
+    checkpoint.commit(metadata="x" * 16 * MIB).ok()
+    with growing_by_less_than(300, scene), ThreadPoolExecutor(24) as pool:
+        readers = [send(scene, "GET", path) for path in [checkpoint.path, "/v1/checkpoints"] * 12]
+        time.sleep(2)  # For the worker to take on all that it will.
+        answers = [*pool.map(lambda each: len(each.answer().body) // MIB, readers)]
+    assert answers == [16] * 24
+
+
+def test_a_repartition_of_the_longest_cursors_takes_little_memory(scene):
+    cursors = [f"2.0123456789abcdef.1.1.{rank}.300.0.20000{'-1' * 10_000}.0" for rank in range(300)]
+    with growing_by_less_than(150, scene):
+        answer = send(scene, "POST", "/v1/endings/repartition", {"cursors": cursors, "world": 8}).answer()
+    assert answer.error == (400, "invalid_cursor")
