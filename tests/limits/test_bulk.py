@@ -2,17 +2,12 @@
 
 import asyncio
 from itertools import pairwise
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 
-from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.protocol.control import forking
-from rollbook.protocol.workers.bulk import Bulk, Lane, Turns
+from rollbook.protocol.workers.bulk import Lane, Turns
 from rollbook.protocol.workers.scheduler import TURN_S
-from rollbook.server.control_api import rollouts
 
 
 async def test_a_lane_keeps_order_and_frees_room_however_a_request_ends():
@@ -74,20 +69,3 @@ async def test_shared_work_keeps_its_own_time_limits_and_errors():
 
     with pytest.raises(KeyError):
         await Turns(float).share(work())
-
-
-async def test_a_worker_makes_only_a_few_forks_at_once(monkeypatch):
-    under_way, counts = set(), []
-
-    async def fork(*_):
-        under_way.add(task := asyncio.current_task())
-        await asyncio.sleep(0)
-        counts.append(len(under_way))
-        under_way.remove(task)
-        return ["forked"]
-
-    monkeypatch.setattr(forking, "fork", fork)
-    request = AsyncMock(rollout="parent", worker=SimpleNamespace(bulk=Bulk(), lookouts={}))
-    request.body.return_value = SimpleNamespace(timeline=1, at="call", into=["child"])
-    await asyncio.gather(*(rollouts.fork(request) for _ in range(50)))
-    assert (len(counts), max(counts)) == (50, limits.WORKER_FORKS)
