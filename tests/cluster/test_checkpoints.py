@@ -278,5 +278,6 @@ def test_a_request_id_ties_a_prepare_to_one_attempt(scene):
     checkpoint.abort().ok()
     late = checkpoint.prepare(request_id="mine")
     assert (late.status, late.json["state"], scene.cluster.status()["pause"]) == (409, "aborted", None)
-    assert checkpoint.prepare(request_id="theirs").ok()["epoch"] > epoch
+    assert checkpoint.prepare(request_id="theirs").json["reason"] == "request_spent"
+    assert checkpoint.prepare(request_id="their next").ok()["epoch"] > epoch
     checkpoint.commit().ok()

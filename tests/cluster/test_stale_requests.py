@@ -279,23 +279,12 @@ def test_a_late_copy_of_a_refused_commit_commits_and_excludes_nothing(scene):
 
 
 @pytest.mark.parametrize("size", [1, 5000])
-def test_a_commit_is_told_that_a_refused_one_with_no_id_has_overtaken_it(scene, size):
-    checkpoint, cut = uncut_roll(scene)
-    assert checkpoint.commit(metadata="a" * size).json["reason"] == "uncut"
-    cut()
-    for _ in range(2):
-        checkpoint.commit(metadata="a" * size).ok()
-    assert checkpoint.commit(metadata="b" * size).error == (409, "metadata_changed")
-    assert checkpoint.commit().ok()["metadata"] == "a" * size
-
-
-@pytest.mark.parametrize("size", [1, 5000])
 def test_metadata_with_its_keys_in_another_order_has_not_changed(scene, size):
     checkpoint, cut = uncut_roll(scene)
     metadata = {"step": 1, "snapshots": {"a": "a" * size, "b": "b"}}
     assert checkpoint.commit(metadata=metadata).json["reason"] == "uncut"
     cut()
-    checkpoint.commit(metadata=metadata).ok()
+    checkpoint.commit(metadata=metadata, request_id="second").ok()
     reordered = {"snapshots": {"b": "b", "a": "a" * size}, "step": 1}
     assert checkpoint.commit(metadata=reordered).ok()["metadata"] == metadata
     assert checkpoint.commit(metadata=reordered | {"step": True}).error == (409, "metadata_changed")
@@ -434,11 +423,8 @@ def test_a_commit_that_was_refused_while_preparing_does_not_pass_for_the_real_on
         prepare.result().ok()
     assert (early.status, early.json["state"]) == (409, "preparing")
     copy = checkpoint.commit(metadata="old", request_id=late)
-    if late:
-        assert copy.error == (409, "request_spent")
-        assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
-    else:
-        assert checkpoint.commit(metadata="new").error == (409, "metadata_changed")
+    assert copy.error == (409, "request_spent")
+    assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
 
 
 def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
@@ -460,12 +446,8 @@ def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
             assert spared.rollout in checkpoint.rollouts()
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retry has the very same bytes.")
-
-
 @pytest.mark.parametrize("verb", ["prepare", "open", "commit", "restore"])
-@pytest.mark.parametrize("sender", ["trainer", pytest.param("network", marks=ALIKE)])
-def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, verb, sender):
+def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, verb):
     checkpoint, body = scene.checkpoint(), {"timeline": present(scene)}
     if verb == "commit":
         checkpoint, clear = uncut_roll(scene)
@@ -476,9 +458,10 @@ def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, 
         clear, body = checkpoint.abort, body | {"request_id": "own"}
     refusal = scene.cluster.post(f"{checkpoint.path}/{verb}", **body)
     clear()
-    again = scene.cluster.post(f"{checkpoint.path}/{verb}", **body)
-    checkpoint.abort()
-    assert (refusal.status != 200, again.status == 200) == (True, sender == "trainer")
+    late = scene.cluster.post(f"{checkpoint.path}/{verb}", **body)
+    again = scene.cluster.post(f"{checkpoint.path}/{verb}", **body | {"request_id": "a new try"})
+    assert [each.status == 200 for each in (refusal, late, again)] == [False, False, True]
+    assert b"request_spent" in late.body
 
 
 @pytest.fixture
@@ -601,9 +584,10 @@ def test_a_repeated_commit_cannot_name_more_rollouts_in_without(scene, verb):
 
 
 def test_a_repeated_commit_cannot_name_fewer_rollouts_in_without(scene):
-    checkpoint, agents = scene.checkpoint(), scene.agents(2)
-    for agent in agents:
-        agent.turn()
+    checkpoint, agents = scene.checkpoint(), scene.agents(3)
+    names = [agent.rollout for agent in agents if agent.turn()]
+    agents[0].tell("cancel").ok()
     checkpoint.prepare().ok()
-    checkpoint.commit(without=[agent.rollout for agent in agents]).ok()
-    assert checkpoint.commit(without=[agents[0].rollout]).error == (409, "without_changed")
+    for _ in range(2):
+        checkpoint.commit(without=names).ok()
+    assert checkpoint.commit(without=names[:2]).error == (409, "without_changed")

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from rollbook.core.cluster.obeyed import Spent
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
@@ -184,12 +185,23 @@ class Requests:
             self.timeline = start
             raise
 
-    async def _restore(self, name: str, start: int) -> int:
-        self.timeline = await self.ask(
+    async def _restore(self, name: str, start: int, id: str | None = None) -> int:
+        """It sends an id only once it is told to, for which some try must have been refused."""
+
+        async def restore(worker: Worker, session: Session) -> int | None:
+            try:
+                return await restoring.restore(worker.process, session.ledger, name, start, None, id)
+            except Spent:
+                if name not in self._history.deleted_names:
+                    raise
+                return None
+
+        timeline: int | None = await self.ask(
             f"restore {name}",
-            lambda worker, session: restoring.restore(worker.process, session.ledger, name, start),
+            restore,
             lambda: name in self._history.deleted_names and self._cluster.store.run.timeline == start,
         )
+        self.timeline = timeline or await self._restore(name, start, f"at {self._world.now}")
         return self.timeline
 
     async def delete_checkpoint(self, pause: Pause) -> None:

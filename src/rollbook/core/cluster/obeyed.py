@@ -24,9 +24,9 @@ _ORDERED = re.compile(r"after:([0-9a-f]*):(.*)", re.DOTALL)
 
 
 class Spent(ApiError):
-    def __init__(self, next_id: str | None = None) -> None:
+    def __init__(self, next_id: str | None = None, message: str = "") -> None:
         which = "like this one, since its id was drawn," if next_id else "with this `request_id`"
-        super().__init__(409, "request_spent", f"A request {which} has had its answer.")
+        super().__init__(409, "request_spent", message or f"A request {which} has had its answer.")
         self.next_id = next_id
         """A sender that still waits asks again with this. Nobody does so for a late copy."""
 
@@ -41,7 +41,7 @@ class Guard(Struct, frozen=True):
     subject: str
     """The verb, and the epoch or the name."""
     request: str
-    """What the copies of the request have in common."""
+    """What the copies of the request have in common. With nothing, none is ever stopped."""
     request_id: str | None
     elsewhere: str | None = None
     """What is noted if a copy was refused under another subject."""
@@ -64,7 +64,10 @@ class Guard(Struct, frozen=True):
         return obeying(replace(run, obeyed=others), self._mark)
 
     def require(self, run: Run) -> None:
-        if not self.request_id:  # A late copy has the same bytes as a retry, which must act.
+        if not self.request_id:
+            if self.request and was_obeyed(run, self.refusal):
+                what = "An equal request was refused, and this one may be a late copy of it."
+                raise Spent(message=f"{what} Send it with a new `request_id`.")
             return
         if ordered := _ORDERED.fullmatch(self.request_id):
             mark = _digest(run, self._mark)
