@@ -13,7 +13,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
 from rollbook.protocol.control import feed
 from rollbook.server.control_api import forms, sample_forms
-from rollbook.server.control_api.request import Request
+from rollbook.server.control_api.request import Request, bulky
 
 MAX_WAIT_S = 25
 GroupUntil = Annotated[
@@ -71,6 +71,7 @@ def _awaits_endings(run: Run) -> bool:
     return any((each.source or each.base) in run.loading.values() for each in run.origins[-1:])
 
 
+@bulky
 async def repartition(request: Request) -> dict[str, Any]:
     body = await request.body(Repartition, limits.CURSORS_BYTES)
     shards = await request.shards_in(body.timeline)
