@@ -89,3 +89,13 @@ A client works in one timeline, and names it in every request that changes anyth
 | is pickled or forked | goes with the copy, which then moves by itself |
 
 A thread or task that may outlive its own client's restore should note the timeline when it starts, and pass that as `timeline=`.
+
+## Requiring the timeline after a restore
+
+Over plain HTTP, an old trainer's `finish` that names no timeline has the same bytes as the new trainer's. So the cluster can only refuse both, or serve both.
+
+I tried refusing both: a 400 for any change to a rollout that names no timeline, once there has been a restore. It is two lines in `Request.named_timeline`. It stopped 6 of 16
+programs that models had written from the manual to test other things, each at an ordinary request after its own restore, and failed 6 of the 34 tests in `test_restore.py`.
+Such a trainer would work until its first restore, and then fail on the day that it is needed. So it was taken out again.
+
+Serving a request whose `last_call` is of the present timeline would spare some of them. It was not tried, and would not spare a `cancel`, an `abandon` or a `finish` with no last call.
