@@ -18,6 +18,8 @@ class Adoption:
         self._process, self._orphan = process, orphan
         self._answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._granted = False
+        self.heard_at = now()
+        """When that worker last said that it had the generation."""
         self.draft = process.crew.spawn(self._collect(call, gave_up_before))
         """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
         self.draft.add_done_callback(self._end)
@@ -29,10 +31,10 @@ class Adoption:
 
     async def _collect(self, call: str, gave_up_before: int) -> Draft | None:
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
-        heard, transfer_s = now(), _TRANSFER_S
+        transfer_s = _TRANSFER_S
         # The news that it has joined may be on its way.
         await process.view.changed.until(lambda: worker in process.view.run.roster, 2 * timing.PING)
-        while worker in process.view.run.roster and now() - heard < timing.ADOPTION_SILENCE:
+        while worker in process.view.run.roster and now() - self.heard_at < timing.ADOPTION_SILENCE:
             wait_s = timing.ADOPTION_POLL if self._granted else 0
             asked = Adopt(source, call, gave_up_before, wait_s, transfer_s)
             reply = await process.routes.ask(worker, asked, timing.PEER + wait_s + transfer_s)
@@ -43,7 +45,7 @@ class Adoption:
                 process.view.learn(reply.run)
             if not isinstance(reply, Generated | Unfinished):
                 break
-            heard, self._granted = now(), True
+            self.heard_at, self._granted = now(), True
             resolve(self._answered)
             if isinstance(reply, Generated):
                 return reply.draft

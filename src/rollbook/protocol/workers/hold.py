@@ -72,6 +72,12 @@ class Hold:
                         return
                 await asyncio.sleep(timing.HOLD_POLL)
 
+    async def outlast(self) -> None:
+        """Returns once the hold that is on now, if any, is over. Only calls are woken, so it asks."""
+        first = self._token if await self.is_on() else None
+        while first is not None and await self.is_on() and self._token == first:
+            await asyncio.sleep(_LOOK_GAP_S)
+
     async def excuses_silence(self) -> bool:
         """A held rollout's sandbox may be frozen for its snapshot. What counts is the release."""
         if now() < self._next_look:

@@ -1,0 +1,37 @@
+"""A request that a checkpoint lacks is not refused for good before its sandbox's snapshot is over."""
+
+import pytest
+
+from tests.cluster.http_roll import Roll
+
+PROMPT_S = 1.0
+
+
+def spent(scene):
+    agent = scene.agent()
+    agent.tell("start", max_calls=1).ok()
+    agent.turn()
+    return agent
+
+
+@pytest.mark.parametrize("end", ["commit", "abort"])
+def test_a_spent_budget_is_told_once_the_pause_is_over(scene, end):
+    agent, checkpoint = spent(scene), scene.checkpoint()
+    checkpoint.prepare().ok()
+    exchange = agent.send()
+    assert not exchange.has_bytes(PROMPT_S)
+    getattr(checkpoint, end)().ok()
+    assert exchange.answer().error == (400, "budget_spent")
+
+
+def test_a_hold_keeps_its_own_rollouts_refusals_and_no_others(scene):
+    held, free, wrong = spent(scene), spent(scene), scene.agent()
+    wrong.turn()
+    roll = Roll(scene)
+    assert roll.hold(held, wrong) == ["held"] * 2
+    exchanges = held.send(), wrong.send(max_tokens=-1)
+    assert free.ask().error == (400, "budget_spent")
+    wrong.wait_for_fates("delivered", "abandoned")
+    assert not any(each.has_bytes(PROMPT_S) for each in exchanges)
+    assert roll.release(held, wrong) == ["cut"] * 2
+    assert [each.answer().status for each in exchanges] == [400, 400]
