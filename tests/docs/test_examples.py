@@ -59,7 +59,7 @@ CHECKS = {
     "console": check_shell,
     "python": lambda block: ast.parse(block.code),
     "json": lambda block: json.loads(block.code),
-    "toml": lambda block: msgspec.convert(tomllib.loads(block.code), Config),
+    "toml": lambda block: msgspec.convert(tomllib.loads(block.code.replace("SECRET", "s" * 16)), Config),
 }
 
 

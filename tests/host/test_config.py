@@ -9,6 +9,8 @@ token = "0123456789abcdef"
 upstreams = ["http://gpu0:8000/v1"]
 hosts = [{name = "a"}, {name = "b"}, {name = "c", address = "fd00::3"}, {name = "d"}]
 """
+PLACEHOLDERS = ["${ROLLBOOK_TOKEN}", "$MY_ROLLBOOK_TOKEN", "$(cat /run/token)", "{{ rollbook_token }}"]
+PLACEHOLDERS += ["<your secret token>", "16 characters or more", "at-least-16-characters"]
 
 
 def written(tmp_path, text):
@@ -46,6 +48,8 @@ def test_paths_are_relative_to_the_file(tmp_path):
         (MINIMAL.replace('"d"', '"a"'), "same name"),
         (MINIMAL.replace("fd00::3", "a"), "Hosts a and c both use port 8400"),
         ("token = ", "c.toml"),
+        *((MINIMAL.replace("0123456789abcdef", text), "placeholder") for text in PLACEHOLDERS),
+        *((MINIMAL.replace("cdef", f"cdef{end}"), "no header can carry") for end in (" ", r"\n", r"\u00a0")),
         (MINIMAL + "wrokers = 2", "Did you mean `workers`[?]"),
         (MINIMAL + "[engine]\nworkers = 2", "`workers` before the first"),
         (MINIMAL + 'api_key = "x"', "`api_key` under"),
