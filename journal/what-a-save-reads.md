@@ -23,7 +23,7 @@ The middle three were only argued. The manifest says where the turn ended. A che
 
 - A part is read out of turn if a file of it is missing, has another size, is newer than the manifest, or has a mark in `damaged/`, which `verify`, a prune, a load and a deletion leave.
 - A save that finds any damage reads everything.
-- So does a `save` request for a checkpoint that the archive has already, which is how one is repaired. The `archive` setting and `wait_saved` repeat each other's saves, so theirs do not.
+- So do a `save` request and `wait_saved`. At first they trusted files too, [which was wrong](bugs/wait-saved-confirms-rotten-files.md).
 - A prune and a deletion still read all that they rely on, so nothing is given up on trust.
 
 ## Bytes read

@@ -11,7 +11,6 @@ from rollbook.archive.turns import STALE_S
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import SavedRollout
 from tests.archives.support import files, listing, load, loaded, rollbook, save
-from tests.support.http import bearer, fetch
 
 
 @pytest.fixture
@@ -81,19 +80,16 @@ def test_a_save_that_stops_before_its_manifest_is_invisible_and_pruned(saved):
     rollbook("archive", "verify", location, second.name)
 
 
-def test_a_save_and_a_prune_wait_for_each_other_but_not_for_the_dead(saved):
-    scene, checkpoint, location = saved
+def test_a_prune_gives_way_to_a_save_and_never_holds_one_up(saved):
+    _, checkpoint, location = saved
     saving, pruning = location / "busy" / "a.save", location / "busy" / "a.prune"
     saving.touch()
     data = files(location, "data/*")
     assert "left to the next prune" in rollbook("archive", "prune", location, "--drop", checkpoint.name)
     assert files(location) == {*data, saving, location / formats.note_file(checkpoint.name)}
     saving.rename(pruning)
-    url = f"{scene.cluster.next_worker()}{checkpoint.path}/save"
-    assert fetch("POST", url, {"to": str(location)}, bearer(scene.cluster.token)).error == (
-        503,
-        "archive_busy",
-    )
+    save(checkpoint, location).ok()
+    assert pruning.exists()
     long_ago = pruning.stat().st_mtime - STALE_S - 1
     os.utime(pruning, (long_ago, long_ago))
     save(checkpoint, location).ok()

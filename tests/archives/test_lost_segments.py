@@ -10,7 +10,7 @@ import pytest
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
 from rollbook.core.shard.storage import frames
-from tests.archives.support import files, listing, loaded, rollbook, save
+from tests.archives.support import client, files, listing, loaded, rollbook, save
 from tests.support.waiting import until
 
 ROWS = "/calls?include=reply,tokens"
@@ -49,6 +49,15 @@ def test_a_load_makes_a_damaged_checkpoint_readable(new_scene, tmp_path, what):
     loaded(scene, checkpoint, tmp_path / "archive").restore().ok()
     assert listing(scene.cluster, checkpoint.path + ROWS) == rows
     assert listing(scene.cluster, scene.checkpoint().take().path + "/calls")[0]["id"] == rows[0]["id"]
+
+
+def test_a_resume_takes_the_archive_s_copy_of_a_checkpoint_with_a_lost_row(new_scene, tmp_path):
+    scene, checkpoint, rows = damaged(new_scene, tmp_path / "archive", "row")
+    scene.cluster.start()
+    assert b"calls_lost" in scene.cluster.get(checkpoint.path + ROWS).body
+    assert client(scene).resume(tmp_path / "archive").source == "archive"
+    assert listing(scene.cluster, checkpoint.path + ROWS) == rows
+    assert client(scene).resume(tmp_path / "archive").source == "cluster"
 
 
 def test_a_run_that_goes_on_beside_such_a_load_still_knows_what_it_has_lost(new_scene, tmp_path):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from rollbook.adapters.control_store.control import control_copy_ready, open_control
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
-from rollbook.adapters.control_store.etcd_seen import keep_note, last_seen
+from rollbook.adapters.control_store.etcd_seen import Note, last_seen
 from rollbook.config import ConfigError
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.versions import set_weights
@@ -195,7 +195,7 @@ async def test_a_member_keeps_its_data_from_a_quorum_that_has_lost_writes(cluste
     async with open_control(config) as store:
         await read_when_up(store, "live/")
         await (view := View(store, Random(0))).update(lambda run, _: set_weights(run, "confirmed", None))
-    with beside(keep_note(config, "h0", view)):
+    with beside(Note(config, "h0", view).keep()):
         await eventually(lambda: last_seen(config, "h0"))
     cluster.kill("h0", "h1")
     for host in HOSTS[1:]:
@@ -281,7 +281,7 @@ async def test_a_flipped_bit_in_what_a_host_has_seen_keeps_no_member_out(tmp_pat
     (wal := config.host_dir("h0") / "etcd/member/wal").mkdir(parents=True)
     (wal / "0.wal").touch()
     (view := View(Mock(), Random())).run = run
-    with beside(keep_note(config, "h0", view)):
+    with beside(Note(config, "h0", view).keep()):
         await eventually(lambda: last_seen(config, "h0"))
     note = wal.with_name("seen.json")
     whole = note.read_bytes()
@@ -298,7 +298,7 @@ async def test_an_earlier_releases_note_still_shows_lost_writes_and_gets_a_check
     with pytest.raises(ControlUnavailable, match="lack version 4"):
         Member(config, "h0", "etcd", -1)._require_no_loss(Run("cluster", HOSTS, 1, serial=3))
     (view := View(Mock(), Random())).run = run
-    with beside(keep_note(config, "h0", view)):
+    with beside(Note(config, "h0", view).keep()):
         await eventually(lambda: last_seen(config, "h0").crc)
 
 

@@ -134,6 +134,7 @@ def move(b):
 @probe("archives: the setting saves every checkpoint, through a failing archive and a crash")
 def background(b):
     cluster, archive = b.cluster, b.cluster.folder / "background"
+    archive.mkdir()
     cluster.command += ["--archive", archive]
     cluster.replace(cluster.size)
     shutil.rmtree(archive, ignore_errors=True)

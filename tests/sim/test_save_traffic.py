@@ -1,6 +1,7 @@
 """A save reads a bounded share of what it reuses, and damage to the rest is still found and mended."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -25,17 +26,19 @@ class Saves:
     def __init__(self, stage, read):
         self.stage, self.read, self.archive = stage, read, Archive(WHERE)
 
-    async def next(self):
+    async def next(self, trusting=True):
         worker, name = self.stage.workers[0], f"c{self.stage.world.now}"
         prepared = await self.stage.prepare(worker, name)
         self.checkpoint = await self.stage.requests.commit(name, prepared.epoch)
-        await self.again()
+        await self.again(trusting)
 
-    async def again(self, recheck=True):
+    async def again(self, trusting=False):
+        """A request's, or with `trusting` one in the background."""
         self.read.clear()
         worker = self.stage.world.random.choice(self.stage.workers)
-        saving = Archivist(self.stage.program(worker)).save(self.checkpoint, WHERE, recheck=recheck)
-        await self.stage.start(worker, saving)
+        archivist = Archivist(self.stage.program(worker))
+        save = partial(archivist.save_here, trusting=True) if trusting else archivist.save
+        await self.stage.start(worker, save(self.checkpoint, WHERE))
         self.manifest = await self.archive.manifest(self.checkpoint.name)
         self.parts_read = [part for part in self.manifest.parts if self.read & part.files.keys()]
 
@@ -51,7 +54,7 @@ async def each_reads_its_turn(saves):
         await saves.next()
         seen += saves.parts_read
     assert seen == parts[::-1]
-    await saves.again(recheck=False)
+    await saves.again(trusting=True)
     assert len(saves.parts_read) == 1
 
 
@@ -134,6 +137,11 @@ async def saving_again_mends_anything(saves):
     await saves.again()
 
 
+async def a_save_that_answers_a_request_builds_on_no_rot(saves):
+    saves.rot(saves.manifest.parts[0])
+    await saves.next(trusting=False)
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
     "story",
@@ -150,6 +158,7 @@ async def saving_again_mends_anything(saves):
         a_missing_file_is_mended_at_once,
         so_is_a_short_one_in_a_changed_block,
         saving_again_mends_anything,
+        a_save_that_answers_a_request_builds_on_no_rot,
     ],
 )
 def test_saves_of_a_large_checkpoint(story, seed, monkeypatch):

@@ -66,14 +66,19 @@ class Cluster:
         self.dir = Path(directory)
         self.hosts = []
         self.token = None
-        self._command = [ROLLBOOK, "up", "--dir", str(self.dir), *map(str, options)]
+        self._command = [ROLLBOOK, "up", "--dir", str(self.dir)]
+        self.add_options(*options)
         self._log = self.dir.with_name(f"{self.dir.name}.log")
         self._up = None
         self._turn = itertools.count()
 
     def add_options(self, *options):
-        """For the next start."""
+        """For the next start. An archive's directory is made, if it is to be beside the cluster's."""
         self._command += map(str, options)
+        for option, value in itertools.pairwise(map(str, options)):
+            if option == "--archive" and Path(value).parent == self.dir.parent:
+                with suppress(FileExistsError):
+                    Path(value).mkdir(mode=0o700)
 
     def start(self):
         described = self.dir / "cluster.json"

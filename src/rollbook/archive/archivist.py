@@ -17,7 +17,7 @@ from rollbook.archive.errands import Errands
 from rollbook.archive.files import DAMAGE, Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import CheckPart, Moved, SaveGraves, SavePart, SaveWhole
 from rollbook.archive.readback import noting_damage
-from rollbook.archive.stores import unusable
+from rollbook.archive.stores import create_directory, require_directory, unusable
 from rollbook.archive.trust import Trust, trust_in
 from rollbook.archive.turns import turn
 from rollbook.core import commands
@@ -38,16 +38,16 @@ class Archivist:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
 
-    async def save(self, checkpoint: Checkpoint, location: str, *, recheck: bool = False) -> Moved:
-        """With `recheck`, a checkpoint that the archive has already is read whole, however large."""
-        job = SaveWhole(location, (), slim(checkpoint), recheck)
-        here = partial(self.save_here, checkpoint, location, recheck=recheck)
+    async def save(self, checkpoint: Checkpoint, location: str) -> Moved:
+        """For a request, on whose answer older weights are deleted. So it takes no file on trust."""
+        job, here = SaveWhole(location, (), slim(checkpoint)), partial(self.save_here, checkpoint, location)
         return await Errands(self._worker).here_or_elsewhere(checkpoint.name, job, here)
 
-    async def save_here(self, checkpoint: Checkpoint, location: str, *, recheck: bool = False) -> Moved:
-        archive = Archive(location)
+    async def save_here(self, checkpoint: Checkpoint, location: str, *, trusting: bool = False) -> Moved:
+        archive, is_own = Archive(location), location == self._worker.archive
+        await (require_directory if is_own else create_directory)(archive.store)
         async with turn(archive.store, "save", self._worker.process.new_id()) as marker:
-            return await Save(self._worker, archive, marker, slim(checkpoint)).run(recheck=recheck)
+            return await Save(self._worker, archive, marker, slim(checkpoint)).run(trusting=trusting)
 
 
 class Save:
@@ -60,9 +60,9 @@ class Save:
         """It takes nothing on trust. Damage seldom comes alone, so finding any sets this."""
         self._written = 0
 
-    async def run(self, *, recheck: bool = False) -> Moved:
+    async def run(self, *, trusting: bool) -> Moved:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
-        archive, name = self._archive, self._checkpoint.name
+        archive, name, self._wary = self._archive, self._checkpoint.name, not trusting
         await self._errands.require_shared(archive.location, self._marker)
         for _ in range(_ROUNDS):
             try:
@@ -72,7 +72,6 @@ class Save:
                 if not await self._manifest_has_rotted():
                     continue
                 present, repairing = None, True
-            self._wary |= recheck and repairing and not self._sound
             doomed = await doomed_files(archive)
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
             if present and present.files.items() <= sizes.items() and await self._is_sound(present):
@@ -94,7 +93,8 @@ class Save:
                 placed=True,
                 patrolled_to=trust.patrolled_to,
             )
-            await _publish(archive, manifest, repairing=repairing)
+            with suppress(Damaged):  # A prune has taken a spare file that this was going to use again.
+                await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
 

@@ -145,7 +145,7 @@ def _was_outrun(checkpoint: Checkpoint, stand_ins: list[Manifest], archive: Arch
     """Whether it was pruned, and so was a newer one that this worker had begun to read."""
     names = {each.checkpoint.name for each in stand_ins}
     gone = (each.checkpoint for each in begun(archive) if each.checkpoint.name not in names)
-    return checkpoint.name not in names and any(_date(each) > _date(checkpoint) for each in gone)
+    return checkpoint.name not in names and any(each.age > checkpoint.age for each in gone)
 
 
 async def _damaged_after(moment: float, errands: Errands, archive: Archive, manifest: Manifest) -> bool:
@@ -168,11 +168,7 @@ async def _stand_ins(run: Run, checkpoint: Checkpoint, archive: Archive) -> list
         why = "has gone from the cluster's archive. Save it, or the next commit will."
     else:
         manifests, _ = await survey(archive)
-        if newer := [each for each in reversed(manifests) if _date(each.checkpoint) > _date(checkpoint)]:
+        if newer := [each for each in reversed(manifests) if each.checkpoint.age > checkpoint.age]:
             return newer
         why = "is no longer in the cluster's archive, nor is a newer one. Save it again."
     raise ApiError(409, "not_saved", f"Checkpoint {checkpoint.name} {why}")
-
-
-def _date(checkpoint: Checkpoint) -> tuple[float, int]:
-    return checkpoint.committed_at or 0, checkpoint.epoch

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 from contextlib import suppress
 
 from msgspec import msgpack
@@ -24,7 +24,7 @@ from rollbook.archive.parts import (
     Whole,
 )
 from rollbook.core import commands
-from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.placement import host_of, worker_name
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
@@ -39,6 +39,8 @@ _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
 _TELL_S = 3
+_OUTSIDER_S = 10
+"""How long a quarantined worker gets for a look."""
 
 
 def result_of(reply: Reply | None) -> Moved | None:
@@ -110,13 +112,16 @@ class Errands:
         replies = await every(map(ask_one, self._view.run.roster))
         return [moved for reply in replies if (moved := result_of(reply))]
 
-    async def ask_others(self, job: Job, linger_s: float = 0) -> dict[str, Reply | None]:
-        """A worker of each other host, until one has done it.
+    async def ask_others(
+        self, job: Job, linger_s: float = 0, among: Iterable[str] | None = None
+    ) -> dict[str, Reply | None]:
+        """A worker of each other host, by default of those in the roster, until one has done it.
 
         If that one's word is from `earlier`, the rest are heard too, for up to `linger_s` more.
         """
         own = self._worker.process.host
-        others = {host: worker for worker in self._view.run.roster if (host := host_of(worker)) != own}
+        workers = self._view.run.roster if among is None else among
+        others = {host: worker for worker in workers if (host := host_of(worker)) != own}
 
         async def ask_one(worker: str) -> tuple[str, Reply | None]:
             return worker, await self.send(worker, job)
@@ -162,9 +167,13 @@ class Errands:
     async def require_shared(self, location: str, *witness: str) -> None:
         """Another host must see these files. One that lacks its mount writes to its own disk unawares."""
         own = self._worker.process.host
-        if len(self._view.run.hosts) == 1:
+        if len((run := self._view.run).hosts) == 1:
             return
-        for each_reply in (await self.ask_others(Look(location, witness))).values():
+        look = Look(location, witness)
+        kept_out = (each if "/" in each else worker_name(each, 0) for each in run.quarantined)
+        for each_reply in (
+            await self.ask_others(look) or await self.ask_others(look, among=kept_out)
+        ).values():
             if isinstance(each_reply, Ran):
                 return
             if isinstance(each_reply, commands.Refused) and each_reply.code == _UNSHARED:
@@ -220,11 +229,12 @@ class Errands:
 
     async def send(self, worker: str, job: Job) -> Reply | None:
         run = self._view.run
+        outside_until = now() + (0 if worker in run.roster else _OUTSIDER_S)
         asking = asyncio.ensure_future(
             ask(self._worker.process.network, worker, Errand(run, msgpack.encode(job)), _PART_S)
         )
         try:
-            while worker in self._view.run.roster:
+            while worker in self._view.run.roster or (type(job) is Look and now() < outside_until):
                 if (await asyncio.wait([asking], timeout=timing.PING))[0]:
                     reply: Reply | None = asking.result()
                     return reply

@@ -22,5 +22,5 @@ async def _do_whole(worker: Worker, job: Whole) -> Moved:
     if isinstance(job, FindNewest):
         return await find_newest(job)
     if isinstance(job, SaveWhole):
-        return await Archivist(worker).save_here(job.checkpoint, job.location, recheck=job.recheck)
+        return await Archivist(worker).save_here(job.checkpoint, job.location)
     return await Loader(worker).do(job)

@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollbook.archive import files, fitting, forecast
+from rollbook.archive import files, fitting, forecast, marks
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import DescribePart, FinishLoad, Load, LoadPart, Moved
@@ -45,6 +45,8 @@ class Loader:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
         self._view = worker.process.view
+        self._sources: dict[str, str] = {}
+        """The archive of each load that it has tried to finish."""
 
     async def load(
         self,
@@ -82,6 +84,7 @@ class Loader:
         manifest = await archive.manifest(name)
         if whole is None:
             whole = files.total(_ended(manifest)).rows <= WAITED_CALLS
+        archived_at = await marks.latest_date(archive)
         reading = await self._view.read(name, timeline=timeline)
         found = _present(manifest, reading.run, reading.stored)
         lost = found if found and not found.rest and not await self._is_sound(found) else None
@@ -93,7 +96,7 @@ class Loader:
                 job.guard.require(run)
             if latest and latest != lost:
                 return _redirected(run, latest, location)
-            return retention.begin_load(run, manifest.loaded, replacing=bool(latest))
+            return retention.begin_load(run, manifest.loaded, replacing=bool(latest), archived_at=archived_at)
 
         if not found or lost or _redirected(reading.run, found, location):
             await archive.require_files(manifest)
@@ -103,7 +106,8 @@ class Loader:
             )
         reading = await self._view.update(begin, name, timeline=timeline)
         if (found := _present(manifest, reading.run, reading.stored)) and found != lost:
-            found = await self._load_rest(found) if whole else found
+            if whole or (found.rest and not await self._claim(archive, name)):
+                found = await self._load_rest(found)
             if was_loading and not found.rest and _LOST in await self._answers(commands.FindCut(found.scope)):
                 return await self._load(job)
             return found
@@ -112,12 +116,18 @@ class Loader:
         async with noting_damage(location, manifest, Errands(self._worker).tell_damage):
             metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
-        if not whole and not found:
+        if not whole and not found and await self._claim(archive, name):
             return await self._load_live(manifest, begun, location)
         await self._import(begun, location, manifest.parts)
         if lost:
             await self._write_off(begun)
         return await self._seal(manifest, begun, location, lost)
+
+    async def _claim(self, archive: Archive, name: str) -> bool:
+        """Whether prunes will now spare it. If not, a run must not go on before it has all."""
+        if claimed := await marks.note_loading(archive, self._view.run.cluster, name):
+            await archive.manifest(name)
+        return claimed
 
     async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
         counts = await self._answers(commands.CountLoaded(begun.scope)) if begun else []
@@ -188,6 +198,7 @@ class Loader:
             loaded = await Metadata(self._worker).attach(loaded)
         while rest := loaded.rest:
             manifest = await Archive(rest.location).manifest(loaded.name)
+            await marks.note_loading(Archive(rest.location), self._view.run.cluster, loaded.name)
             if not manifest.describes(loaded, self._view.run.cluster):
                 raise Damaged(rest.location, files.manifest_file(loaded.name), "is now another checkpoint's")
             if manifest.division == rest.division:
@@ -195,6 +206,8 @@ class Loader:
                 loaded = await self._load_parts(manifest, loaded, rest)
             else:
                 loaded = await self._start_again(manifest, loaded, rest)
+            if not loaded.rest or loaded.rest.location != rest.location:
+                await marks.end_loading(Archive(rest.location), self._view.run.cluster, loaded.name)
         return loaded
 
     async def _load_parts(self, manifest: Manifest, loaded: Checkpoint, first: Rest) -> Checkpoint:
@@ -310,6 +323,8 @@ class Loader:
         view, name = self._view, self._worker.process.name
         trouble = Trouble(logger, "Finishing a load")
         while True:
+            for ended in self._sources.keys() - view.run.loading:  # It may have been deleted.
+                await marks.end_loading(Archive(self._sources.pop(ended)), view.run.cluster, ended)
             await view.changed.until(lambda: view.run.loading and view.run.first_worker == name)
             for each in list(view.run.loading):
                 with trouble.catching(ApiError, ControlUnavailable):
@@ -320,6 +335,9 @@ class Loader:
         loaded = (await self._view.read(name)).stored
         if not loaded or not loaded.rest:
             return
+        if (former := self._sources.get(name)) and former != loaded.rest.location:
+            await marks.end_loading(Archive(former), self._view.run.cluster, name)
+        self._sources[name] = loaded.rest.location
         job = FinishLoad(loaded.rest.location, (files.manifest_file(name),), name)
         try:
             await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))

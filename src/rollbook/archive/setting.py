@@ -5,9 +5,11 @@ import logging
 from contextlib import suppress
 from functools import partial
 
+from rollbook.archive import marks
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.autosave import finish_saves, save_every_checkpoint
 from rollbook.archive.files import Archive, manifest_file
+from rollbook.archive.stores import require_directory
 from rollbook.core.cluster import resuming
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
@@ -38,6 +40,14 @@ async def has_name(location: str | None, name: str) -> bool:
     return False
 
 
+async def note_restore(worker: Worker) -> None:
+    """Before its answer. An archive that is down must not stop a restore: the next save makes up for this."""
+    if worker.archive:
+        with suppress(ApiError, TimeoutError):
+            async with asyncio.timeout(_SLOW_LOOK_S):
+                await marks.note_restore(Archive(worker.archive), worker.process.view.run)
+
+
 async def _look_if_new(worker: Worker, location: str | None) -> None:
     """Each host of a new cluster says once whether the archive has an earlier cluster's checkpoints."""
     view, host = worker.process.view, worker.process.host
@@ -58,7 +68,11 @@ async def _look_if_new(worker: Worker, location: str | None) -> None:
 
 
 async def _look(worker: Worker, location: str) -> None:
-    listing = asyncio.ensure_future(Archive(location).names())
+    async def names(archive: Archive) -> list[str]:
+        await require_directory(archive.store)
+        return await archive.names()
+
+    listing = asyncio.ensure_future(names(Archive(location)))
     if not (await asyncio.wait([listing], timeout=_SLOW_LOOK_S))[0]:
         worker.archive_problem = f"{location} has not answered in {_SLOW_LOOK_S} s."
     try:

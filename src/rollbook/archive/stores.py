@@ -31,6 +31,7 @@ REQUEST_S, _SLOWEST_S = 30, 480
 """The first limit on one request to a bucket, and that on a transfer once the link has shown itself slow."""
 _SMALL_BYTES = 2**16
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
+_NO_DIRECTORY = "there is no such directory. Mount it, or create it for a new run"
 _FAILURES = exceptions.BaseError, OSError, ValueError
 _ABSENT = FileNotFoundError, exceptions.NotFoundError
 
@@ -80,9 +81,15 @@ def open_store(location: str) -> Store:
 
 
 async def require_directory(store: Store) -> None:
-    """A missing directory lists as empty, since a save creates it. A missing bucket fails by itself."""
+    """A missing directory lists as empty. A missing bucket fails by itself."""
     if isinstance(store, Directory):
         await store.require()
+
+
+async def create_directory(store: Store) -> None:
+    """Only for a place that a request names. If the `archive` setting's is missing, so may its mount be."""
+    if isinstance(store, Directory):
+        await store.create()
 
 
 class BadBlock(ApiError):
@@ -144,7 +151,10 @@ class Directory:
 
     async def require(self) -> None:
         if not await self._glance("", paths.is_directory):
-            raise unusable(self._root, "there is no such directory. Mount it, or create it for a new run")
+            raise unusable(self._root, _NO_DIRECTORY)
+
+    async def create(self) -> None:
+        await self._do("", make_directory)
 
     async def _glance(self, name: str, look: Callable[[Path], T]) -> T:
         """Every job begins with this, so a mount that hangs shows here."""
@@ -156,6 +166,8 @@ class Directory:
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
         def write(path: Path) -> bool:
+            if not paths.is_directory(self._root):
+                raise unusable(self._root, _NO_DIRECTORY)
             make_directory(path.parent)
             partial = path.with_name(f"{uuid.uuid4().hex}.partial")
             try:
@@ -189,7 +201,8 @@ class Directory:
     async def delete(self, name: str) -> bool:
         def delete(path: Path) -> None:
             path.unlink(missing_ok=True)
-            sync_directory(path.parent)
+            with suppress(FileNotFoundError):
+                sync_directory(path.parent)
 
         await self._do(name, delete)
         return True

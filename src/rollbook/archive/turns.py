@@ -1,6 +1,6 @@
 """Keeping a prune from deleting files that a save under way is about to name.
 
-Each leaves a marker and then looks for the other's, so at least one of the two sees the other.
+A prune that sees a save's marker leaves its files to the next. A save never waits: its job may be ending.
 A marker lapses, so this only saves work. It is `doomed.py` that keeps a saved checkpoint whole.
 """
 
@@ -24,15 +24,15 @@ STALE_S = 120
 
 
 class Busy(ApiError):
-    def __init__(self, other: str) -> None:
-        message = f"A {other} of this archive is under way, or died in the last {STALE_S} s. Try again."
+    def __init__(self) -> None:
+        message = f"A save of this archive is under way, or died in the last {STALE_S} s. Try again."
         super().__init__(503, "archive_busy", message)
 
 
 @asynccontextmanager
 async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> AsyncIterator[str]:
-    """Any number of saves, or any number of prunes, may have a turn at once. Gives the marker's name."""
-    mine, other = f"{_FOLDER}/{id or uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
+    """Gives the marker's name. A prune's only shows the store's time, by which the others lapse."""
+    mine = f"{_FOLDER}/{id or uuid.uuid4().hex}.{kind}"
     over, marking = asyncio.Event(), Trouble(logger, f"Renewing or removing the marker of a {kind}")
 
     # A host shows that it sees a save's marker by its size. A prune's must fit on a full disk.
@@ -49,8 +49,8 @@ async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> As
     await store.write(mine, text)
     renewing = asyncio.create_task(renew())
     try:
-        if await _is_under_way(store, other):
-            raise Busy(other)
+        if await is_saving(store) and kind == "prune":
+            raise Busy
         yield mine
     finally:
         over.set()
@@ -59,7 +59,7 @@ async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> As
             await store.delete(mine)
 
 
-async def _is_under_way(store: Store, kind: str) -> bool:
+async def is_saving(store: Store) -> bool:
     """It removes the markers that a newer one shows to have lapsed."""
     markers = await store.entries(_FOLDER)
     now, found = max((marker.modified for marker in markers.values()), default=0), False
@@ -67,12 +67,8 @@ async def _is_under_way(store: Store, kind: str) -> bool:
         if now - marker.modified > STALE_S:
             await store.delete(name)
         else:
-            found |= name.endswith(f".{kind}")
+            found |= name.endswith(".save")
     return found
-
-
-async def is_saving(store: Store) -> bool:
-    return await _is_under_way(store, "save")
 
 
 async def others_are_saving(store: Store) -> bool:

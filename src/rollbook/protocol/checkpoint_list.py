@@ -12,6 +12,7 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import slim
+from rollbook.core.cluster.retention import in_order
 from rollbook.core.cluster.run import Checkpoint, Run, digest_of
 from rollbook.protocol.ports import ControlDamaged, ControlStore, Snapshot
 
@@ -100,7 +101,7 @@ class CheckpointList:
         self._as_of, self._records = changes, records
         if run.attempt:
             records = records | {key_of(run.attempt.name): run.attempt}
-        return sorted(records.values(), key=lambda attempt: (attempt.epoch, attempt.name))
+        return in_order(records.values())
 
     async def _all(self, at_once: int) -> dict[str, Checkpoint]:
         records: dict[str, Checkpoint] = {}

@@ -5,6 +5,7 @@ The member gives up its data when the others have a quorum. The note shows if th
 
 import asyncio
 import logging
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn, Self
@@ -54,17 +55,26 @@ def last_seen(config: Config, host: str) -> Seen | None:
     return None
 
 
-async def keep_note(config: Config, host: str, view: View) -> NoReturn:
-    def note(run: Run) -> None:
-        seen, latest = last_seen(config, host), Seen.of(run)
-        if not seen or (seen != latest and seen.led_to(run)):
-            with suppress(FileNotFoundError):  # This host has no member just now.
-                write_private(_file(config, host), msgspec.json.encode(latest))
+class Note:
+    def __init__(self, config: Config, host: str, view: View) -> None:
+        self._config, self._host, self._view = config, host, view
+        self._turn = threading.Lock()
+        self._trouble = Trouble(logger, "Noting the control store's version beside etcd's data")
 
-    trouble = Trouble(logger, "Noting the control store's version beside etcd's data")
-    while True:
-        run = view.run
-        with trouble.catching(OSError):
-            await asyncio.to_thread(note, run)
-        if view.run is run:
-            await view.changed.wait(_LOOK_S)
+    async def keep(self) -> NoReturn:
+        while True:
+            run = self._view.run
+            await self.write()
+            if self._view.run is run:
+                await self._view.changed.wait(_LOOK_S)
+
+    async def write(self) -> None:
+        with self._trouble.catching(OSError):
+            await asyncio.to_thread(self._write, self._view.run)
+
+    def _write(self, run: Run) -> None:
+        with self._turn:
+            seen, latest = last_seen(self._config, self._host), Seen.of(run)
+            if not seen or (seen != latest and seen.led_to(run)):
+                with suppress(FileNotFoundError):  # This host has no member just now.
+                    write_private(_file(self._config, self._host), msgspec.json.encode(latest))

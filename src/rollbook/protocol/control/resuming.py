@@ -10,8 +10,11 @@ from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.resuming import Archived, choose
 from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
 from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
 from rollbook.protocol.control import restoring
+from rollbook.protocol.control.inspection import inspect
 from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.shard_client import ShardClient
 
 
@@ -78,10 +81,21 @@ async def _try(
         )
 
     chosen_in, source, checkpoint = await choice()
-    if saves and checkpoint and source == "archive":
-        checkpoint = await saves.load(checkpoint.name, timeline)
-        chosen_in, source, _ = await choice()
-        if source != "archive":
+    saved = archived.newest if archived else None
+    if (
+        saves
+        and saved
+        and checkpoint
+        and (saved.name, saved.age) == (checkpoint.name, checkpoint.age)
+        and (source == "archive" or await _may_be_damaged(process, ledger, checkpoint))
+    ):
+        own, checkpoint = (
+            checkpoint,
+            await saves.load(saved.name, timeline),
+        )  # It replaces one with lost rows.
+        source = source if checkpoint.scope == own.scope else "archive"
+        chosen_in, _, again = await choice()
+        if not again or (again.name, again.age) != (saved.name, saved.age):
             return
     if checkpoint:
         await restoring.require_intact(ledger, checkpoint)
@@ -97,6 +111,18 @@ async def _try(
         return barrier.start_afresh(run, guard.request_id, process.unix_time(), beside_archive=bool(saves))
 
     await view.update(write, checkpoint.name if checkpoint else None, timeline=timeline)
+
+
+async def _may_be_damaged(process: Process, ledger: ShardClient, checkpoint: Checkpoint) -> bool:
+    """As far as the shards know. Only a load reads every row."""
+    try:
+        await restoring.require_intact(ledger, checkpoint)
+    except ApiError as error:
+        if error.code != "checkpoint_lost":
+            raise
+        return True
+    states = await every(inspect(process, host, timing.PING_REPLY) for host in process.view.run.hosts)
+    return any(copy.damaged for state in states if state for copy in state.copies)
 
 
 async def _base(process: Process, origin: Origin) -> Checkpoint | None:

@@ -1,0 +1,76 @@
+"""What clusters tell an archive's other users: where the run has gone back to, and what is being loaded.
+
+    checkpoints/DATE_DATE_NAME.restored   a restore's date, and the date and name of its checkpoint
+    checkpoints/CLUSTER_NAME.loading      that cluster has answered a load, and has yet to read the rest
+
+They are empty, so they cannot rot and fit on a full disk. A listing that has the manifests has them too.
+See journal/which-checkpoint-is-newest.md.
+"""
+
+import re
+import time
+from contextlib import suppress
+
+from rollbook.archive.files import DAMAGE, MANIFESTS, Archive
+from rollbook.core.cluster.resuming import Restore
+from rollbook.core.cluster.run import Run
+from rollbook.core.errors import ApiError
+
+LOADING_S = 7 * 86400
+"""A load that has not been tried for this long was that of a cluster that is gone."""
+_DATE = r"([0-9]+\.[0-9]+)"
+_RESTORED = re.compile(rf"{MANIFESTS}/{_DATE}_{_DATE}_(.*)\.restored")
+_LOADING = re.compile(rf"{MANIFESTS}/[^_]+_(.+)\.loading")
+_MANIFEST = re.compile(rf"{MANIFESTS}/(.+)\.manifest")
+
+
+async def restores(archive: Archive) -> dict[str, Restore]:
+    """By file."""
+    marks = filter(None, map(_RESTORED.fullmatch, await archive.store.entries(MANIFESTS)))
+    return {each[0]: Restore(float(each[1]), float(each[2]), each[3]) for each in marks}
+
+
+async def note_restore(archive: Archive, run: Run) -> None:
+    """The run's latest, if the archive has anything that it could have given up."""
+    if not run.origins or not (origin := run.origins[-1]).date:
+        return
+    file = f"{MANIFESTS}/{float(origin.date)}_{float(origin.base_date)}_{origin.name}.restored"
+    present = await archive.store.entries(MANIFESTS)
+    if file not in present and any(map(_MANIFEST.fullmatch, present)):
+        await archive.store.write(file, b"")
+
+
+async def latest_date(archive: Archive) -> float:
+    """Of its restores, and of the commit that was saved last."""
+    dates = [each.date for each in (await restores(archive)).values()]
+    present = await archive.store.entries(MANIFESTS)
+    manifests = filter(None, map(_MANIFEST.fullmatch, present))
+    if last := max(manifests, key=lambda each: present[each[0]].modified, default=None):
+        with suppress(*DAMAGE):
+            dates += [found.checkpoint.age[0]] if (found := await archive.find(last[1])) else []
+    return max(dates, default=0)
+
+
+def _loading_file(cluster: str, name: str) -> str:
+    return f"{MANIFESTS}/{cluster}_{name}.loading"
+
+
+async def note_loading(archive: Archive, cluster: str, name: str) -> bool:
+    """False if it could not, as in an archive that this cluster may only read."""
+    with suppress(ApiError):
+        return await archive.store.write(_loading_file(cluster, name), b"")
+    return False
+
+
+async def end_loading(archive: Archive, cluster: str, name: str) -> None:
+    with suppress(ApiError):  # It then lapses.
+        await archive.store.delete(_loading_file(cluster, name))
+
+
+async def being_loaded(archive: Archive) -> dict[str, str]:
+    """Each such checkpoint's name, and a file that says so."""
+    return {
+        mark[1]: file
+        for file, entry in (await archive.store.entries(MANIFESTS)).items()
+        if (mark := _LOADING.fullmatch(file)) and time.time() - entry.modified < LOADING_S
+    }

@@ -1,0 +1,30 @@
+"""Answering a change to the control store only once an old disk cannot undo it in silence."""
+
+from collections.abc import Awaitable, Callable
+from functools import wraps
+from typing import Any
+
+from rollbook.protocol.control.coordinator import NotReached
+from rollbook.protocol.control.witnesses import leave_evidence
+from rollbook.server.control_api.checkpoints import NotSaved
+from rollbook.server.control_api.request import Request
+
+
+def lasting(route: Callable[[Request], Awaitable[Any]]) -> Callable[[Request], Awaitable[Any]]:
+    @wraps(route)
+    async def answer(request: Request) -> Any:
+        try:
+            found = await route(request)
+        except (NotSaved, NotReached) as error:
+            if isinstance(error, NotSaved) or error.checkpoint.state == "committed":
+                await _witness(request)
+            raise
+        await _witness(request)
+        return found
+
+    return answer
+
+
+async def _witness(request: Request) -> None:
+    if session := request.worker.session:
+        await leave_evidence(request.worker.process, session.ledger)

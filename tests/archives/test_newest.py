@@ -1,0 +1,103 @@
+"""A confirmed checkpoint stays, and `keep_last`, a prune and a resume agree on where the run stands."""
+
+import pytest
+
+from rollbook import NotSaved, RequestRejected
+from rollbook.core.shard.state.summary import BLOCK_ROLLOUTS
+from tests.archives.support import checkpoint, client, files, rollbook, rot
+from tests.support.waiting import until
+
+
+def saved(archive):
+    return {file.stem for file in files(archive, "checkpoints/*.manifest")}
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ("restore 1", "1"),
+        ("restore 1, restore 2", "2"),
+        ("restore 1, commit 4", "4"),
+        ("restore 1, delete 1", "1"),
+        ("delete 3", "3"),
+        ("prune 1, restore 1", "1"),
+    ],
+)
+def test_all_agree_on_where_the_run_stands(new_scene, tmp_path, steps, expected):
+    options = ["--archive", archive := tmp_path / "archive"]
+    book = client(scene := new_scene(options=options))
+    verbs = {
+        "commit": lambda name: checkpoint(book, name, wait_saved=True),
+        "restore": book.restore,
+        "delete": book.delete_checkpoint,
+        "prune": lambda count: rollbook("archive", "prune", archive, "--keep", count),
+    }
+    for verb, word in map(str.split, f"commit 1, commit 2, commit 3, {steps}".split(", ")):
+        verbs[verb](word)
+        until(lambda: not scene.cluster.status()["archive"]["saving"], "the saves to end")
+    scene.cluster.post("/v1/checkpoints/delete", keep_last=1).ok()
+    verbs["prune"](1)
+    assert expected in saved(archive)
+    assert client(new_scene()).resume(archive).checkpoint.name == expected
+    assert book.resume().checkpoint.name == expected
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+def test_the_next_cluster_knows_what_was_given_up_as_soon_as_that_was_answered(new_scene, tmp_path, fresh):
+    options = ["--archive", tmp_path / "archive"]
+    book = client(old := new_scene(options=options))
+    for name in "good", "bad":
+        checkpoint(book, name, wait_saved=True)
+    book.resume(fresh=True) if fresh else book.restore("good")
+    old.cluster.hosts[0].kill()
+    book = client(new_scene(options=options))
+    if fresh:
+        with pytest.raises(RequestRejected, match="There are checkpoints"):
+            book.resume()
+    else:
+        assert book.resume().checkpoint.name == "good"
+
+
+def test_a_prune_spares_a_checkpoint_until_it_is_loaded_whole(new_scene, tmp_path):
+    archive, book = tmp_path / "archive", client(old := new_scene())
+    for agent in old.agents(3 * BLOCK_ROLLOUTS):
+        agent.tell("finish", last_call=agent.turn()).ok()
+    for name in "first", "second":
+        checkpoint(book, name)
+        book.save(name, archive)
+    rot(pack := max(files(archive, "data/*.pack"), key=lambda file: file.stat().st_size))
+    book = client(new := new_scene())
+    assert book.load("first", archive, whole=False).loading
+    book.restore("first")
+    new.cluster.stop()
+    rot(pack)  # Which mends it.
+    assert "still loading" in rollbook("archive", "prune", archive, "--keep", 1)
+    assert "still loading" in rollbook("archive", "prune", archive, "--drop", "first", code=1)
+    new.cluster.start()
+    until(lambda: not files(archive, "checkpoints/*.loading"), "the load to end")
+    assert not book.get_checkpoint("first").loading
+    rollbook("archive", "prune", archive, "--keep", 1)
+    assert saved(archive) == {"second"}
+
+
+def test_a_missing_directory_is_never_taken_for_an_empty_archive_or_made(new_scene, tmp_path):
+    (mount := tmp_path / "mount").mkdir()
+    book = client(scene := new_scene(options=["--archive", archive := mount / "run"]))
+    assert "no such directory" in scene.cluster.status()["archive"]["problem"]
+    assert scene.cluster.post("/v1/checkpoints/early/prepare").json["reason"] == "not_resumed"
+    archive.mkdir()
+    assert book.resume().source == "fresh"
+    checkpoint(book, "first", wait_saved=True)
+    until(lambda: not scene.cluster.status()["archive"]["saving"], "the saves to end")
+    archive.rename(tmp_path / "unmounted")
+    with pytest.raises(NotSaved, match="no such directory"):
+        checkpoint(book, "second", wait_saved=True)
+    assert not archive.exists()
+
+
+def test_a_quarantined_host_still_shows_that_the_archive_is_shared(new_scene, tmp_path):
+    scene = new_scene(hosts=2, options=["--archive", tmp_path / "archive"])
+    scene.cluster.post("/v1/hosts/h1/quarantine").ok()
+    until(lambda: client(scene).status().workers[1].state == "missing", "h1 to leave the roster")
+    checkpoint(client(scene), "first")
+    until(lambda: saved(tmp_path / "archive"), "the save")

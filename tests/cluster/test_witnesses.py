@@ -1,0 +1,45 @@
+"""By the time that a change is answered, disks other than etcd's can show that a control store lacks it."""
+
+import asyncio
+from contextlib import suppress
+from random import Random
+
+from rollbook.adapters.control_store.control import open_control
+from rollbook.adapters.control_store.etcd_seen import last_seen
+from rollbook.config import load
+from rollbook.core.facts import Aligned
+from rollbook.core.shard.storage import frames
+from rollbook.protocol.view import View
+from tests.support.cluster import running_cluster
+
+
+def aligned(log):
+    serial = 0
+    with suppress(frames.BadFrame):  # Its end may be half written.
+        for frame in frames.split(log.read_bytes(), 0):
+            serial = max([serial, *(fact.serial for fact in frame.facts if type(fact) is Aligned)])
+    return serial
+
+
+def test_a_commit_is_on_two_disks_of_each_shard_and_in_each_member_s_note(tmp_path):
+    with running_cluster(tmp_path / "run", control="etcd", workers=1, options=["--shards", 2]) as cluster:
+        config = load(cluster.dir / "rollbook.toml")
+
+        async def serial():
+            async with open_control(config) as store:
+                return (await View(store, Random()).read()).run.serial
+
+        cluster.wait_until_healthy()
+        cluster.post("/v1/checkpoints/one/prepare").ok()
+        before = asyncio.run(serial())
+        cluster.post("/v1/checkpoints/one/commit").ok()
+        for host in cluster.hosts:
+            host.freeze()
+        try:
+            for shard in range(2):
+                logs = cluster.dir.glob(f"h*/ledger/shard-000{shard}.log")
+                assert sum(aligned(log) > before for log in logs) >= 2
+            assert all(last_seen(config, host.name).serial > before for host in config.hosts)
+        finally:
+            for host in cluster.hosts:
+                host.thaw()
