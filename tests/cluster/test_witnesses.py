@@ -1,6 +1,7 @@
 """By the time that a change is answered, disks other than etcd's can show that a control store lacks it."""
 
 import asyncio
+import subprocess
 from contextlib import suppress
 from random import Random
 
@@ -10,7 +11,9 @@ from rollbook.config import load
 from rollbook.core.facts import Aligned
 from rollbook.core.shard.storage import frames
 from rollbook.protocol.view import View
-from tests.support.cluster import running_cluster
+from tests.support.cluster import ROLLBOOK, running_cluster
+from tests.support.http import bearer, fetch
+from tests.support.waiting import until
 
 
 def aligned(log):
@@ -43,3 +46,21 @@ def test_a_commit_is_on_two_disks_of_each_shard_and_in_each_member_s_note(tmp_pa
         finally:
             for host in cluster.hosts:
                 host.thaw()
+
+
+def test_the_status_names_a_lost_control_store(tmp_path):
+    with running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster:
+        url, file = cluster.next_worker(), cluster.dir / "rollbook.toml"
+        cluster.stop()
+        for each in cluster.dir.glob("control.db*"):
+            each.unlink()
+
+        def problem():
+            with suppress(OSError):
+                return fetch("GET", f"{url}/v1/status", None, bearer(cluster.token)).json["control_problem"]
+
+        with subprocess.Popen([ROLLBOOK, "node", "--config", file, "--host", "h0"]) as node:
+            try:
+                until(lambda: "older than this cluster" in (problem() or ""), "the status to say why")
+            finally:
+                node.terminate()

@@ -2,6 +2,7 @@ import msgspec
 import pytest
 
 from rollbook.config import ConfigError, load
+from rollbook.host.init import initialize
 from rollbook.host.local_config import CONFIG_NAME, Wishes, plan
 
 MINIMAL = """
@@ -30,6 +31,14 @@ def test_a_minimal_file_gives_three_etcd_members(tmp_path):
     assert config.worker_urls("c")[1] == "http://[fd00::3]:8401"
 
 
+def test_only_a_new_cluster_needs_enough_hosts_for_its_shards(tmp_path):
+    assert load(written(tmp_path, MINIMAL + "shards = 129")).shards == 129
+    with pytest.raises(ConfigError, match="`shards` is at most 32 for each host"):
+        store(tmp_path, hosts=4, shards=129)
+    with pytest.raises(ConfigError, match="`shards` is at most 32 for each host"):
+        initialize(tmp_path / "new.toml", {"hosts": [{"name": "a"}], "upstreams": ["http://b"], "shards": 33})
+
+
 def test_paths_are_relative_to_the_file(tmp_path):
     config = load(written(tmp_path, MINIMAL + 'dir = "data"\ncontrol = "sqlite"\nsqlite = "control.db"'))
     assert (config.host_dir("a"), config.sqlite) == (tmp_path / "data", str(tmp_path / "control.db"))
@@ -40,7 +49,6 @@ def test_paths_are_relative_to_the_file(tmp_path):
     [
         (MINIMAL + "wrokers = 2", "wrokers"),
         (MINIMAL + "port = 65530", "below 65536"),
-        (MINIMAL + "shards = 1024", "`shards` is at most 32 for each host"),
         (MINIMAL + 'dns_name = "https://book.example:8400"', "no scheme or port"),
         (MINIMAL.replace('"d"', '"d", port = 9000') + 'dns_name = "book.example"', "the same `port`"),
         (MINIMAL + 'control = "sqlite"', "go together"),

@@ -124,3 +124,12 @@ def test_prometheus_fills_every_panel_and_sees_the_reporters_host_die(own_scene,
         own_scene.cluster.hosts[0].kill()
         until(lambda: query('ALERTS{alertname="RollbookHostDown", host="h0"}'), "an alert")
         until(lambda: query('sum(rollbook_cluster_workers{state="missing"}) == 2'), "one new reporter")
+
+
+def test_a_refusal_that_closed_no_gate_does_not_count_once_the_attempt_has_committed(own_scene):
+    cluster = own_scene.cluster
+    epoch = cluster.post("/v1/checkpoints/a/prepare").ok()["epoch"]
+    assert cluster.post("/v1/checkpoints/b/prepare").json["reason"] == "busy"
+    cluster.post("/v1/checkpoints/a/commit").ok()
+    until(lambda: total(scrape(cluster), "rollbook_cluster_checkpoint_epoch") == epoch, "the commit to show")
+    assert total(scrape(cluster), "rollbook_cluster_checkpoint_refused") == 0

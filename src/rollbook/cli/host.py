@@ -123,6 +123,10 @@ def _show(found: "Hosts", as_json: bool) -> None:
     print_table(["HOST", "ADDRESS", "PORT", "RACK", "STATE", "RUNNING", "COPIES", "LEADS", "ETCD"], rows)
     for name, case in (each for host in found.hosts for each in host.quarantined.items()):
         print(plain(f"The {case.describe(name)}."))
+    for host in (each for each in found.hosts if each.unfit):
+        print(plain(f"Copies cannot move to {host.name}: {host.unfit}."))
+    for obstacle in found.obstacles:
+        print(plain(f"A shard waits, as {obstacle}."))
     for move in found.moves:
         source = f" from {move.source}" if move.source else ""
         print(plain(f"Shard {move.shard} is being copied{source} to {move.target}."))

@@ -21,6 +21,8 @@ class Host(Struct):
     rack: str | None = None
     quarantined: dict[str, Quarantine] = {}
     """By worker, or for an operator's under the host's name."""
+    unfit: str | None = None
+    """Why copies that are due to move there do not."""
 
 
 class Move(Struct):
@@ -36,6 +38,8 @@ class Hosts(Record):
     balanced: bool
     """No copy and no lead is moving, or due to."""
     etcd_moving: bool
+    obstacles: tuple[str, ...] = ()
+    """Why some shards cannot get the new copies that they need."""
 
     def find(self, name: str) -> Host | None:
         return next((host for host in self.hosts if host.name == name), None)
@@ -45,6 +49,8 @@ class Hosts(Record):
         host = self.find(name)
         if not host or not host.running:
             return f"waiting for `rollbook node` to run on {name}"
+        if host.unfit and not host.copies:
+            return f"{name} can take no copy: {host.unfit}"
         return self._moving() or (None if self.balanced else "balancing")
 
     def until_drained(self, name: str) -> str | None:
@@ -53,7 +59,8 @@ class Hosts(Record):
         if host and host.state != "drained" and not moving:
             if host.etcd and not host.copies:
                 return f"waiting for a host with `etcd` on its PATH to take over the member on {name}"
-            return f"{name} has {host.copies} copies: waiting for a running host with room to take them"
+            why = f"a shard waits, as {self.obstacles[0]}" if self.obstacles else "waiting for their leaders"
+            return f"{name} has {host.copies} copies: {why}"
         left = f"{name} has {host.copies} copies: " if host and host.copies else ""
         return left + moving if moving else None if self.balanced else "balancing"
 

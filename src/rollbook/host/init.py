@@ -52,6 +52,8 @@ def _new_config(settings: dict[str, Any]) -> Config:
         config = msgspec.convert({"token": secrets.token_hex(24)} | settings, Config)
     except msgspec.ValidationError as error:
         raise ConfigError(f"{in_words(error)}.") from error
+    if config.too_many_shards:
+        raise ConfigError(config.too_many_shards)
     for address in config.addresses():  # Before anything is written.
         certificates.name_for(address)
     return msgspec.structs.replace(config, https=settings.get("https", not config.on_loopback))

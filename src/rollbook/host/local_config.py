@@ -155,6 +155,8 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)
     except (ValueError, msgspec.ValidationError) as error:
         raise ConfigError(f"{in_words(error)}.") from error
+    if not stored and config.too_many_shards:
+        raise ConfigError(config.too_many_shards)
     return Plan(config, None if upstreams or models else port + STUB_OFFSET)
 
 

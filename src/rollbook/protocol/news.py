@@ -40,7 +40,7 @@ async def tell(view: View, asked: Listen) -> News:
 
 def tell_of_wait(view: View) -> News:
     """A keeper that has not met the control store names no cluster, so only a new worker stays with it."""
-    return News("", None, [], -1, view.problem)
+    return News("", None, [], -1, view.problem, view.refusal)
 
 
 async def listen(process: Process) -> None:
@@ -54,6 +54,8 @@ async def listen(process: Process) -> None:
     while True:
         asked = Listen(view.run.serial, view.run.epoch, placed)
         news = await ask(process.network, keeper_name(host), asked, 2 * timing.PING)
+        if isinstance(news, News) and host == process.host and (news.refusal or news.cluster):
+            view.refusal = news.refusal
         if isinstance(news, News) and view.run.cluster in ("", news.cluster):
             placed, misses, view.problem = news.placed, 0, news.problem
             view.hear(news.run, news.placements)

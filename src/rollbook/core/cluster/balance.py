@@ -6,7 +6,7 @@ Each shard's leader asks about its own shard. It starts the move only if no plac
 asked, so every move is an improvement and the limit on moves holds with no planner in charge.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -24,9 +24,10 @@ class _Move(NamedTuple):
     target: str
 
 
-def takers(run: Run) -> list[str]:
-    """The hosts that can be given a copy."""
-    running = hosts.running(run)
+def takers(run: Run, placements: Sequence[Placement]) -> list[str]:
+    """The hosts that can be given a copy. Dying takes long to show, so one shard's word on it counts."""
+    dying = {host for each in placements for host, why in each.unfit.items() if why == "dying"}
+    running = hosts.running(run) - dying
     return [host for host in hosts.active(run) if host in running and host not in run.crowded]
 
 
@@ -44,7 +45,7 @@ def next_move(
     run: Run, placements: Sequence[Placement], shard: int, at_once: int, cramped: Collection[str] = ()
 ) -> Placement | None:
     """The placement that starts this shard's next move, if it is due one. The `cramped` lack room for it."""
-    old, among = placements[shard], takers(run)
+    old, among = placements[shard], takers(run, placements)
     if (len(old.voters) < COPIES and len(run.hosts) >= COPIES) or old.learner or not among:
         return None
     busy = sum(bool(each.leaving) or each.learner in among for each in placements)
@@ -65,7 +66,7 @@ def next_move(
 
 def settled(run: Run, placements: Sequence[Placement]) -> bool:
     """Whether no copy and no lead is moving, or due to."""
-    among, racks = takers(run), hosts.racks(run)
+    among, racks = takers(run, placements), hosts.racks(run)
     return not (
         any(each.leaving or each.learner in among for each in placements)
         or any(_due_a_learner(each, among, racks) for each in placements)
@@ -77,7 +78,11 @@ def settled(run: Run, placements: Sequence[Placement]) -> bool:
 def _due_a_learner(placement: Placement, among: Sequence[str], racks: Racks) -> bool:
     """It lacks a copy that a host could take, and its leader has yet to notice."""
     short = len(placement.voters) < COPIES and not placement.learner
-    return short and _target(racks, among, placement.voters, None) is not None
+    return short and _target(racks, _fit(among, placement), placement.voters, None) is not None
+
+
+def _fit(among: Iterable[str], placement: Placement) -> list[str]:
+    return [host for host in among if host not in placement.unfit]
 
 
 def _copy_move(
@@ -90,7 +95,7 @@ def _copy_move(
     if len(old.voters) < COPIES:
         return None
     racks = hosts.racks(run)
-    targets = sorted((host for host in counts if host not in cramped), key=counts.__getitem__)
+    targets = sorted((host for host in _fit(counts, old) if host not in cramped), key=counts.__getitem__)
     for source in (host for host in old.voters if host not in racks.hosts):
         if target := _target(racks, targets, old.voters, source):
             return source, target
@@ -129,7 +134,11 @@ def _worthiest(
 ) -> tuple[bool, int, int] | None:
     """Only the best of all the shards' moves are made, so that few are."""
     targets = sorted(counts, key=counts.__getitem__)
-    moves = (_best_move(racks, each, counts, targets) for each in placements if len(each.voters) == COPIES)
+    moves = (
+        _best_move(racks, each, counts, _fit(targets, each))
+        for each in placements
+        if len(each.voters) == COPIES
+    )
     return max((move.worth for move in moves if move), default=None)
 
 

@@ -24,6 +24,11 @@ def running(run: Run) -> set[str]:
     return {host_of(worker) for worker in run.roster}
 
 
+def may_run(run: Run) -> set[str]:
+    """A quarantined host has no worker in the roster, and only its keeper can say whether it runs."""
+    return running(run).union(map(host_of, run.quarantined))
+
+
 def racks(run: Run) -> Racks:
     """A rack whose hosts are all dead still counts, until they are drained."""
     return Racks(active(run), run.racks)

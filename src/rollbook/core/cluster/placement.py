@@ -11,6 +11,7 @@ from rollbook.racks import Racks
 
 COPIES = 3
 SHARDS_PER_HOST = 2
+Unfitness = Literal["cramped", "silent", "dying"]
 
 
 def keeper_name(host: str, index: int = 0) -> str:
@@ -82,6 +83,8 @@ class Placement(Struct, frozen=True):
     format: Literal[1] = 1
     compacting: bool = False
     """It has the turn to use what little room its hosts have."""
+    unfit: dict[str, Unfitness] = {}
+    """The hosts that its leader has found unable to take a copy, though they seem to run."""
 
     @property
     def members(self) -> tuple[str, ...]:

@@ -37,7 +37,9 @@ def hosts_out(run: Run) -> set[str]:
 
 def yields(run: Run, placement: Placement, host: str) -> bool:
     """Whether this host should leave the shard's lead to another voter."""
-    return bool(run.quarantined) and host in (out := hosts_out(run)) and not out.issuperset(placement.voters)
+    if not run.quarantined or host not in (out := hosts_out(run)):
+        return False
+    return any(voter not in out and voter != placement.leaving for voter in placement.voters)
 
 
 def _wanted(run: Run) -> int:

@@ -7,6 +7,7 @@ from typing import Any
 
 from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
+from rollbook.core.cluster.obstacles import obstacle, unfitness
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
@@ -128,6 +129,7 @@ def describe(view: View) -> dict[str, Any]:
                 "copies": sum(host in placement.voters for placement in placements),
                 "leads": sum(host == placement.leader for placement in placements),
                 "etcd": host in (*run.seats, *run.unseated),
+                "unfit": unfitness(placements, host),
                 "rack": run.racks.get(host),
             }
             for host in run.hosts
@@ -137,6 +139,7 @@ def describe(view: View) -> dict[str, Any]:
             for shard, placement in enumerate(placements)
             if placement.leaving or placement.learner in running
         ],
+        "obstacles": sorted({why for at in range(len(placements)) if (why := obstacle(run, placements, at))}),
         "balanced": balance.settled(run, placements),
         "etcd_moving": hosts.seats_due(run),
     }

@@ -17,6 +17,8 @@ class HostState(NamedTuple):
     copies: list[CopyState]
     room: Room | None
     cut_off: dict[str, str]
+    control_problem: str | None = None
+    member_left_out: bool = False
 
 
 async def inspect(process: Process, host: str, seconds: float) -> HostState | None:
@@ -37,4 +39,6 @@ async def inspect_by(
         for shard, reply in zip(shards, replies[1:], strict=True)
     ]
     cut_off = {name: why for state in states for name, why in state.cut_off.items()}
-    return HostState([copy for copy in copies if copy], states[0].room, cut_off)
+    problem = next((state.control_problem for state in states if state.control_problem), None)
+    left_out = any(state.member_left_out for state in states)
+    return HostState([copy for copy in copies if copy], states[0].room, cut_off, problem, left_out)

@@ -23,7 +23,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from rollbook.core.cluster import balance, hosts, space
-from rollbook.core.cluster.placement import COPIES, Placement
+from rollbook.core.cluster.placement import COPIES, Placement, Unfitness
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
@@ -52,13 +52,20 @@ class _Tending:
     """The hosts that lately had no room for a copy, and when."""
     ungauged: set[str] = field(default_factory=set)
     """Those that were passed over only because they did not say what room they have."""
+    unfit: dict[str, Unfitness] = field(default_factory=dict)
+    """What the placement is to say, so that no other shard's move waits for one of this shard's to them."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
     tending = _Tending(process, leader, rebuild_after_s)
     trouble = Trouble(logger, f"Changing the copies of shard {leader.shard}")
+    for host, why in leader.placement.unfit.items():
+        _pass_over(tending, host, why)
+    due_since = now()
     while not leader.deposed:
         _note_room(tending)
+        due_since = due_since if _is_replaceable(tending) else now()
+        leader.retiring = now() - due_since > timing.RETURN_HOME + timing.PEER and not process.view.run.pause
         if _next(tending):
             with trouble.catching(ControlUnavailable):
                 # Find out that the store is up before dropping a voter stops its copy from counting.
@@ -66,6 +73,36 @@ async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) 
                 await _step(tending)
         tending.lately = leader.confirmed
         await asyncio.sleep(until_tick(2 * timing.HEARTBEAT) if leader.placement.floor else 0.01)
+
+
+def _is_replaceable(tending: _Tending) -> bool:
+    """The shard's home then takes over, unless it is quarantined or starved."""
+    leader, old = tending.leader, tending.leader.placement
+    return bool(
+        old.leaving == tending.process.host
+        and old.learner
+        and leader.durable(old.learner)
+        and leader.is_whole(old.learner)
+    )
+
+
+def _pass_over(tending: _Tending, host: str, why: Unfitness) -> None:
+    async def until_fit() -> None:
+        process, leader = tending.process, tending.leader
+        while not leader.deposed and host in hosts.may_run(process.view.run):
+            await asyncio.sleep(tending.rebuild_after_s if tending.unfit[host] == "dying" else _CRAMPED_S)
+            if leader.deposed or (await _has_room(tending, host))[0]:
+                break
+            tending.unfit[host] = _unfitness(tending, host)
+        del tending.unfit[host]
+
+    if host not in tending.unfit:
+        tending.unfit[host] = why
+        tending.process.crew.spawn(until_fit())
+
+
+def _unfitness(tending: _Tending, host: str) -> Unfitness:
+    return "silent" if host in tending.ungauged else "cramped"
 
 
 def _note_room(tending: _Tending) -> None:
@@ -112,13 +149,16 @@ async def _step(tending: _Tending) -> None:
             return
         if not fits:
             tending.cramped[new.learner] = now()
+            _pass_over(tending, new.learner, _unfitness(tending, new.learner))
         if not fits or leader.deposed:
             return
+    if old.learner and old.learner not in new.members and leader.dying_s(old.learner):
+        _pass_over(tending, old.learner, "dying")
     for gone in (host for host in old.voters if host not in new.voters):
         # Until we see a later placement, the write below may land at any time.
         leader.dropping, tending.pending = (gone, old.serial), new
     planned = new.home != old.home or bool(new.leaving and not old.leaving) or not ample
-    new = replace(new, floor=max(old.floor, leader.confirmed))
+    new = replace(new, floor=max(old.floor, leader.confirmed), unfit=dict(tending.unfit))
     placed = await view.place(leader.shard, old, new, alone=planned)
     if placed and (placed.voters, placed.learner) != (old.voters, old.learner):
         logger.info("Shard %d has voters %s and learner %s.", leader.shard, placed.voters, placed.learner)
@@ -136,6 +176,8 @@ def _next(tending: _Tending) -> Placement | None:
         return step
     if old.floor < leader.opening <= leader.confirmed:
         return old  # Noting a floor once a term lets a takeover see that every disk is old.
+    if leader.confirmed and old.unfit != tending.unfit:
+        return old
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
         return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves, tending.cramped)
     return None
@@ -152,7 +194,8 @@ def _with_three(tending: _Tending) -> Placement | None:
     if not old.learner:
         return None
     staying = [host for host in old.voters if host != old.leaving]
-    if _lost(tending, old.learner) or leader.starved(old.learner) or not _fits(tending, old.learner, staying):
+    ailing_learner = _lost(tending, old.learner) or leader.starved(old.learner) or leader.dying_s(old.learner)
+    if ailing_learner or not _fits(tending, old.learner, staying):
         return replace(old, learner=None, leaving=None)
     voters = (*staying, old.learner)
     if old.leaving != tending.process.host and _can_swap_to(tending, voters):
@@ -167,7 +210,10 @@ def _ailing(tending: _Tending) -> str | None:
         behind = min(silent, key=leader.durable)  # Of two, the other has all that is confirmed.
         return behind if leader.silence(behind) > timing.DROP_VOTER else None
     others = (host for host in leader.placement.voters if host != tending.process.host)
-    return next((host for host in others if host == leader.aside or leader.lags(host)), None)
+    for host in others:
+        if host == leader.aside or leader.lags(host) or leader.dying_s(host) > timing.DROP_VOTER:
+            return host
+    return None
 
 
 def _silent(leader: Leader) -> list[str]:
@@ -209,7 +255,8 @@ def _with_fewer(tending: _Tending) -> Placement | None:
     elif out or not fits or _lost(tending, learner, stalled=len(heard) < leader.needed):
         if spare := _spare(tending, old, heard):
             return replace(old, learner=spare)
-        if not fits:
+        gone = learner in tending.process.view.run.draining and leader.silence(learner) > timing.DROP_VOTER
+        if not fits or (gone and len(heard) > 1):  # No spare is needed for its drain to end.
             return replace(old, learner=None)
     return None
 
@@ -219,7 +266,10 @@ def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:
     run, silence = tending.process.view.run, tending.leader.silence(learner)
     if stalled and silence > (timing.DROP_VOTER if learner in hosts.running(run) else timing.PEER):
         return True
-    return learner not in hosts.active(run) or silence > tending.rebuild_after_s
+    return (
+        learner not in hosts.active(run)
+        or max(silence, tending.leader.dying_s(learner)) > tending.rebuild_after_s
+    )
 
 
 def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
@@ -230,17 +280,25 @@ def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
 def _spare(tending: _Tending, placement: Placement, heard: list[str]) -> str | None:
     """The running host with the fewest copies, among those with no copy of this shard and a rack that fits.
 
-    A copy on a host that is draining or low on space is better than none, if it fits. So is one in the rack
-    of a voter that is not among the `heard`, which it then replaces.
+    A copy on a host that is draining, quarantined or low on space is better than none, if it fits. So is one
+    in the rack of a voter that is not among the `heard`, which it then replaces.
     """
     process, run = tending.process, tending.process.view.run
     racks = hosts.racks(run)
-    others = hosts.running(run).intersection(run.hosts) - {*placement.members, *tending.cramped}
+    others = hosts.may_run(run).intersection(run.hosts) - {*placement.members, *tending.cramped}
     spares = sorted(host for host in others if racks.fits(host, heard, COPIES))
     process.random.shuffle(spares)
-    copies, takers = balance.copies(process.view.placements, spares), balance.takers(run)
+    copies, takers = (
+        balance.copies(process.view.placements, spares),
+        balance.takers(run, process.view.placements),
+    )
 
-    def drawbacks(host: str) -> tuple[bool, bool, int]:
-        return host not in takers, not racks.fits(host, placement.voters, COPIES), copies[host]
+    def drawbacks(host: str) -> tuple[bool, bool, bool, int]:
+        return (
+            host in tending.unfit,
+            host not in takers,
+            not racks.fits(host, placement.voters, COPIES),
+            copies[host],
+        )
 
     return min(spares, key=drawbacks, default=None)
