@@ -55,8 +55,9 @@ def test_a_new_cluster_waits_for_an_archive_that_it_cannot_read(new_scene, tmp_p
     book = client(scene := new_scene(options=["--archive", archive]))
     assert call(scene).error == (503, "not_resumed")
     [problem] = book.status().problems()
-    assert "Not a directory" in problem
+    assert "no such directory" in problem
     archive.unlink()
+    archive.mkdir()
     until(lambda: not book.status().problems(), "it to look again")
     scene.agent().turn()
 

@@ -101,3 +101,26 @@ def test_a_quarantined_host_still_shows_that_the_archive_is_shared(new_scene, tm
     until(lambda: client(scene).status().workers[1].state == "missing", "h1 to leave the roster")
     checkpoint(client(scene), "first")
     until(lambda: saved(tmp_path / "archive"), "the save")
+
+
+def test_keep_last_spares_what_a_resume_with_its_prefix_would_take(new_scene):
+    book = client(new_scene())
+    for name in "step-1", "step-2":
+        checkpoint(book, name)
+    book.restore("step-1")
+    checkpoint(book, "debug")
+    book.keep_last(1, prefix="step-")
+    assert book.resume(prefix="step-").checkpoint.name == "step-1"
+
+
+def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp_path):
+    book, sibling = client(new_scene(options=["--archive", own := tmp_path / "own"])), client(new_scene())
+    checkpoint(book, "mine", wait_saved=True)
+    checkpoint(sibling, "theirs")
+    sibling.save("theirs", tmp_path / "other")
+    book.load("theirs", tmp_path / "other")
+    until(lambda: "theirs" in saved(own), "its save")
+    assert "mine" not in rollbook("archive", "prune", own, "--keep", 1, "--dry-run")
+    assert book.resume().checkpoint.name == "mine"
+    book.restore("theirs")
+    assert client(new_scene()).resume(own).checkpoint.name == "theirs"

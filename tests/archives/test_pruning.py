@@ -14,7 +14,7 @@ from rollbook.archive import upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file, oldest_first
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
-from tests.archives.support import files, listing, loaded, rollbook, rot, save
+from tests.archives.support import client, files, listing, loaded, rollbook, rot, save
 
 
 def three_checkpoints(scene):
@@ -265,3 +265,23 @@ def test_a_save_gets_past_a_rotted_list_and_uses_no_name_that_was_on_it(new_scen
     rot(stand_in)
     save(checkpoint, location).ok()
     loaded(new_scene(), checkpoint, location).restore().ok()
+
+
+def test_a_slow_prune_spares_a_new_checkpoint_of_a_name_that_it_had_chosen(new_scene, tmp_path, monkeypatch):
+    book, location = client(new_scene()), tmp_path / "archive"
+
+    def take(name):
+        with book.checkpoint(name):
+            pass
+        book.save(name, location)
+
+    async def meanwhile(*_):
+        rollbook("archive", "prune", location, "--keep", 1)
+        book.delete_checkpoint("even")
+        take("even")
+
+    take("even")
+    take("odd")
+    monkeypatch.setattr(upkeep, "verify", meanwhile)
+    assert not asyncio.run(upkeep.prune(Archive(str(location)), 1, ())).dropped
+    assert names(location) == ["odd", "even"]

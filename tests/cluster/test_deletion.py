@@ -119,6 +119,7 @@ def test_a_checkpoint_that_the_archive_lacks_is_kept_unless_forced(tmp_path):
         assert outcomes(book.keep_last(1)) == {"a": "not_saved", "b": "not_saved"}
         book.delete_checkpoint("a", force=True)
         archive.unlink()
+        archive.mkdir()
         until(lambda: outcomes(book.keep_last(1)) == {"b": "deleted"}, "the save of b")
 
         # The archive keeps the first b, so it could never take another.

@@ -147,6 +147,7 @@ def background(b):
     b.step(names[0], "restore")
     cluster.stop()
     archive.unlink()
+    archive.mkdir()
     cluster.start()
 
     def saved():

@@ -2,10 +2,11 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
-from rollbook.archive import trust
+from rollbook.archive import files, trust
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.custody import Custody
 from rollbook.archive.files import Archive, Damaged
@@ -142,6 +143,16 @@ async def a_save_that_answers_a_request_builds_on_no_rot(saves):
     await saves.next(trusting=False)
 
 
+async def an_earlier_format_s_indexes_are_made_again(saves):
+    stored, file = saves.stage.world.archives[WHERE], files.manifest_file(saves.checkpoint.name)
+    del stored[file]
+    with patch.object(files, "FORMAT", files.FORMAT - 1):
+        await saves.again()
+    old = {part.index for part in saves.manifest.parts}
+    await saves.next()
+    assert old.isdisjoint(part.index for part in saves.manifest.parts)
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
     "story",
@@ -158,6 +169,7 @@ async def a_save_that_answers_a_request_builds_on_no_rot(saves):
         a_missing_file_is_mended_at_once,
         so_is_a_short_one_in_a_changed_block,
         saving_again_mends_anything,
+        an_earlier_format_s_indexes_are_made_again,
         a_save_that_answers_a_request_builds_on_no_rot,
     ],
 )

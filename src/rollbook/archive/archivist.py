@@ -92,11 +92,18 @@ class Save:
                 metadata,
                 placed=True,
                 patrolled_to=trust.patrolled_to,
+                format=files.FORMAT,
+                guest=present.guest if present else trusting and not repairing and self._is_guest(),
             )
             with suppress(Damaged):  # A prune has taken a spare file that this was going to use again.
                 await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
+
+    def _is_guest(self) -> bool:
+        run, checkpoint = self._view.run, self._checkpoint
+        foreign = checkpoint.loaded_from not in (None, run.cluster)
+        return foreign and not any(each.is_of(checkpoint) for each in run.origins)
 
     async def _manifest_has_rotted(self) -> bool:
         """One bad answer must not get it replaced, since it may be another checkpoint's."""
@@ -200,9 +207,8 @@ class Save:
         """The parts that an earlier save has written, and the jobs for the rest."""
         checkpoint, where = self._checkpoint, (self._archive.location, (self._marker,))
         earlier = {(part.shard, part.block): part for part in base.parts} if base else {}
-        since = (
-            base.checkpoint.epoch if base and base.placed and _precedes(base.checkpoint, checkpoint) else None
-        )
+        current = base and base.placed and base.format == files.FORMAT
+        since = base.checkpoint.epoch if base and current and _precedes(base.checkpoint, checkpoint) else None
         ledger = (await self._worker.enrolled()).ledger
         query = commands.ListBlocks(checkpoint.scope, since or 0)
         unchanged, jobs = [], {}

@@ -73,6 +73,10 @@ class Manifest(Struct, frozen=True):
     """Its parts say where each ending was. No later save goes on using parts that do not."""
     patrolled_to: tuple[int, int] | None = None
     """The position of the last shared part that its save read in turn, unless that read them all."""
+    format: int = 0
+    """That of its indexes, from 8 on. An older one may lack what a newer says of the same block."""
+    guest: bool = False
+    """The `archive` setting saved it after a load, though the run had not gone on from it."""
 
     @property
     def origin(self) -> str:
@@ -192,7 +196,7 @@ def encode_index(rollouts: list[SavedRollout], avoiding: Collection[str]) -> byt
 
 
 def oldest_first(manifests: Iterable[Manifest]) -> list[Manifest]:
-    """By the times of their commits, which no repair changes. See `Run.committed_at`.
+    """By the times of their commits, which no repair changes. See `Run.date_of`. Guests come first.
 
     Earlier releases noted no such time. One of their checkpoints is dated by the earliest save of itself or
     date of a later epoch, of the cluster that committed it or of one that loaded it and saved it.
@@ -203,7 +207,7 @@ def oldest_first(manifests: Iterable[Manifest]) -> list[Manifest]:
         cluster, checkpoint = manifest.origin, manifest.checkpoint
         date = checkpoint.committed_at or min(manifest.saved_at, earliest[cluster], earliest[manifest.writer])
         earliest[cluster] = min(date, earliest[cluster])
-        dated.append(((date, checkpoint.epoch), manifest))
+        dated.append(((not manifest.guest, date, checkpoint.epoch), manifest))
     return [manifest for _, manifest in sorted(dated, key=lambda each: each[0])]
 
 

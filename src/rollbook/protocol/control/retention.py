@@ -84,9 +84,10 @@ class CheckpointDeleter:
         """The outcome for each older one."""
         run = (await self._view.read(timeline=self._timeline)).run
         attempts = await self._view.checkpoints()
-        needed, outcomes = retention.restore_point(run, attempts), []
+        chosen = [each for each in attempts if each.name.startswith(prefix)]
+        needed, outcomes = [retention.restore_point(run, among) for among in (attempts, chosen)], []
         for each in retention.surplus(attempts, count, prefix):
-            if each is needed:
+            if each in needed:
                 why = f"Checkpoint {each.name} is the present timeline's only restore point."
                 outcomes.append(Outcome(each.name, "kept", "restore_point", why))
             else:

@@ -1,0 +1,11 @@
+# A checkpoint that was only loaded becomes the run's newest
+
+**Found by** a model testing the operator's tools from outside.
+
+**How it showed.** A sibling run's checkpoint was loaded to be read. The next resume restored it, and a prune dropped the run's own.
+
+**Cause.** The `archive` setting saves loaded checkpoints too, and that one had the later date.
+
+**Fix.** Its manifest says that it is a guest, which comes before the run's own. The mark of a restore still chooses it.
+
+**Test.** `tests/archives/test_newest.py`, of another run's checkpoint.
