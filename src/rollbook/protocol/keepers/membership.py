@@ -244,6 +244,7 @@ def _with_fewer(tending: _Tending) -> Placement | None:
     if not learner:
         return replace(old, learner=spare) if (spare := _spare(tending, old, heard)) else None
     out = leader.starved(learner) or space.stays_out(tending.process.view.run, old, learner)
+    out |= leader.dying_s(learner) > (tending.rebuild_after_s if len(heard) >= leader.needed else 0)
     fits = _fits(tending, learner, heard)
     if leader.silence(learner) < timing.PEER and fits and not out:
         if _fits(tending, learner, old.voters):
@@ -266,10 +267,7 @@ def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:
     run, silence = tending.process.view.run, tending.leader.silence(learner)
     if stalled and silence > (timing.DROP_VOTER if learner in hosts.running(run) else timing.PEER):
         return True
-    return (
-        learner not in hosts.active(run)
-        or max(silence, tending.leader.dying_s(learner)) > tending.rebuild_after_s
-    )
+    return learner not in hosts.active(run) or silence > tending.rebuild_after_s
 
 
 def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
