@@ -10,7 +10,6 @@
 
 **Cost.** While another program has that port, a host moves only once its `etcd-seats.json` is deleted.
 
-**What is left.** The copy of a host that is down, in a cluster that is up, is just what a move looks like, and takes its place.
-Refusing a file that moves every member would not tell them apart: the first host of a rolling change of addresses has the same disk, the same file and the same answers from the others.
+The copy of a host that is down [needed more](copy-of-a-down-host-takes-its-place.md).
 
-**Test.** `tests/cluster/test_hosts.py`, `test_a_copy_of_a_running_host_on_other_ports_does_not_take_its_place`. In `tests/host/test_etcd_member.py`, `test_a_copy_of_a_host_that_is_down_does_not_take_its_place` is expected to fail.
+**Test.** `tests/cluster/test_hosts.py`, `test_a_copy_of_a_running_host_on_other_ports_does_not_take_its_place`.

@@ -334,9 +334,8 @@ async def test_new_addresses_are_refused_only_if_the_old_ones_lead_nowhere(clust
         await asyncio.to_thread(etcd_member.require_same_sites, config, "h0")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is just what a move looks like.")
 async def test_a_copy_of_a_host_that_is_down_does_not_take_its_place(cluster, tmp_path):
-    """Its node sees the same as when the first of all hosts is moved, which must be let in."""
+    """Its node sees the same as when the first of all hosts is moved, so only the operator can say."""
     config = cluster.config
     async with open_control(config) as store:
         await View(store, Random(0)).found(Run("cluster", HOSTS, 1, seats=HOSTS, sites=config.sites()))
@@ -346,8 +345,15 @@ async def test_a_copy_of_a_host_that_is_down_does_not_take_its_place(cluster, tm
     with port_block() as port:
         copy = make_config(tmp_path / "copy", port, 3, certificates=config.certificates)
         shutil.copytree(config.host_dir("h0"), copy.host_dir("h0"))
-        with pytest.raises(ConfigError):
-            await asyncio.to_thread(etcd_member.require_same_sites, copy, "h0")
+        (file := tmp_path / "copy.toml").write_bytes(msgspec.toml.encode(copy))
+        file.chmod(0o600)
+        command = [ROLLBOOK, "node", "--config", file, "--host", "h0"]
+        with socket.create_server(copy.site("h0")):  # Which stops a node that gets past the refusal.
+            for more, refused in ([], True), (["--moved"], False):
+                done = await asyncio.to_thread(
+                    subprocess.run, command + more, capture_output=True, timeout=60
+                )
+                assert (done.returncode, b"would take its place" in done.stderr) == (1, refused)
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):

@@ -23,6 +23,9 @@ def node(
     log: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Append all output here.", show_default="stderr")
     ] = None,
+    moved: Annotated[
+        bool, typer.Option("--moved", help="This host has a new address or port, and is no copy of it.")
+    ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Log JSON lines, even to a terminal.")] = False,
 ) -> None:
     """Run one host of a cluster: its workers, its keepers and its etcd member.
@@ -42,6 +45,6 @@ def node(
     if as_json:
         os.environ[FORMAT_VARIABLE] = "json"
     try:
-        run_node(config, host or socket.gethostname(), log)
+        run_node(config, host or socket.gethostname(), log, moved=moved)
     except ConfigError as error:
         fail(f"rollbook node: {error}", Exit.FAILED)
