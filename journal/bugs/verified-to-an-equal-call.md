@@ -10,11 +10,19 @@ the first.
 **Fix.** A quote that was ambiguous before the restore stays so, in chat and in token ids, until this timeline has sent the surviving reply. A 410 is
 impossible, since the restored agent sends the same bytes.
 
-**Still open, with no fix possible.** If the restored agent does a turn again and gets the same reply, an old agent's quote of the discarded one is verified
-to the new call. The two agents send the same bytes, so only a URL that names the timeline stops the old one. Answering `ambiguous` to both would leave
-a deterministic model with no link for any turn that is done again. If the new reply was in doubt, that quote also makes it a row. The oracle counts both as `equal_parent`.
+**A turn that is done again** and gets the same reply was first left as it was, since `ambiguous` would cost a deterministic model its links and its proofs. An old agent's quote of the discarded
+reply was then verified to the new call, and made it a row even if it was lost. But the link, the fate and the proof are three answers:
 
-**Cost.** A restored agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links now allows that.
+| Answer | For a request that an old agent may have sent | Why that is right in both runs |
+| --- | --- | --- |
+| The link | `ambiguous` | It names nothing |
+| The fate | Unchanged, so a reply in doubt stays unconfirmed | Nobody knows who has it |
+| The proof | It counts | Whoever sent the request had this very prompt and reply |
 
-**Test.** `tests/core/test_quotes.py`, `test_a_restore_does_not_decide_between_equal_replies`. `tests/sim/test_known_bugs.py`,
-`test_a_link_names_the_one_of_two_equal_calls_that_its_agent_had`, has the two runs that look the same.
+A new key, a URL with the timeline, a mark or `Rollbook-Parent` still gives `verified`.
+
+**Still open.** A restored agent's first quote is verified to its checkpoint's call, even if some older timeline had a twin of that call. The third promise needs that link.
+
+**Cost.** With an old key or the cluster's token, each redone turn of plain text that gets the same reply starts another sample. Such an agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links allows both.
+
+**Test.** `tests/core/test_twins.py`, `TestATurnThatIsDoneAgain`. `tests/sim/test_known_bugs.py`, `test_a_link_names_neither_of_two_equal_calls_that_its_agent_may_have`. The oracle no longer excuses a link to a redone call.

@@ -42,7 +42,8 @@ def test_an_unconfirmed_call_is_no_row_for_good(run, word):
     else:
         run.declare(abandon=True) if word == "abandon" else run.declare(ending=word)
     assert run.declare(ack="x").code == "unknown_call"
-    assert run.arrive("z", after="x").status == 410
+    quote = run.arrive("z", after="x")
+    assert quote.unresolved if word == "repeat" else quote.status == 410
     assert (run.unconfirmed(before), run.unconfirmed(run.seal())) == (["x"], [])
     assert "x" not in run.fates()
 

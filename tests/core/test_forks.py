@@ -1,12 +1,16 @@
 """A fork's rules in one shard."""
 
+from itertools import count
+
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.prefix import ForkedFrom
-from rollbook.core.request import Receipt, Sender, ToolMark, mark_name
-from tests.core.lives import Shard, code
+from rollbook.core.request import CallRequest, Receipt, Sender, ToolMark, mark_name
+from tests.core.lives import Shard, code, mark
 
 DISCARDED = 410, "discarded_history"
 
@@ -106,3 +110,39 @@ def test_a_child_that_is_forked_after_a_restore_is_untouched_by_it(shard):
         shard.call(child, at, sender=Sender(2, 1, "key"))
     outlines = shard.ask(commands.ListOutlines(None, chosen=["old", "new"], train_unproven=True)).items
     assert [step.left_out for each in outlines for step in each.steps] == ["unproven", None]
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("buried", [False, True])
+def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked(shard, kind, buried):
+    def quote(call):
+        return replace(mark(call), size=1 + line.index(call) if call in line else 9)
+
+    def ask(rollout, after):
+        steps = step("tools", b"none") + (step("assistant", after.encode()) if after else b"")
+        steps += step("user", b"more")
+        id = f"{next(ids)}-{rollout}"
+        fingerprint = Fingerprint(id.encode(), after and quote(after), steps * (kind == "messages"))
+        return id, shard.ask(commands.Arrive(id, CallRequest(rollout, fingerprint), shard.run.epoch))
+
+    def call(rollout, after):
+        id, _ = ask(rollout, after)
+        line.extend([id] * (rollout == "p"))
+        draft = commands.Draft(quote(id), b"", id.encode())
+        shard.ask(commands.Record(rollout, id, draft, Stamp(shard.run.epoch)))
+        shard.ask(commands.Settle(rollout, id, TAKEN, "taken"))
+        return id
+
+    line, ids = [], count(1000)
+    y = call("p", x := call("p", None))
+    base = shard.checkpoint()
+    shard.fork("p", x, "c")
+    lost = call("c", x)
+    shard.restore(base)
+    if buried:
+        shard.checkpoint()
+        shard.forget(base)
+        shard.shelve()
+    assert shard.fork("p", y, "c") == "forked"
+    assert ask("c", x)[1].unresolved
+    assert code(ask("c", lost)[1]) == DISCARDED

@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
-from rollbook.core.request import CallRequest
+from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.state import rollout, tombstones
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
@@ -14,7 +14,6 @@ from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
 from tests.core.shard import Run
-from tests.core.support import Unscanned
 from tests.habits.parrot import system
 from tests.wire.samples import assistant, call, user
 
@@ -25,17 +24,20 @@ class TurnedAway(Exception):
     pass
 
 
-def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None):
-    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint, key, parent=parent), run.epoch))
+def serve(
+    run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None, *, held=False, sender=None
+):
+    request = CallRequest("r", fingerprint, key, parent=parent, sender=sender)
+    answer = run.ask(commands.Arrive(id, request, run.epoch))
     if isinstance(answer, commands.Refused):
         raise TurnedAway(answer.code)
     assert isinstance(answer, commands.Generate)
-    run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch)))
+    run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch, held)))
     run.ask(commands.Settle("r", id, outcome, "test"))
     return run.book.branch("r").calls[id].parent
 
 
-def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=TAKEN):
+def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=TAKEN, **how):
     """The reply is the call's id, unless it is given."""
     more = {"messages": [*messages, assistant(prefill)], "continue_final_message": True} if prefill else {}
     request = ChatRequest({"messages": messages} | more, follows=follows)
@@ -43,24 +45,24 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     ids = [2] * (len((message.get("content") or "").split()) + 1)
     made = Generation({"choices": [{"message": message}]}, b"1,", ids, [-1.0] * len(ids))
     basis = rows.pack(b"{}", b"{}", made, None)[0]
-    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome)
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, **how)
 
 
-def tokens(run, id, prompt, reply, key=None, parent=None, outcome=TAKEN):
+def tokens(run, id, prompt, reply, key=None, parent=None, outcome=TAKEN, **how):
     made = Generation({"choices": [{}]}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
     if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
         known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
     request.link(known, parent)
     basis = rows.pack(b"{}", b"{}", made, None)[0]
-    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, key, parent)
+    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, key, parent, **how)
 
 
-def said(run, kind, id, turns, reply):
+def said(run, kind, id, turns, reply, **how):
     if kind == "messages":
-        return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply)
+        return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply, **how)
     text = "".join(f"<{('user', 'model')[at % 2]}>{turn}$" for at, turn in enumerate(turns))
-    return tokens(run, id, [*f"{text}<model>".encode()], [*f"{reply}$".encode()])
+    return tokens(run, id, [*f"{text}<model>".encode()], [*f"{reply}$".encode()], **how)
 
 
 def shell(id, command):
@@ -260,13 +262,16 @@ def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, 
     assert links() == listed
 
 
-@pytest.mark.xfail(strict=True, raises=TurnedAway, reason="An old agent sends the very same.")
-def test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served():
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served(kind):
     scope = (run := Run("ledger")).seal()
-    chat(run, "discarded", [user("q")], "look")
+    for reply in "look", "leave":
+        said(run, kind, reply, ["q"], reply)
     run.restore(scope)
-    chat(run, "redone", [user("q")], "look, and I see a key")
-    assert chat(run, "next", [user("q"), assistant("look"), user("A table.")]).link == "unresolved"
+    said(run, kind, "redone", ["q"], "look, and I see a key")
+    assert said(run, kind, "next", ["q", "look", "A table."], "take").link == "unresolved"
+    with pytest.raises(TurnedAway):
+        said(run, kind, "old", ["q", "leave", "A door."], "open")
 
 
 def test_a_cut_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor():
@@ -324,24 +329,54 @@ def test_ids_beside_an_unconfirmed_call_prove_their_start_and_are_verified_if_th
     assert run.trained() == {"a", "next"}
 
 
+LONG = "I had better look around this room first, since the key may be anywhere. " * 9
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("short", ["look", LONG], ids=["a word", "a page"])
+def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, kind, order, short):
+    for id, reply in [("long", f"{short}, and I see a key"), ("short", short)][::order]:
+        said(run, kind, id, ["q"], reply)
+    run.round_trip()
+    link = said(run, kind, "next", ["q", short, "A table."], "take")
+    assert (link.reason, link.candidates, run.trained()) == ("ambiguous", ("long", "short"), set())
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
 @pytest.mark.parametrize(
-    "used",
-    ["short", pytest.param("long", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+    "draws",
+    [("It is 4.", "It is 12."), ("look up", "look"), (f"{LONG}Yes. {LONG}", f"{LONG}No. {LONG}{LONG}")],
 )
-def test_a_history_that_equals_one_draw_after_an_edit_proves_the_draw_that_was_used(used):
-    run = Run("ledger")
-    chat(run, "long", [user("q")], "look, and I see a key")
-    chat(run, "short", [user("q")], "look")
-    chat(run, "next", [user("q"), assistant("look"), user("A table.")])
-    assert run.trained() <= {used}
+def test_a_draw_that_no_cut_of_another_gives_is_verified(run, kind, draws):
+    for id, reply in zip(("used", "other"), draws, strict=True):
+        said(run, kind, id, ["q"], reply)
+    assert said(run, kind, "next", ["q", draws[0], "Why?"], "so").id == "used"
 
 
-def test_a_prefill_in_a_long_rollout_is_linked_without_a_look_at_every_call(monkeypatch):
-    monkeypatch.setattr(limits, "EXPLAINED_STEPS", 100)
-    chat(run := Run("ledger"), "a", [user("q")])
-    for n in range(70):
-        chat(run, f"c{n}", [user("q"), assistant("a"), user(f"output {n}")], prefill="So")
-    branch = run.book.branch("r")
-    branch.calls = Unscanned(branch.calls)
-    assert chat(run, "new", [user("q"), assistant("a"), user("other")], prefill="So").id == "a"
-    assert chat(run, "edited", [user("q"), assistant("a"), user("output 69")], prefill="Soc").id is None
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_window_that_comes_to_equal_an_earlier_history_is_not_verified_to_it(run, kind):
+    said(run, kind, "first", ["q"], "ls")
+    assert said(run, kind, "second", ["q", "ls", "one file"], "ls").id == "first"
+    assert said(run, kind, "third", ["q", "ls", "two files"], "pwd").link == "unresolved"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("new_key", [False, True])
+@pytest.mark.parametrize("twin", ["held", "discarded"])
+def test_a_twin_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link(kind, new_key, twin):
+    said(run := Run("ledger"), kind, "a", ["q"], "same")
+    before = None if twin == "held" else run.seal()
+    said(run, kind, "twin", ["q"], "same", held=True)
+    run.restore(before or run.seal())
+    link = said(run, kind, "next", ["q", "same", "So?"], "done", sender=Sender(1 + new_key, 1, "k"))
+    assert link.id == ("a" if new_key else None)
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"a", "next"}
+
+
+@pytest.mark.xfail(strict=True, reason="An agent that used the other draw sends the same.")
+def test_a_history_that_was_rewritten_to_equal_another_draw_is_not_verified_to_it():
+    chat(run := Run("ledger"), "used", [user("q")], "I will look")
+    chat(run, "other", [user("q")], "look")
+    assert chat(run, "next", [user("q"), assistant("look"), user("A table.")]).id is None

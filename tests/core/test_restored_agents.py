@@ -5,6 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.lineage import Link
+from rollbook.core.request import Sender
 from tests.core.shard import A
 
 
@@ -191,6 +192,19 @@ def test_a_held_reply_that_was_sent_before_stays_owed_if_an_old_agent_quotes_it(
     run.round_trip()
     run.call("next", after="x")
     assert isinstance(run.call("again", "q"), commands.Replay if quoted_by == "old" else commands.Generate)
+
+
+@pytest.mark.parametrize("quoted_by", ["new", "old"])
+@pytest.mark.parametrize("key", [None, b"fresh"])
+def test_an_old_agents_quote_takes_no_held_reply_from_one_with_a_new_key(run, quoted_by, key):
+    run.call("x", "q", outcome=CUT)
+    run.call("replay", "q", held=True)
+    run.round_trip()
+    new = Sender(run.run.timeline, 1, "new")
+    run.call("next", after="x", sender=new if quoted_by == "new" else None)
+    again = run.call("again", "q", key=key, sender=new)
+    assert isinstance(again, commands.Replay if quoted_by == "old" else commands.Generate)
+    assert isinstance(run.call("another sample", "q", sender=new), commands.Generate)
 
 
 @pytest.mark.parametrize("word", [{"ending": "finished"}, {"ending": "cancelled"}, {"abandon": True}])

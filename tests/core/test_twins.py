@@ -1,10 +1,9 @@
-"""An unconfirmed call beside an equal one. Each pair of runs sends the same, and needs different answers."""
+"""A call beside an equal one, where two runs can send the very same."""
 
 import pytest
 
-from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, Stamp
-from rollbook.core.request import Receipt
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.request import Receipt, Sender, ToolMark
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
 
@@ -33,10 +32,54 @@ def test_a_receipt_does(run):
     assert run.unconfirmed(run.seal()) == []
 
 
-@pytest.mark.parametrize("agent", ["old", pytest.param("restored", marks=SAME)])
-def test_only_an_old_agent_is_refused_an_unconfirmed_reply_whose_request_was_repeated(run, agent):
+@pytest.mark.parametrize("shows", [{"after": "x"}, {"parent": "x"}, {"marks": (ToolMark("x"),)}], ids=str)
+def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to(run, shows):
     """The restored agent lacks the reply and asks again. Or it has it, and draws a second sample."""
-    run.call("first sample", "q", retry=0, outcome=CUT)
+    run.call("x", "q", retry=0, outcome=CUT)
     run.round_trip()
-    run.call("second sample", "q", retry=0)
-    assert (run.arrive("next", after="first sample") == commands.DISCARDED_HISTORY) == (agent == "old")
+    run.call("again", "q", retry=0)
+    run.call("next", **shows)
+    run.declare(ending="finished", ack="next")
+    assert {row.id: row.parent.id for row in run.rows()} == {"again": None, "next": None}
+    assert run.trained() == {"next"}
+
+
+def do_a_turn_again(run, outcome, sender):
+    """A restore discards `x`, and the same request then gets the same reply."""
+    run.call("first")
+    scope = run.seal()
+    run.call("x", "q", after="first")
+    run.restore(scope)
+    run.arrive("again", "q", after="first", sender=sender)
+    run.record("again", Stamp(run.epoch), reply="x")
+    run.settle("again", outcome)
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("shows", [{"after": "x"}, {"echoes": (b"x",)}], ids=["quote", "echo"])
+@pytest.mark.parametrize("outcome", [TAKEN, UNKNOWN])
+class TestATurnThatIsDoneAgain:
+    def test_its_discarded_twin_changes_nothing_for_a_new_key(self, run, outcome, shows):
+        do_a_turn_again(run, outcome, new := Sender(2, 1, "new"))
+        run.call("next", sender=new, **shows)
+        run.declare(ending="finished", ack="next")
+        assert run.rows()[-1].parent.id == ("again" if "after" in shows else None)
+        assert run.trained() == {"first", "again", "next"}
+
+    @pytest.mark.parametrize("old", [None, Sender(1, 1, "old")], ids=["the token", "an old key"])
+    def test_what_an_old_agent_may_have_sent_links_and_settles_nothing(self, run, outcome, shows, old):
+        do_a_turn_again(run, outcome, old)
+        run.call("next", sender=old, **shows)
+        assert run.rows()[-1].parent.id is None
+        assert run.unconfirmed(run.seal()) == ([] if outcome is TAKEN else ["again"])
+        run.declare(ending="finished", ack="next", one_agent=True)
+        assert run.trained() == {"first", "next", *["again"] * (outcome is TAKEN)}
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+@pytest.mark.parametrize("had", ["again", pytest.param("x", marks=SAME)])
+def test_a_first_link_after_a_second_restore_names_the_twin_that_its_agent_had(run, had):
+    do_a_turn_again(run, TAKEN, None)
+    run.round_trip()
+    run.call("next", after="x")
+    assert run.rows()[-1].parent.id == (had if had == "again" else None)

@@ -46,10 +46,16 @@ def test_a_proof_in_a_changed_history_lasts_through_restores(run, proof):
 
 
 @pytest.mark.parametrize("proof", SHOWING_X)
-def test_every_proof_but_an_echo_settles_a_doubt(run, proof):
-    run.call("x", outcome=UNKNOWN)
+@pytest.mark.parametrize("outcome", [UNKNOWN, CUT])
+@pytest.mark.parametrize("restored", [False, True])
+def test_every_proof_settles_a_doubt(run, proof, outcome, restored):
+    run.call("x", outcome=outcome)
+    if restored:
+        run.round_trip()
     run.call("y", **SHOWING_X[proof])
-    assert proofs(run)["x"] == ("in_doubt" if proof == "echoed" else proof)
+    assert run.unconfirmed(run.seal()) == []
+    run.declare(ending="finished", ack="y")
+    assert proofs(run)["x"] == proof
 
 
 @pytest.mark.parametrize(("outcome", "reason"), [(TAKEN, "unproven"), (UNKNOWN, "in_doubt")])
@@ -65,7 +71,10 @@ def test_an_echo_proves_no_reply_that_may_be_anothers(run, reply):
     answer(run, "x", words := "ok" if reply == "is likely" else "words")
     scope = run.seal()
     if reply != "is likely":
-        answer(run, "twin", words)
+        run.arrive("twin")
+        draft = commands.Draft(replace(mark(words), chain=b"of another prompt"), b"", b"row")
+        run.ask(commands.Record("r", "twin", draft, Stamp(run.epoch)))
+        run.settle("twin", TAKEN)
     if reply == "has a discarded twin":
         run.restore(scope)
     run.call("y", echoes=(words.encode(),))
@@ -628,20 +637,21 @@ def test_an_unwritten_try_does_not_overlap_what_follows_its_replay(run):
 
 @pytest.mark.parametrize("restores", [0, 2])
 @pytest.mark.parametrize("earlier_replays", [0, 3])
-def test_latest_is_a_reply_that_was_replayed_after_an_unread_one(run, earlier_replays, restores):
+def test_latest_is_refused_if_a_reply_was_replayed_after_another(run, earlier_replays, restores):
+    """The agent never read the title, and retried. Or that was its last reply, and an old try came late."""
     for n in range(1 + earlier_replays):
         run.call(f"x{n}", "q", key=b"key")
     run.call("title")
     assert isinstance(run.call("retry", "q", key=b"key"), commands.Replay)
     for _ in range(restores):
         run.round_trip()
-    run.declare(ending="finished", latest=True, one_agent=True)
-    assert run.trained() == {"x0"}
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
 
 
-def test_latest_passes_over_a_late_try_of_a_reply_that_was_quoted(run):
+@pytest.mark.parametrize("shows", [{"after": "x"}, *SHOWING_X.values()], ids=["linked", *SHOWING_X])
+def test_latest_passes_over_a_late_try_of_a_reply_that_was_sent_back(run, shows):
     run.call("x", "q", key=b"key")
-    run.call("y", after="x")
+    run.call("y", **shows)
     assert isinstance(run.call("late", "q", key=b"key"), commands.Replay)
     run.declare(ending="finished", latest=True)
     assert run.trained() == {"x", "y"}

@@ -1,4 +1,4 @@
-"""Pairs of runs that no server can tell apart, and that need different answers. One of each is wrong."""
+"""Pairs of runs that no server can tell apart, and that need different answers, or one that is safe."""
 
 import asyncio
 from functools import partial
@@ -73,11 +73,11 @@ async def a_turn_is_done_again_with_the_same_reply(agent, stage):
     had["restored"] = await call(root, 2)
     quote = await call(stage.fleet.next_prompt(had[agent]), 2)
     rows = await stage.requests.calls("r")
-    assert agent == "old" or (rows[-1].id, rows[-1].parent.id) == (quote.call, had[agent].call)
+    assert (rows[-1].id, rows[-1].parent.reason) == (quote.call, "ambiguous")
 
 
-@pytest.mark.parametrize("agent", ["restored", pytest.param("old", marks=KNOWN)])
-def test_a_link_names_the_one_of_two_equal_calls_that_its_agent_had(agent):
+@pytest.mark.parametrize("agent", ["restored", "old"])
+def test_a_link_names_neither_of_two_equal_calls_that_its_agent_may_have(agent):
     play(partial(a_turn_is_done_again_with_the_same_reply, agent), "equal_parent")
 
 
@@ -96,10 +96,10 @@ async def the_same_reply_is_sent_again_and_not_acknowledged(agent, stage):
     quote.exchange.home = had.exchange.timeline, 1
     await quote.over
     await stage.requests.read_checkpoint(later := await checkpoint(stage, "d"))
-    assert agent == "old" or again.exchange.call in later.rows
+    assert again.exchange.call in later.unconfirmed
 
 
-@pytest.mark.parametrize("agent", ["restored", pytest.param("old", marks=KNOWN)])
+@pytest.mark.parametrize("agent", ["restored", "old"])
 def test_a_quote_of_a_discarded_reply_makes_no_row_of_an_equal_one_in_doubt(agent):
     play(partial(the_same_reply_is_sent_again_and_not_acknowledged, agent), "equal_parent")
 

@@ -306,7 +306,7 @@ def test_a_quote_of_a_discarded_reply_may_be_served_if_a_changed_history_ends_in
 def test_no_other_call_excuses_serving_a_quote_of_a_discarded_reply(giver):
     play = partial(perform, partial(an_old_agent_quotes_a_discarded_reply, giver=giver), 1)
     assert play() is None
-    assert play(Plant(parents._quoted, "if again else", "if True else")).check == "parent"
+    assert play(Plant(parents._quoted, "if served else", "if True else")).check == "parent"
 
 
 def test_only_a_stall_hides_that_a_rewind_has_ended_a_life():

@@ -4,6 +4,7 @@ import json
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import best_matches
@@ -19,7 +20,7 @@ TOOLS = [
 
 
 def verifies(written, echoed):
-    mark = request([user("Hi")], tools=TOOLS).mark(generation(written))
+    mark = replace(request([user("Hi")], tools=TOOLS).mark(generation(written)), outline=b"")
     return request([user("Hi"), echoed, result("c", "ok")], tools=TOOLS).fingerprint.quote == mark
 
 

@@ -6,6 +6,7 @@ import json
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.dialects.chat_dialect import Chat
@@ -16,7 +17,8 @@ from tests.wire.strategies import TOOLS, changes, conversations, respelled_value
 
 
 def mark_of(messages, **fields):
-    return request(messages[:-1], **fields).mark(generation(messages[-1]))
+    """As much of it as a quote has."""
+    return replace(request(messages[:-1], **fields).mark(generation(messages[-1])), outline=b"")
 
 
 def quote_of(messages, **fields):
@@ -143,7 +145,7 @@ def test_the_quote_ends_at_the_last_assistant_turn_even_if_it_is_empty():
 def test_a_prefill_and_its_reply_are_one_turn():
     earlier = [user("Hi"), assistant("Hello."), user("2+2?")]
     prefilled = request([*earlier, assistant("It is")])
-    mark = prefilled.mark(generation(assistant(" 4.")))
+    mark = replace(prefilled.mark(generation(assistant(" 4."))), outline=b"")
     assert prefilled.fingerprint.quote.chain not in (mark_of(earlier[:2]).chain, mark.chain)
     assert quote_of([*earlier, assistant("It is 4.")]) == mark
     assert quote_of([*earlier, assistant("It is"), assistant(" 4.")]) == mark

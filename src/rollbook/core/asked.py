@@ -40,6 +40,8 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """The calls whose replies were permitted before its `tick`, but unwritten when their worker got it."""
     new_key: bool = False
     """Its key was made for its life, which a restore or a rewind began."""
+    matched: tuple[str, ...] = ()
+    """It quotes this call or, if it is an old agent's, another with the very same prompt and reply."""
 
     @property
     def life_name(self) -> LifeName:
@@ -56,11 +58,15 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
 
     @property
     def certain(self) -> tuple[str, ...]:
-        """The proofs that settle a call's fate. An echo rests on odds, and settles nothing."""
+        """The proofs that rest on no odds, and fit no other call."""
         return self.quoted + self.marked
 
+    @property
+    def shown(self) -> tuple[str, ...]:
+        return self.quoted + self.marked + self.echoed + self.matched
+
     def proofs(self) -> Iterator[tuple[str, Proof]]:
-        yield from ((id, "quoted") for id in self.quoted)
+        yield from ((id, "quoted") for id in self.quoted + self.matched)
         yield from ((id, "marked") for id in self.marked)
         yield from ((id, "echoed") for id in self.echoed)
 
@@ -69,12 +75,12 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
         return replace(self, quoted=(*self.quoted, parent)) if parent else self
 
     def proves(self, call: str) -> bool:
-        return call in self.quoted or call in self.marked or call in self.echoed
+        return call in self.shown
 
 
 def shared_proofs(requests: tuple[Asked, ...]) -> list[tuple[str, Proof]]:
     """What a client has that got its reply by one of these requests, whichever that was."""
-    if not requests or not (requests[0].certain or requests[0].echoed):
+    if not requests or not requests[0].shown:
         return []
     return [each for each in requests[0].proofs() if all(other.proves(each[0]) for other in requests[1:])]
 

@@ -23,6 +23,7 @@ from rollbook.core.shard.inference.repeats import (
     find_repeat,
     lacks,
     outdated_by,
+    still_owed,
     unseen_tries,
     would_retry,
 )
@@ -43,9 +44,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
     if refusal := senders.refusal(entry.book, branch, request.sender):
         return refusal
-    if isinstance(parent := parents.find(entry.book, request), Refused):
+    sole = senders.is_sole(entry.book, branch, request)
+    if isinstance(parent := parents.find(entry.book, request, sole=sole), Refused):
         return parent
-    if isinstance(shown := proofs.shown(entry.book, request, parent), Refused):
+    if isinstance(shown := proofs.shown(entry.book, request, parent, sole=sole), Refused):
         return shown
 
     replaces, evicted, unlinked = None, False, False
@@ -61,8 +63,11 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     was_open = branch.was_open(request.fingerprint.request, request.key)
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
+    if equal and sole and not (repeat or was_open):
+        repeat = still_owed(parent, equal)
     if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
         if refusal.status == 400:
+            _settle_echoes(entry, request.rollout, shown)
             _keep_refused(entry, request.rollout, senders.asked(entry.book, command, epoch, shown), parent)
         return refusal
     if refusal := _too_large(entry, request.rollout, index.step_bytes if index else 0, repeat):
@@ -82,7 +87,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         unlinked = action is Action.REPLAY and earlier.parent.id not in (None, parent.id)
         if action is Action.REPLAY and parent.id and parent.id != earlier.parent.id:
             # The call keeps its own link, so the request must keep all that it shows beyond that one.
-            if isinstance(shown := proofs.shown(entry.book, request, earlier.parent), Refused):
+            if isinstance(shown := proofs.shown(entry.book, request, earlier.parent, sole=sole), Refused):
                 return shown
             certain = shown.quoted + shown.marked
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
@@ -104,6 +109,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     fingerprint, replays = request.fingerprint, repeat and repeat.action is Action.REPLAY
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
+    _settle_echoes(entry, request.rollout, shown)
     asked = senders.asked(entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked)
     if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
         _keep_refused(entry, request.rollout, asked, parent)
@@ -152,6 +158,12 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if command.salt and not branch.salt:
         entry.add(facts.Salted(request.rollout, command.salt))
     return next_step(entry, request.rollout, attempt)
+
+
+def _settle_echoes(entry: Ruling, rollout: str, shown: proofs.Shown) -> None:
+    for id in shown.echoed:
+        if id not in shown.twinned:
+            entry.prove(entry.book.branch(rollout).calls[id], "echoed")
 
 
 def _keep_refused(entry: Ruling, rollout: str, asked: Asked, parent: Link) -> None:

@@ -47,11 +47,12 @@ def asked(
     had_a_life = name and request.sender and not _is_present(book, branch, request.sender)
     key = None if not had_a_life and _is_first_life(book, request.rollout) else sys.intern(name)
     base = start.base_epoch if (start := branch.rewound or book.present.base) else 0
-    sole, unlinked = _is_sole(book, branch, request), unlinked and base > 0
+    sole, unlinked = is_sole(book, branch, request), unlinked and base > 0
     overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
     new_key = bool(base and request.sender and _is_present(book, branch, request.sender))
     when = epoch, shard.ticks + 1, shard.timeline, branch.life
-    return Asked(*when, sole, key, *shown, replay, base, unlinked, overlaps, new_key)
+    proofs = shown.quoted, shown.marked, shown.echoed
+    return Asked(*when, sole, key, *proofs, replay, base, unlinked, overlaps, new_key, shown.matched)
 
 
 def _overlaps(branch: Branch, unwritten: tuple[str, ...]) -> tuple[str, ...]:
@@ -64,7 +65,7 @@ def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:
     return (sender.timeline, sender.life) == (book.summary.timeline, branch.life)
 
 
-def _is_sole(book: Book, branch: Branch, request: CallRequest) -> bool:
+def is_sole(book: Book, branch: Branch, request: CallRequest) -> bool:
     if (request.timeline, 1) == (book.summary.timeline, branch.life):
         return True
     return _is_present(book, branch, request.sender) if request.sender else not book.restored_in(branch)

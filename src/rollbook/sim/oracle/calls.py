@@ -42,7 +42,10 @@ def _check_parent(
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
-        right |= has_equals and link.reason == "ambiguous"
+        has_rivals = len(link.candidates or ()) != 1 or not exchange.sole
+        right |= has_equals and has_rivals and link.reason == "ambiguous"
+        right = right or (link.reason == "ambiguous" and _may_be_a_window(evidence, exchange, link))
+        right |= link.reason == "no_match" and _may_be_asked_again(evidence, prompt.parent, exchange)
         right |= link.reason == "no_match" and _points_at_an_equal_reply(evidence, prompt)
         right = right or (link.reason == "no_match" and _was_given_again(evidence, exchange, links))
     else:
@@ -52,6 +55,28 @@ def _check_parent(
             evidence.known_bugs.append(Violation("equal_parent", message))
     if not right:
         raise Violation("parent", message)
+
+
+def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
+    """It goes back to a reply that was sent back before, and that each other candidate has given since."""
+    calls, parent = evidence.history.calls, quote.prompt.parent
+    if not parent or not (others := set(link.candidates or ()) - {parent}):
+        return False
+    first = min(each.ready_at for each in evidence.sends[parent])
+    earlier = (e for e in evidence.history.exchanges if e is not quote and e.arrived_at < quote.admitted_at)
+    return any(parent in evidence.shown_by(each) for each in earlier) and all(
+        calls[call].mark.whole == calls[parent].mark.whole
+        and any(first < each.settled_at or evidence.unsure(each, NEVER) for each in evidence.sends[call])
+        for call in others
+    )
+
+
+def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
+    """It was unconfirmed, and an equal request may have discarded it before this came."""
+    if not call or call not in evidence.unconfirmed(quote.timeline):
+        return False
+    repeats = _equals(evidence, quote.timeline, evidence.history.calls[call].exchange)
+    return any(each.arrived_at < quote.admitted_at for each in repeats)
 
 
 def _points_at_an_equal_reply(evidence: Evidence, prompt: Prompt) -> bool:
@@ -86,7 +111,7 @@ def _may_be_sent(evidence: Evidence, send: Exchange, quote: Exchange) -> bool:
 
 
 def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:
-    """An equal reply went to an agent of a timeline that lacks `parent`, whose quote is the same bytes."""
+    """The quote is the same bytes as a restored agent's first, or this cluster never heard of `parent`."""
     calls = evidence.history.calls
     made = calls[parent].exchange
     if evidence.surely_has(parent, quote.timeline, NEVER):
@@ -99,15 +124,13 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
     told_apart = quote.prompt.quote and quote.prompt.quote.ids == own.ids != other.ids
     if own.chain != other.chain or not sent or (told_apart and not forgotten):
         return False
-    return (
-        forgotten
-        or not evidence.belongs(linked, made.timeline)
-        or any(
-            send.ready_at < NEVER
-            and send.timeline > made.timeline
-            and not evidence.surely_has(parent, send.timeline, NEVER)
-            for send in evidence.sends[linked]
-        )
+    if forgotten or calls[linked].exchange.timeline == quote.timeline:
+        return forgotten
+    return not evidence.belongs(linked, made.timeline) or any(
+        send.ready_at < NEVER
+        and send.timeline > made.timeline
+        and not evidence.surely_has(parent, send.timeline, NEVER)
+        for send in evidence.sends[linked]
     )
 
 
@@ -190,7 +213,8 @@ def _check_history(evidence: Evidence, exchange: Exchange) -> None:
     ):
         raise Violation("continuous", f"{exchange} was wrongly told that its history is discarded.")
     for call in prompt.by_id if exchange.call else ():
-        if not evidence.belongs(call, timeline) and not evidence.may_be_forgotten(call, timeline):
+        unknown = evidence.may_be_forgotten(call, timeline) or _may_be_asked_again(evidence, call, exchange)
+        if not (evidence.belongs(call, timeline) or unknown):
             raise Violation(
                 "continuous", f"{exchange} was served, though it names {call}, which is discarded."
             )

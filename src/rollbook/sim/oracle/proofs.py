@@ -4,10 +4,10 @@ It is worked out from what agents and trainers did and sent. Requests race with 
 moment, so there are proofs that the ledger must have had, and more that it may have had.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 
+from rollbook.core.lineage import Mark
 from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
 
@@ -47,9 +47,6 @@ class Proofs:
         """The present one, and then each that it came from."""
         while start := evidence.history.starts.get(self.lives[-1].moment.timeline):
             self.lives.append(Life(evidence, evidence.moment(start.base, rollout), rollout))
-        marks = [self._calls[call].mark for call in evidence.made[rollout]]
-        self._chains = Counter(mark.chain for mark in marks)
-        self._replies = Counter(mark.whole for mark in marks)
 
     def had(self) -> set[str]:
         """The replies that the agent used, be it before its snapshot or since. This asks nothing of any rule.
@@ -147,20 +144,21 @@ class Proofs:
     def _proven_by(self, exchange: Exchange) -> Iterator[str]:
         prompt = exchange.prompt
         shown = [*prompt.marks, prompt.named, *(c for c in prompt.echoes if self._is_echoed(c, exchange))]
-        if prompt.quote and self._chains[prompt.quote.chain] == 1:
+        if prompt.quote and sum(mark.chain == prompt.quote.chain for mark in self._replies(exchange)) == 1:
             shown.append(prompt.parent)
         known = (
             c for c in shown if c and self._evidence.surely_has(c, exchange.timeline, exchange.written_at)
         )
         return filter(None, (*known, self._parents.get(exchange.call)))
 
+    def _replies(self, by: Exchange) -> list[Mark]:
+        """Those that its sender may have, for all that its key and URL say."""
+        made = self._evidence.made[self._rollout]
+        return [self._calls[call].mark for call in made if not by.sole or self._is_in(call, by.timeline)]
+
+    def _is_in(self, call: str, timeline: int) -> bool:
+        return self._evidence.belongs(call, timeline) or call in self._evidence.unconfirmed(timeline)
+
     def _is_echoed(self, call: str, by: Exchange) -> bool:
-        """No other call gave the reply, and its fate was in no doubt."""
-        evidence, mark = self._evidence, self._calls[call].mark
-        if not mark.telling or self._replies[mark.whole] > 1:
-            return False
-        row = (evidence.inherited(by.timeline) or {}).get(call)
-        sends = (each for each in evidence.by_call[by.timeline, call] if each.taken_at < by.sent_at)
-        return bool(row and not row.held) or any(
-            e.seen == "taken" and not evidence.unsure(e, NEVER) for e in sends
-        )
+        mark = self._calls[call].mark
+        return mark.telling and sum(each.whole == mark.whole for each in self._replies(by)) == 1

@@ -12,7 +12,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from rollbook.core import limits
+from rollbook.core import cuts, limits
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.text import utf8
 from rollbook.wire.fingerprints.claude_code_edits import tidied
@@ -172,6 +172,7 @@ class History:
         """
         mark = self._ending_with(reply)._quote()
         assert mark is not None
+        mark = replace(mark, outline=self._outline(reply))
         if not stop:
             calls = tuple(replace(call, arguments=tidied(call.arguments)) for call in reply.calls)
             if not may_tidy or calls == reply.calls or not all(call.id for call in calls):
@@ -182,6 +183,12 @@ class History:
         whole = self._ending_with(replace(reply, parts=(*reply.parts, stop)))._quote()
         assert whole is not None
         return replace(mark, with_stop=whole.chain, whole=_either(mark, whole))
+
+    def _outline(self, reply: Turn) -> bytes:
+        """A tool call is cut off whole, or not at all."""
+        prefill = _content([part for turn in self._open for part in turn.parts])[1]
+        calls = b"".join(sha256(utf8(call.name + call.arguments)).digest() for call in reply.calls)
+        return cuts.sketch(prefill + self._steps[-STEP_BYTES:], _content(reply.parts)[1] + calls)
 
     def before_last_turn(self) -> Mark | None:
         """If that is an assistant's, what the history before it quotes."""

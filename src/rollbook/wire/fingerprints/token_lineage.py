@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollbook.core import limits
+from rollbook.core import cuts, limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark
 from rollbook.core.shard.state import tombstones
@@ -48,6 +48,7 @@ def mark(generation: Generation) -> Mark:
         last_ids=echoes.last_ids(generation.token_ids) if telling else b"",
         whole=(echoes.digest_of_ids(reply),),
         telling=telling,
+        outline=cuts.sketch(generation.prompt, reply[: reply.rfind(b",", 0, -1) + 1]),  # Less its end token.
     )
 
 
@@ -88,7 +89,9 @@ def _fingerprint(
     if known.too_many:
         return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous"))
     matches = [each for each in extents if each.is_match]
-    longest = max(matches, key=lambda match: (match.end, not match.call.discarded), default=None)
+    longest = max(
+        matches, key=lambda match: (match.end, not match.call.discarded, not match.call.owed), default=None
+    )
     if buried := _buried(prompt, known.echoes, longest.end if longest else 0):
         return Fingerprint(request, buried)
     if not longest:
@@ -97,7 +100,10 @@ def _fingerprint(
         return Fingerprint(request, None, unresolved=None if is_root else _NO_MATCH)
     # One that ends inside the longest one's prompt is its history. Any later one may be what the client had.
     last = [match.call for match in matches if match.end > longest.start]
-    rivals, parent = [call for call in last if not call.discarded], longest.call
+    parent = longest.call
+    # Only an old agent can have these, and the shard knows whether this may be one.
+    discarded = tuple(call.id for call in last if call.discarded or (call.owed and not parent.owed))
+    rivals = [call for call in last if call.id not in discarded]
     if chosen := next((call for call in rivals if call.id == named), None):
         return Fingerprint(request, chosen.mark, follows=chosen.id)
     if any(rival is not parent for rival in rivals):
@@ -108,7 +114,6 @@ def _fingerprint(
         each.goes_on_from(longest) for each in extents if each.start < len(prompt)
     ):
         return Fingerprint(request, None, follows=parent.id, unresolved=_NO_MATCH)
-    discarded = tuple(call.id for call in last if call.discarded)
     return Fingerprint(request, parent.mark, follows=parent.id, discarded=discarded)
 
 
@@ -116,5 +121,7 @@ def _buried(prompt: bytes, echoes: bytes, beyond: int) -> Mark | None:
     """A reply in the prompt of which the shard has kept only an echo."""
     known = tombstones.echoes_in(echoes)
     sizes = [size for size in tombstones.sizes_in(known) if beyond < size <= len(prompt)]
-    digests = rows.prefix_digests(prompt, sizes).values()
-    return next((Mark(digest, b"", b"") for digest in digests if tombstones.echo(digest) in known), None)
+    digests = rows.prefix_digests(prompt, sizes).items()
+    return next(
+        (Mark(digest, b"", b"", size) for size, digest in digests if tombstones.echo(digest) in known), None
+    )

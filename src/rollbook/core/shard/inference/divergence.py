@@ -22,7 +22,7 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
     Each step hashes all that came before it, so a step that any call has is a prefix that it shares.
     """
     steps = split_steps(fingerprint.steps[: fingerprint.quoted_size])
-    if not steps or not fingerprint.quote or not explainable(branch) or _lacks_its_start(branch):
+    if not steps or not fingerprint.quote or not explainable(branch) or lacks_its_start(branch):
         return Link("unresolved", reason="no_match")
     others = [call for call in branch.calls.values() if call.request != fingerprint.request]
     replies: dict[bytes, list[Call]] = {}
@@ -56,7 +56,7 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
     return Link("unresolved", reason="no_match", detail=detail, turn=turn, role=role, after=after)
 
 
-def _lacks_its_start(branch: Branch) -> bool:
+def lacks_its_start(branch: Branch) -> bool:
     """A prefix has only the steps that its parent kept. Without the first, every history differs there."""
     return (prefix := branch.prefix) is not None and ROLES.get(prefix.steps[:1]) != "tools"
 

@@ -5,6 +5,8 @@ that call is the parent. Otherwise the harness wrote it, as the start of this ca
 the call that the history before it quotes.
 """
 
+from collections.abc import Iterator
+
 from rollbook.core import limits
 from rollbook.core.call import Call
 from rollbook.core.commands import DISCARDED_HISTORY, NOT_YET_REPLAYED, Refused
@@ -18,21 +20,22 @@ from rollbook.core.lineage import (
     answers_same_turns,
     assistant_turns,
     best_matches,
+    step,
 )
 from rollbook.core.request import CallRequest, mark_name
-from rollbook.core.shard.inference.divergence import explain
+from rollbook.core.shard.inference.divergence import explain, lacks_its_start
 from rollbook.core.shard.reads import queries
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
 
-def find(book: Book, request: CallRequest) -> Link | Refused:
+def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
     fingerprint, branch = request.fingerprint, book.branch(request.rollout)
     # A prompt of token ids has no steps, and `follows` is then its worker's match and not its client's word.
     matched = fingerprint.quote if fingerprint.follows and not fingerprint.steps else None
-    if matched and fingerprint.follows not in branch.calls and _was_given_again(branch, fingerprint, matched):
+    if matched and fingerprint.follows not in branch.calls and _may_be_own(branch, fingerprint, matched):
         return Link("unresolved", reason="no_match")
-    link = _link(book, request)
+    link = _link(book, request, sole)
     if isinstance(link, Link) and (id := link.id or request.fingerprint.follows):
         quoted = queries.named(book, request.rollout, id)
         if isinstance(quoted, Refused):
@@ -42,17 +45,17 @@ def find(book: Book, request: CallRequest) -> Link | Refused:
     return link
 
 
-def _link(book: Book, request: CallRequest) -> Link | Refused:
+def _link(book: Book, request: CallRequest, sole: bool) -> Link | Refused:
     fingerprint = request.fingerprint
-    link = _quoted(book, request, fingerprint)
+    link = _quoted(book, request, fingerprint, sole)
     if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
         return link
-    before, branch = _quoted(book, request, fingerprint.without_prefill()), book.branch(request.rollout)
-    found = branch.calls[before.id] if isinstance(before, Link) and before.id else None
+    before = _quoted(book, request, fingerprint.without_prefill(), sole)
+    found = book.branch(request.rollout).calls[before.id] if isinstance(before, Link) and before.id else None
     return link if found and _may_be_a_reply(book, fingerprint, found) else before
 
 
-def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint) -> Link | Refused:
+def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bool) -> Link | Refused:
     if not fingerprint.quote:
         return fingerprint.unresolved or Link("root")
     rollout, chain = request.rollout, fingerprint.quote.chain
@@ -77,20 +80,57 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint) -> Link 
     matches = best_matches(fingerprint.quote, candidates)
     if not matches:
         buried = not any(call.mark and call.mark.ends_in(chain) for call in candidates)
-        return DISCARDED_HISTORY if buried and book.echoes(rollout, chain) else explain(fingerprint, branch)
+        refused = buried and book.echoes(rollout, chain) and not _may_be_in_prefix(branch, fingerprint)
+        return DISCARDED_HISTORY if refused else explain(fingerprint, branch)
     if not (picked or fingerprint.follows) and _is_anothers_reply(branch, request, pointed, matches):
         return explain(fingerprint, branch)
-    present = [call.id for call in matches if calls.get(call.id) is call]
-    if len(present) > 1:
-        return Link("unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :]))
+    present = [call for call in matches if calls.get(call.id) is call and call.maybe_received]
     if not present:
         assert matches[0].mark
-        again = _was_given_again(branch, fingerprint, matches[0].mark)
-        return explain(fingerprint, branch) if again else DISCARDED_HISTORY
-    discarded = [*fingerprint.discarded, *(call.id for call in matches if call.id != present[0])]
-    if discarded and _had_a_twin(book, calls[present[0]], discarded):
-        return Link("unresolved", reason="ambiguous", candidates=(present[0],))
-    return Link("verified", present[0])
+        own = _may_be_own(branch, fingerprint, matches[0].mark)
+        served = own or any(branch.was_asked_again(call.id) for call in matches)
+        return explain(fingerprint, branch) if served else DISCARDED_HISTORY
+    if sole and len(present) > 1:
+        present = [call for call in present if not call.beyond_restored_client] or present
+    if len(present) == 1 and not (fingerprint.follows and fingerprint.steps):  # No id names it.
+        present = [*_look_alikes(branch, fingerprint, present[0]), *present]
+    if len(present) > 1 or (not sole and _may_be_a_twins(book, fingerprint, present[0], matches)):
+        ids = tuple(call.id for call in present[-limits.CANDIDATES_SHOWN :])
+        return Link("unresolved", reason="ambiguous", candidates=ids)
+    return Link("verified", present[0].id)
+
+
+def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[Call]:
+    """The calls whose history would equal this one's, with the reply's end or the first turns cut off.
+
+    A window comes to equal only a history that its agent has already gone on from.
+    """
+    assert match.mark
+    longer = branch.longer_than(match.mark)
+    if not match.has_child:
+        return longer
+    again = _given_again(branch, fingerprint, match.mark)
+    return longer + [call for call in again if call.sending or call.delivery > match.delivery]
+
+
+def _may_be_a_twins(book: Book, fingerprint: Fingerprint, call: Call, matches: list[Call]) -> bool:
+    """Whether an old agent may have this very history from another call than this, the only present one."""
+    twins = [*fingerprint.discarded, *(each.id for each in matches if each is not call)]
+    if call.went_back:
+        calls = book.branch(call.rollout).calls
+        owed = any(id in calls and calls[id].maybe_received for id in twins)
+        return owed or (bool(twins) and _had_a_twin(book, call, twins))
+    assert fingerprint.quote
+    return not call.forked_from and (bool(twins) or book.echoes(call.rollout, fingerprint.quote.chain))
+
+
+def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
+    """An earlier child with this id may have been forked at a reply that this one's history has too."""
+    if not ((prefix := branch.prefix) and prefix.mark and (quote := fingerprint.quote)):
+        return False
+    if not fingerprint.steps:
+        return 0 < quote.size < prefix.mark.size
+    return bool(prefix.steps) and (step("assistant", quote.chain) in prefix.steps or lacks_its_start(branch))
 
 
 def _pointed_at(branch: Branch, request: CallRequest) -> list[Call]:
@@ -132,22 +172,30 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
     return False
 
 
-def _was_given_again(branch: Branch, fingerprint: Fingerprint, discarded: Mark) -> bool:
-    """A longer history of this life ends in the same reply, so this may be that one with its start dropped.
+def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark) -> bool:
+    """This life's agent can have cut a history of its own to equal the discarded one.
 
     Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
     """
+    again = (call for call in _given_again(branch, fingerprint, discarded) if not call.went_back)
+    return bool(branch.longer_than(discarded)) or any(again) or _may_be_in_prefix(branch, fingerprint)
+
+
+def _given_again(branch: Branch, fingerprint: Fingerprint, quoted: Mark) -> Iterator[Call]:
+    """The calls that nobody has gone on from, and that gave the same reply to a longer history."""
 
     def is_longer(call: Call) -> bool:
         if not fingerprint.steps and call.mark:
-            return call.mark.size > discarded.size or call.parent.link == "unresolved"
+            return call.mark.size > quoted.size or call.parent.link == "unresolved"
         left = assistant_turns(fingerprint.steps)
         while (left := left - 1 - assistant_turns(call.steps)) >= 0 and call.parent.id:
             call = branch.calls[call.parent.id]
         return left < 0 or call.parent.link == "unresolved"
 
-    givers = (call for reply in discarded.whole for call in branch.replying(reply))
-    return any(c.maybe_received and not (c.has_child or c.went_back) and is_longer(c) for c in givers)
+    givers = {call.id: call for reply in quoted.whole for call in branch.replying(reply)}
+    return (
+        call for call in givers.values() if call.maybe_received and not call.has_child and is_longer(call)
+    )
 
 
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
@@ -188,8 +236,8 @@ def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call) -> bool:
     return any(
         call.maybe_received and call.request != fingerprint.request
         for life in (present, *book.served_before(parent.rollout))
-        for step in {own[-ENDING_BYTES:-STEP_BYTES], b""}
-        for alike in life.children(parent.id, step)
+        for turn in {own[-ENDING_BYTES:-STEP_BYTES], b""}
+        for alike in life.children(parent.id, turn)
         if not alike[0].steps or answers_same_turns(alike[0].steps, own)
         for call in alike
     )

@@ -18,23 +18,30 @@ class Shown(NamedTuple):
     quoted: tuple[str, ...] = ()
     marked: tuple[str, ...] = ()
     echoed: tuple[str, ...] = ()
+    matched: tuple[str, ...] = ()
+    twinned: tuple[str, ...] = ()
+    """Those of `echoed` that an old agent may have from an equal call. These two settle no fate."""
 
 
-def shown(book: Book, request: CallRequest, link: Link) -> Shown | Refused:
+def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown | Refused:
     """Beyond its verified parent. It is refused if only an agent of an earlier life can have one of them."""
     rollout, branch = request.rollout, book.branch(request.rollout)
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
+    matched = _matched(branch, link.candidates) if link.candidates else ()
     if not (request.marks or request.echoes):
-        return Shown(quoted)
+        return Shown(quoted, matched=matched)
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
     for id in (link.id, *quoted) if link.id else quoted:
         left.explain_by(branch.calls[id])
+    if matched and branch.calls[matched[0]].state is DELIVERED:
+        left.explain_by(branch.calls[matched[0]])
     while left.marks:
         name, last = left.marks.popitem()
         present = [call for call in branch.marked(name) if call.maybe_received]
         discarded = book.discarded(rollout, mark=name)
-        if not present and (discarded or book.echoes(rollout, name.encode())):
+        unknown = any(branch.was_asked_again(call.id) for call in discarded)
+        if not (present or unknown) and (discarded or book.echoes(rollout, name.encode())):
             return DISCARDED_HISTORY
         if len(present) == 1 and not discarded:  # Among many thousands of calls, two may share a name.
             if present[0].beyond_restored_client:
@@ -42,27 +49,39 @@ def shown(book: Book, request: CallRequest, link: Link) -> Shown | Refused:
             if last:
                 marked.append(present[0].id)
                 left.explain_by(present[0])
+    twinned = list[str]()
     while left.echoes:
-        if call := _echoed(book, rollout, left.echoes.popitem()[0]):
+        if not (call := _echoed(branch, request, digest := left.echoes.popitem()[0])):
+            continue
+        twins = [] if sole else book.discarded(rollout, reply=digest)
+        if all(twin.mark and call.mark and twin.mark.chain == call.mark.chain for twin in twins):
             echoed.append(call.id)
-            if call.state is DELIVERED:  # Otherwise it may never be a row, and no chain would pass it.
+            twinned += [call.id] * bool(twins)
+            if call.state is DELIVERED or not twins:  # Or it may never be a row, and no chain would pass it.
                 left.explain_by(call)
-    return Shown(quoted, tuple(marked), tuple(echoed))
+    return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(twinned))
+
+
+def _matched(branch: Branch, candidates: tuple[str, ...]) -> tuple[str, ...]:
+    """The only one of them that this life's own agent can have, if there is one."""
+    had = [id for id in candidates if not (call := branch.calls.get(id)) or not call.beyond_restored_client]
+    only = len(had) == 1 and len(candidates) < limits.CANDIDATES_SHOWN and had[0] in branch.calls
+    return (had[0],) if only else ()
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:
-    calls, found = book.branch(request.rollout).calls, list[str | None]()
+    calls, found = (branch := book.branch(request.rollout)).calls, list[str | None]()
     followed = calls.get(request.fingerprint.follows or "")
     if followed and followed.maybe_received and not link.candidates:
         found.append(followed.id)
     if link.candidates:
-        found.append(_shared_parent(book.branch(request.rollout), link.candidates))
+        found.append(_shared_parent(branch, link.candidates))
     if named := request.parent:
         if (call := calls.get(named)) and call.maybe_received:
             if call.beyond_restored_client:
                 return NOT_YET_REPLAYED
             found.append(named)
-        elif book.was_discarded(request.rollout, named):
+        elif book.was_discarded(request.rollout, named) and not branch.was_asked_again(named):
             return DISCARDED_HISTORY
     return tuple({id: None for id in found if id and id != link.id}) if found else ()
 
@@ -79,13 +98,16 @@ def _shared_parent(branch: Branch, candidates: tuple[str, ...]) -> str | None:
     return None if others else parent
 
 
-def _echoed(book: Book, rollout: str, digest: bytes) -> Call | None:
-    """The only call that gave this reply, if nobody else could have written it."""
-    givers = [call for call in book.branch(rollout).replying(digest) if call.maybe_received]
+def _echoed(branch: Branch, request: CallRequest, digest: bytes) -> Call | None:
+    """The life's only call that gave this reply, if nobody else could have written it."""
+    givers = [call for call in branch.replying(digest) if call.maybe_received]
     if len(givers) != 1 or not ((call := givers[0]).mark and call.mark.telling):
         return None
-    sent = call.state is DELIVERED or call.sending
-    return call if sent and not book.discarded(rollout, reply=digest) else None
+    return (
+        None
+        if call.forked_from or call.beyond_restored_client or call.request == request.fingerprint.request
+        else call
+    )
 
 
 class _Unexplained:

@@ -556,7 +556,7 @@ class Book(Lookup):
             branch.index.arrived(branch.calls[fact.call])
         if quoted := fact.parent.id or fact.quotes:
             # A late quote never changes a sealed checkpoint.
-            self._note_quote(branch.calls[quoted], max(fact.epoch, self.summary.open_epoch))
+            self._note_quote(branch.calls[quoted], max(fact.epoch, self.summary.open_epoch), fact.asked)
         if fact.asked:
             self._note_request(branch, branch.calls[fact.call], fact.asked)
         if fact.replaces:
@@ -597,9 +597,10 @@ class Book(Lookup):
         if hold:
             hold.asked.append((call, at))
         for id in asked.certain if call else ():
-            self._note_quote(branch.calls[id], asked.epoch)
+            self._note_quote(branch.calls[id], asked.epoch, asked)
 
-    def _note_quote(self, quoted: Call, epoch: int) -> None:
+    def _note_quote(self, quoted: Call, epoch: int, by: Asked | None) -> None:
+        quoted.only_old_quoted = bool(by and not by.sole) and (quoted.only_old_quoted or not quoted.has_child)
         if not quoted.quoted_in and (hold := self._hold(quoted.rollout)):
             hold.quoted.append(quoted.id)
         quoted.has_child, quoted.quoted_in = True, min(quoted.quoted_in or epoch, epoch)

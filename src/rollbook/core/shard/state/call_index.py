@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from rollbook.core import limits
+from rollbook.core import cuts, limits
 from rollbook.core.basis import generated_tokens
 from rollbook.core.call import DELIVERED, OWED, Call
 from rollbook.core.lineage import ENDING_BYTES, STEP_BYTES
@@ -64,6 +64,7 @@ class CallIndex:
         self._by_key: dict[tuple[bytes, bytes], Call] = {}
         self._claimed: dict[str, Call] = {}
         self._by_mark: defaultdict[str, list[Call]] = defaultdict(list)
+        self._by_prompt: defaultdict[bytes, list[Call]] = defaultdict(list)
         self.prefixes: PrefixIndex | None = None
         self.spending: Spending | None = None
         self.children: Children | None = None
@@ -86,6 +87,7 @@ class CallIndex:
             self._by_reply[reply].append(call)
         if call.mark:
             self._by_mark[mark_name(call.id)].append(call)
+            self._by_prompt[cuts.prompt_of(call.mark.outline)].append(call)
         if self.prefixes:
             self.prefixes.recorded(call)
 
@@ -120,3 +122,6 @@ class CallIndex:
 
     def replying(self, reply: bytes) -> list[Call]:
         return self._by_reply.get(reply, [])[-limits.EQUAL_CALLS :]
+
+    def answering(self, prompt: bytes) -> list[Call]:
+        return self._by_prompt.get(prompt, [])[-limits.EQUAL_CALLS :]

@@ -16,11 +16,13 @@ from typing import Literal, cast
 from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from rollbook.core import facts, limits
+from rollbook.core import cuts, facts, limits
 from rollbook.core.asked import Asked, LifeName, first_and_last
 from rollbook.core.call import (
+    ASKED_AGAIN,
     CUT_OFF,
     DELIVERED,
+    DISCARDED,
     FORKED,
     OWED,
     RESTORED,
@@ -34,6 +36,7 @@ from rollbook.core.call import (
     Unanswered,
 )
 from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
+from rollbook.core.lineage import Mark
 from rollbook.core.models import Settings, is_trained
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, mark_name
@@ -177,6 +180,25 @@ class Branch:
         if index := self.indexed():
             return index.replying(reply)
         return [call for call in self.calls.values() if call.mark and reply in call.mark.whole]
+
+    def longer_than(self, reply: Mark) -> list[Call]:
+        """The calls with its prompt whose replies a client may have, and could have cut down to this one."""
+        if not (prompt := cuts.prompt_of(reply.outline)):
+            return []
+        index = self.indexed()
+        return [
+            call
+            for call in (index.answering(prompt) if index else self.calls.values())
+            if call.mark and call.mark.outline.startswith(prompt)
+            if cuts.may_be_cut(call.mark.outline, to=reply.outline)
+            if call.maybe_received and not call.beyond_restored_client
+        ]
+
+    def was_asked_again(self, call: str) -> bool:
+        """That discarded it. But its agent may have had it all along, and have drawn a second sample."""
+        return (
+            (own := self.calls.get(call)) is not None and own.state is DISCARDED and own.cause == ASKED_AGAIN
+        )
 
     def marked(self, name: str) -> list[Call]:
         """The calls with a reply that have this `mark_name`."""
@@ -420,6 +442,7 @@ class Branch:
                 # An agent that is restored from a disk snapshot may have lost what it had read.
                 read_in=call.read_in if own and call.read_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
+                only_old_quoted=False,
                 trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
                 unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
                 once_unconfirmed=call.once_unconfirmed_by(epoch) and state(call) is not OWED,

@@ -1,0 +1,23 @@
+# A history that was cut to equal another call's is verified to that call
+
+**Found by** a model reviewing the links. It was listed as an assumption.
+
+**How it showed.** A harness drew "look" and "look, and I see a key", and cut the second to its first word. The link was `verified` to the first, which was trained on. If a restore had discarded the first, the agent got 410.
+A sliding window over recurring replies was likewise verified to the rollout's first call.
+
+**Cause.** The shard has only digests, so it could not tell that one reply begins with another.
+
+**Fix.** Each reply's mark has a short sketch, from `core/cuts.py`. A link is `ambiguous` if another reply to the same prompt could be cut to the quoted one, and such a request is not refused as discarded.
+It is also `ambiguous` if the agent had already gone on from that call, and has since had the same reply at the end of a longer history. A mark, a response's id or `Rollbook-Parent` still decides.
+
+| Option | Why not |
+| --- | --- |
+| Any other draw of the prompt makes it `ambiguous` | It would mask every turn of best-of-n in plain text |
+| Compare the rows | The shard does not decode rows, and parallel draws are stored by different workers |
+| Any longer history that ends in the same reply makes it `ambiguous` | It would mask an agent whose other thread also says "ok". Counting older replies too unlinked ordinary forks in 6 of 500 simulator seeds |
+
+An edit other than a cut can still make one history equal another's, if the reply has no tool call. Nothing in the request shows it.
+
+**Cost.** A sketch takes about 110 bytes for a reply of 1 KB. A draw is masked, though it was used whole, if a longer draw of its prompt shares its first 48 bytes and all but its last sixteenth.
+
+**Test.** `tests/core/test_links.py`, from `test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither` on, and `test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served`.
