@@ -8,5 +8,6 @@
 
 **Fix.** A request records that its key was made for its life, so that is dated, saved and restored like any proof. A restored life refuses keys older than the last such one in its checkpoint.
 Another cluster's key now keeps its timeline's number, so this holds after a load. A key that had not yet called refuses nothing, since the older snapshot may then be the one that is restored.
+The first fix took a life with no checkpoint's epoch for a first life, so after a `resume` that was `fresh` no key was ever replaced. A tester found that, and a fresh start now counts as a restore in every rule.
 
 **Test.** `tests/core/test_rewind.py`, `test_a_key_that_was_replaced_stays_so_in_checkpoints_that_have_its_successor`.

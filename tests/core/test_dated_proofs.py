@@ -1,10 +1,11 @@
 """From when a proof counts, and what a replay adds to one."""
 
 import pytest
+from msgspec.structs import replace
 
-from rollbook.core import commands
+from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNSENT
-from tests.core.shard import proofs
+from tests.core.shard import A, Run, proofs
 
 
 def test_a_late_ack_dates_from_the_send_that_it_proves(run):
@@ -30,3 +31,13 @@ def test_a_replay_proves_nothing_even_if_a_socket_took_it(run, outcome):
     run.call("last")
     run.declare(ending="finished", ack="last", one_agent=True)
     assert proofs(run) == {"unseen": "unproven", "last": "acked"}
+
+
+def test_a_log_of_format_8_keeps_its_requests_in_the_places_that_its_cuts_name():
+    (run := Run("ledger")).call("x", key=b"key")
+    book, call = run.book, run.book.branch("r").calls["x"]
+    equal = replace(call.asked[0], tick=book.summary.ticks, replay=True)
+    for asked in equal, replace(equal, key="in the hold"):
+        book.apply(facts.Claimed("r", "x", "replay", A, None, 0, asked), 0)
+    book.apply(facts.ProofPostponed("r", [], [], 2, asked=[("x", 1)]), 0)
+    assert [(each.key, each.epoch) for each in call.asked] == [(None, 1), ("in the hold", 2)]

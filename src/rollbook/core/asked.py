@@ -33,7 +33,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     replay: bool = False
     """It did not make its call. A call from an earlier release has only such requests."""
     base: int = 0
-    """The epoch of the checkpoint that its life began from, if any. Frame format 8 did not keep it."""
+    """The epoch of any checkpoint that its life began from, or 1 for a fresh start. Format 8 lacks it."""
     unlinked: bool = False
     """After a restore or a rewind, it was replayed a call whose parent its own link does not name."""
     overlaps: tuple[str, ...] = ()

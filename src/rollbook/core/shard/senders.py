@@ -46,7 +46,7 @@ def asked(
     name = request.sender.name if request.sender else ""
     had_a_life = name and request.sender and not _is_present(book, branch, request.sender)
     key = None if not had_a_life and _is_first_life(book, request.rollout) else sys.intern(name)
-    base = start.base_epoch if (start := branch.rewound or book.present.base) else 0
+    base = max(1, start.base_epoch) if (start := branch.rewound or book.present.base) else 0
     sole, unlinked = is_sole(book, branch, request), unlinked and base > 0
     overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
     new_key = bool(base and request.sender and _is_present(book, branch, request.sender))

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollbook.core import cuts, limits
+from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark
-from rollbook.core.shard.state import tombstones
+from rollbook.core.shard.state import cuts, tombstones
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints import echoes

@@ -579,8 +579,11 @@ class Book(Lookup):
 
         It takes the place of the last of two or more equal ones, if no checkpoint can tell them apart.
         """
-        self.summary.ticks = max(self.summary.ticks, asked.tick)
         at = len(known := branch.requests_of(call))
+        if asked.tick > self.summary.ticks:
+            self.summary.ticks = asked.tick
+        elif any(each.undated == asked.undated for each in known):
+            return  # Frame format 8 gave it no tick of its own, and later facts count on its absence.
         if at > 1:
             name, own = (
                 asked.undated,

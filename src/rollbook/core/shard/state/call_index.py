@@ -3,12 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from rollbook.core import cuts, limits
+from rollbook.core import limits
 from rollbook.core.basis import generated_tokens
 from rollbook.core.call import DELIVERED, OWED, Call
 from rollbook.core.lineage import ENDING_BYTES, STEP_BYTES
 from rollbook.core.models import is_trained
 from rollbook.core.request import CallRequest, mark_name
+from rollbook.core.shard.state import cuts
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
 SCANNED_CALLS = 64

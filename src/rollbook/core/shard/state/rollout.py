@@ -16,7 +16,7 @@ from typing import Literal, cast
 from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from rollbook.core import cuts, facts, limits
+from rollbook.core import facts, limits
 from rollbook.core.asked import Asked, LifeName, first_and_last
 from rollbook.core.call import (
     ASKED_AGAIN,
@@ -41,7 +41,7 @@ from rollbook.core.models import Settings, is_trained
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.saved_tokens import SavedTokens
-from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens
+from rollbook.core.shard.state import cuts, legacy_calls, legacy_verdicts, saved_tokens
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex, Children, Spending
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 from rollbook.core.spots import Spot
