@@ -67,6 +67,6 @@ class Versions:
     async def _ask(self, servers: Mapping[str, Ask]) -> None:
         """Any one server shows an update of all."""
         url = random.choice([*servers])
-        if await servers[url]() != self._named.get(url):
+        if await servers[url]() not in (UNTOLD, self._named.get(url)):
             for url, version in zip(servers, await every(ask() for ask in servers.values()), strict=True):
                 self._note(url, version)
