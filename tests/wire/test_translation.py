@@ -5,6 +5,7 @@ import json
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.dialects.chat_dialect import Chat
@@ -179,8 +180,8 @@ def test_custom_and_namespaced_tools_go_there_and_back():
         ("function_call", None, "invented", "{}"),
     ]
     echoed = [user("Hi"), thought | {"content": None}, *items]
-    assert understood(Responses, body | {"input": echoed})[1].fingerprint.quote == chat.mark(
-        generation(reply)
+    assert understood(Responses, body | {"input": echoed})[1].fingerprint.quote == replace(
+        chat.mark(generation(reply)), outline=b""
     )
 
 
