@@ -95,7 +95,7 @@ class Book(Lookup):
     def needed_by(self, fact: facts.Fact) -> list[str]:
         """The rollouts in memory that `apply` looks at for this fact."""
         match fact:
-            case facts.RolloutFact() | facts.Shelved() | facts.Relocated():
+            case facts.RolloutFact() | facts.Shelved() | facts.Relocated() | facts.RowsFreed():
                 return [fact.rollout]
             case facts.Imported():
                 return [saved.id for saved in fact.rollouts]
@@ -163,6 +163,8 @@ class Book(Lookup):
                 self._borrowed.pop(id, None)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
+            case facts.RowsFreed():
+                shard.live_bytes -= self.rollouts[fact.rollout].forget_rows(set(fact.rows))
             case facts.Attached():
                 shard.place(fact.piece, fact.stored)
             case facts.Detached():

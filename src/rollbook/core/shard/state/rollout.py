@@ -536,6 +536,10 @@ class Rollout:
         """Those of every branch, each with its timeline. A past one may lack the calls that it copied."""
         return ((at, life) for at, branch in self.branches.items() for life in (*branch.earlier, branch))
 
+    @property
+    def has_past_lives(self) -> bool:
+        return any(islice(self.lives(), 1, None))
+
     def whole(self, timeline: int, epoch: int | None = None) -> Branch:
         """That branch as of `epoch`, with all of its calls, or an empty one."""
         return self.filled((self.branches.get(timeline) or Branch()).as_of(epoch))
@@ -564,7 +568,17 @@ class Rollout:
         before = self._chunks()
         for _, life in self.lives():
             life.tokens = [each for each in life.tokens if each.chunks[0].stored not in firsts]
-        freed = sum(stored.size for stored in before - self._chunks())
+        return self._shrink(before - self._chunks())
+
+    def forget_rows(self, rows: set[Stored]) -> int:
+        """Likewise."""
+        for call in self.calls():
+            if call.stored in rows:
+                call.stored = None
+        return self._shrink(rows)
+
+    def _shrink(self, gone: set[Stored]) -> int:
+        freed = sum(stored.size for stored in gone)
         self.size, self.oldest = self.size - freed, min((row.entry for row in self.rows()), default=None)
         return freed
 

@@ -23,7 +23,7 @@ from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch, Rollout, record_in_steps, record_of
 from rollbook.core.shard.state.summary import LOADING
-from rollbook.core.shard.storage import branch_pool, shares, spent_tokens
+from rollbook.core.shard.storage import branch_pool, shares, spare_rows, spent_tokens
 from rollbook.core.shard.storage.takeover import Terms
 from rollbook.core.tally import Tally
 
@@ -50,7 +50,8 @@ def seals(book: Book) -> Iterator[Seal]:
 def suspect(book: Book, card: Card) -> bool:
     """Whether the reason for keeping this rollout may have gone since it got its card."""
     if card.pin:
-        return not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
+        restored = card.timeline != book.summary.timeline and len(card.pasts or ()) > 1
+        return restored or not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
     timelines, timeline, seen = book.summary.timelines, book.summary.timeline, True
     while timeline != card.timeline and (base := timelines[timeline].base):
         timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
@@ -94,17 +95,20 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
     for id in ids:
         was = book.card(id)
         rollout = book.find(id) if was else book.rollouts.get(id)
+        spare_rows.free(decision, id)
         if rollout and not was and moves is not None:
             own = {row.entry: moves[row.entry] for row in rollout.rows() if row.entry in moves}
             decision.add(facts.Relocated(id, own))
         elif rollout and id not in busy and (was or _settled_in(book, rollout) <= decided):
             spent_tokens.free(decision, id)
+            if spare := was and spare_rows.needless(book, rollout):
+                rollout.forget_rows(spare)
             rollout.relocate(moves or {})
-            if not was or moves is not None:  # Its record is about to be written.
+            if rewritten := bool(not was or spare or moves is not None):
                 branch_pool.thin(book, rollout)
-            if was and moves is not None and (firsts := spent_tokens.needless(book, rollout)):
+            if was and rewritten and (firsts := spent_tokens.needless(book, rollout)):
                 rollout.forget_tokens(firsts)
-            _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
+            _put(decision, rollout, was, _card(decision, rollout, None if rewritten else was))
 
 
 def _rehearse(book: Book, rollout: Rollout, *, deleted: bool) -> None:
@@ -264,6 +268,8 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
             rest.obeyed_in = rollout.obeyed_in
             rollout, unchanged = rest, None
+    elif rollout.has_past_lives:
+        pin = spare_rows.holder(book, rollout, list(seals(book)))
     pasts = shares.pasts_of(book, rollout)
     if unchanged:
         return replace(unchanged, timeline=shard.timeline, pin=pin, pasts=pasts)
@@ -336,4 +342,5 @@ def oldest(book: Book, most: int) -> list[tuple[int, str]]:
 
 def rows_of(book: Book, ids: list[str]) -> list[Stored]:
     book.require(ids)
-    return [row for id in ids if (rollout := book.find(id)) for row in rollout.rows()]
+    rollouts = ((each, spare_rows.needless(book, each)) for each in filter(None, map(book.find, ids)))
+    return [row for rollout, spare in rollouts for row in rollout.rows() if row not in spare]
