@@ -55,14 +55,16 @@ def test_nothing_later_is_listed_linked_to_or_replayed(scene):
     assert restored.link(again) == ("verified", first)
 
 
-def test_a_discarded_reply_that_is_generated_again_is_a_parent(scene):
+@pytest.mark.parametrize("names_timeline", [False, True])
+def test_a_discarded_reply_that_is_generated_again_is_a_parent_only_for_a_new_agent(scene, names_timeline):
     agent, checkpoint = scene.agent(stub={"text": "OK"}), scene.checkpoint().take()
     restored = agent.snapshot()
     discarded = agent.turn()
-    checkpoint.restore().ok()
-    again = restored.turn()
+    prefix = f"/t/{checkpoint.restore().ok()['timeline']}" * names_timeline
+    again = restored.turn(prefix=prefix)
     assert again != discarded
-    assert restored.link(restored.turn()) == ("verified", again)
+    link = restored.link(restored.turn(prefix=prefix))
+    assert link == (("verified", again) if names_timeline else ("unresolved", "ambiguous"))
 
 
 @marked_or_not

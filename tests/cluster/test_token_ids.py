@@ -64,9 +64,9 @@ def test_a_parent_is_never_guessed(scene):
     assert link_of(start + reply)[0] == ("verified", whole)
     assert link_of([*start, *reply[:-1], 5])[0] == ("unresolved", "no_match")
     assert link_of([*start, *reply[:-1], 10 * reply[-1] % 2**32])[0] == ("unresolved", "no_match")
-    link, cut, part = link_of(start, stub=same, max_tokens=2)
+    link, _, part = link_of(start, stub=same, max_tokens=2)
     assert link == ("root", None) and part == reply[:2]
-    assert link_of([*start, *part, 5])[0] == ("verified", cut)
+    assert link_of([*start, *part, 5])[0] == ("unresolved", "ambiguous")  # Or its harness cut the whole one.
     assert link_of([*start, *reply, 5])[0] == ("unresolved", "ambiguous")
     link_of(start, stub=same, max_tokens=2)
     assert link_of([*start, *part, 6])[0] == ("unresolved", "ambiguous")

@@ -41,10 +41,11 @@ async def _play(trainer: Trainer, rollout: str, parent: _Node | None) -> _Node:
     """Two turns, which must make one sample that has the parent's tokens and trains on none of them."""
     transport, calls = Transport(Cluster.from_dir(trainer.cluster.directory), RECOVERY_LIMIT_S), []
     origin, messages, prefix = parent or (None, [], [])
+    path = f"/t/{trainer.timeline}/r/{rollout}/v1/chat/completions"
     for _ in range(2):
         messages = [*messages, {"role": "user", "content": f"Go on, {rollout}."}]
         body = {"model": "stub", "messages": messages, "stub": {"latency_s": 0, "text": rollout}}
-        _, reply = await insist(partial(transport.request, "POST", f"/r/{rollout}/v1/chat/completions", body))
+        _, reply = await insist(partial(transport.request, "POST", path, body))
         messages = [*messages, reply["choices"][0]["message"]]
         calls.append(reply["id"])
     await insist(partial(trainer.book.finish, rollout, last_call=calls[-1]))

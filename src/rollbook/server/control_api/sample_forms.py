@@ -12,7 +12,7 @@ from typing import Annotated, Any, Literal, Protocol
 from msgspec import Meta, Raw, Struct
 
 from rollbook.core import weights
-from rollbook.core.commands import Outline, Scope, Step
+from rollbook.core.commands import DELETED, Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.prefix import ForkedFrom
@@ -100,7 +100,9 @@ async def sample_lines(
         wanted = {o.rollout for o in page if query.state in (None, _state(o.ended))}
         covered = [o for o in page if o.rollout in wanted or "rollouts" in end]
         chosen = [(o, *sift(o.steps if o.rollout in wanted else [], o.prefix)) for o in covered]
-        stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
+        steps, deleted = [(o.rollout, step) for o, included, _ in chosen for step in included], set[str]()
+        is_run = not (scope or "rollout" in end or "rollouts" in end)
+        stored = _rows_of_run(harvest, steps, deleted) if is_run else harvest.rows(scope, steps)
         for outline, included, left_out in chosen:
             about = rollout_json(outline.rollout, outline.ended, outline.forked_from) | {"left_out": left_out}
             if outline.deleted:
@@ -120,6 +122,8 @@ async def sample_lines(
                 yield [repeated | _sample_json(sample) | arrays(sample, experts, with_experts)]
                 if query.brief and len(about["metadata"]) + _LEFT_OUT_BYTES * len(left_out) > REPEATED_BYTES:
                     repeated = {key: about[key] for key in about if key not in ("metadata", "left_out")}
+            if outline.rollout in deleted:
+                continue
             left_out = [*left_out, *(LeftOut(call, UNREADABLE) for call in untrained)]
             about["left_out"] = left_out
             omissions.update(call.reason for call in left_out)
@@ -130,6 +134,28 @@ async def sample_lines(
                 if tokens >= CHOSEN_TOKENS:
                     return
         yield []
+
+
+async def _rows_of_run(
+    harvest: RowSource, steps: list[tuple[str, Step]], deleted: set[str]
+) -> AsyncIterator[bytes | None]:
+    """A rollout that has been deleted since it was listed goes in `deleted`, and its other rows are None."""
+    done, end = 0, len(steps)
+    while done < len(steps):
+        try:
+            async for row in harvest.rows(None, steps[done:end]):
+                done += 1
+                yield row
+        except ApiError as error:
+            if error.code != DELETED.code:
+                raise
+            if steps[done][0] == steps[end - 1][0]:
+                deleted.add(steps[done][0])
+                for _ in range(done, end):
+                    yield None
+                done = end
+        # It does not say which was deleted, so the rest are read one by one.
+        end = next((at for at in range(done, len(steps)) if steps[at][0] != steps[done][0]), len(steps))
 
 
 class _Slices:
@@ -146,7 +172,7 @@ class _Slices:
 
 async def _build(
     included: list[Step],
-    stored: AsyncIterator[bytes],
+    stored: AsyncIterator[bytes | None],
     restored_rolls: tuple[str, ...],
     slices: _Slices,
     reading: Callable[[], AbstractContextManager[None]],
@@ -159,7 +185,9 @@ async def _build(
     experts: dict[str, Experts | None] = {}
     for step in included:
         row = await anext(stored)
-        if complete is not None:
+        if row is None:
+            complete = None
+        elif complete is not None:
             complete = None
             with reading():
                 if with_experts:
