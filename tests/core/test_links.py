@@ -346,7 +346,12 @@ def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
 @pytest.mark.parametrize(
     "draws",
-    [("It is 4.", "It is 12."), ("look up", "look"), (f"{LONG}Yes. {LONG}", f"{LONG}No. {LONG}{LONG}")],
+    [
+        ("It is 4.", "It is 12."),
+        ("look up", "look"),
+        (f"{LONG}Done.", f"{LONG}That is all."),
+        (f"{LONG}Yes. {LONG}", f"{LONG}No. {LONG}{LONG}"),
+    ],
 )
 def test_a_draw_that_no_cut_of_another_gives_is_verified(run, kind, draws):
     for id, reply in zip(("used", "other"), draws, strict=True):
@@ -359,6 +364,17 @@ def test_a_window_that_comes_to_equal_an_earlier_history_is_not_verified_to_it(r
     said(run, kind, "first", ["q"], "ls")
     assert said(run, kind, "second", ["q", "ls", "one file"], "ls").id == "first"
     assert said(run, kind, "third", ["q", "ls", "two files"], "pwd").link == "unresolved"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_step_back_after_a_repeated_reply_keeps_the_chain_of_proofs(run, kind):
+    said(run, kind, "first", ["q"], "look")
+    run.round_trip()
+    said(run, kind, "second", history := ["q", "look", "A road."], "north")
+    said(run, kind, "dropped", [*history, "north", "A wall."], "north")
+    said(run, kind, "last", [*history, "north", "A wall. Think again."], "east")
+    run.declare(ending="finished", ack="last")
+    assert run.trained() == {"first", "second", "last"}
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])

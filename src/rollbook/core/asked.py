@@ -41,7 +41,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     new_key: bool = False
     """Its key was made for its life, which a restore or a rewind began."""
     matched: tuple[str, ...] = ()
-    """It quotes this call or, if it is an old agent's, another with the very same prompt and reply."""
+    """Its history is this call's very prompt and reply, though it may have that from another call."""
 
     @property
     def life_name(self) -> LifeName:

@@ -28,7 +28,7 @@ def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown 
     rollout, branch = request.rollout, book.branch(request.rollout)
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
-    matched = _matched(branch, link.candidates) if link.candidates else ()
+    matched = _matched(branch, request, link.candidates) if link.candidates else ()
     if not (request.marks or request.echoes):
         return Shown(quoted, matched=matched)
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
@@ -62,11 +62,15 @@ def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown 
     return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(twinned))
 
 
-def _matched(branch: Branch, candidates: tuple[str, ...]) -> tuple[str, ...]:
-    """The only one of them that this life's own agent can have, if there is one."""
-    had = [id for id in candidates if not (call := branch.calls.get(id)) or not call.beyond_restored_client]
-    only = len(had) == 1 and len(candidates) < limits.CANDIDATES_SHOWN and had[0] in branch.calls
-    return (had[0],) if only else ()
+def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
+    """The only one that this life's own agent can have, or else that fits as it is and was quoted before."""
+    had = [call for id in candidates if (call := branch.calls.get(id)) and not call.beyond_restored_client]
+    if len(had) == 1:
+        known = len(candidates) < limits.CANDIDATES_SHOWN and all(id in branch.calls for id in candidates)
+        return (had[0].id,) if known else ()
+    quotes = filter(None, (request.fingerprint.quote, request.fingerprint.before_prefill))
+    fits = [call for quote in quotes for call in had if call.mark and call.mark.ends_in(quote.chain)]
+    return (fits[0].id,) if len(fits) == 1 and fits[0].has_child else ()
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:

@@ -1,19 +1,22 @@
 """Whether a harness could have cut one reply down to another, told from a *sketch* of each.
 
-A sketch is a checksum of the prompt, the reply's length, its first bytes, and then a byte of its running
-checksum at ever wider steps. So up to the last sixteenth of the shorter reply is not compared.
+A sketch has a checksum of the prompt and the reply's length. Then come its last bytes, with a checksum of all
+before them. Then its first bytes, and a byte of its running checksum at ever wider steps. So the answer is
+exact if the shorter reply is very short, or nearly as long. Otherwise its last sixteenth may go uncompared.
 """
 
+import struct
 from zlib import crc32
 
-_PROMPT, _HEAD, _WHOLE = 4, 8, 48
+_PROMPT, _WHOLE = 4, 48
+_HEAD = struct.Struct(f">III{_WHOLE}s")
 
 
 def sketch(prompt: bytes, reply: bytes) -> bytes:
     """`prompt` is anything that is equal for equal prompts."""
-    text, at = memoryview(reply.lstrip()), _WHOLE
-    found = bytearray(crc32(prompt).to_bytes(_PROMPT) + len(reply).to_bytes(_HEAD - _PROMPT) + text[:at])
-    checksum = 0
+    text, at, checksum = reply.lstrip(), _WHOLE, 0
+    length = 2 * len(text) + (len(text) < len(reply))  # Stripping is a cut too.
+    found = bytearray(_HEAD.pack(crc32(prompt), length, crc32(text[:-at]), text[-at:]) + text[:at])
     while (end := at + at // 16) <= len(text):
         checksum, at = crc32(text[at:end], checksum), end
         found.append(checksum & 0xFF)
@@ -26,4 +29,13 @@ def prompt_of(sketch: bytes) -> bytes:
 
 def may_be_cut(longer: bytes, *, to: bytes) -> bool:
     """For two sketches with one `prompt_of`."""
-    return longer[:_HEAD] > to[:_HEAD] and longer.startswith(to[_HEAD:], _HEAD)
+    if not longer.startswith(to[_HEAD.size :], _HEAD.size):
+        return False
+    length, left = _HEAD.unpack_from(longer)[1], _HEAD.unpack_from(to)[1]
+    return length > left and _checksum(longer, left // 2) in (None, _checksum(to, left // 2))
+
+
+def _checksum(sketch: bytes, size: int) -> int | None:
+    """Of so much of its reply, if that ends among the last bytes."""
+    _, length, before, last = _HEAD.unpack_from(sketch)
+    return crc32(last[:rest], before) if (rest := size - max(0, length // 2 - _WHOLE)) >= 0 else None
