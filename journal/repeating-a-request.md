@@ -22,9 +22,10 @@ None of the options below was timed. They were judged by the stories that they g
 | Keep ids by arguments, and nothing more | A late first try undoes 2. If it had acted at once, the later 1 passes for its repeat, and does nothing |
 | Forget the entry at the next change | A late first try still undoes 2 |
 | A field that names the ids to spend | Nothing, but three requests and their records must each learn it |
-| **Send the first again, and then the second** | The first is in force for a moment, as it might have been anyway |
+| Send the first again, and then the second | My first fix. It brought back a `served_as`, or another model's version, that a second client had changed since |
+| **Send the second under the first's id, and then under its own** | Nothing known. A host's ids are kept by path, so a `drain` is still sent again before the `add` that undoes it |
 
-A commit cannot be handled so, since the first would be final. One that differs is refused, with the code that the cluster would give had it got both.
+A commit cannot be handled so, since whichever arrives first is final. One that differs is refused, with the code that the cluster would give had it got both.
 Letting the repeat win was the earlier rule. Then the checkpoint depends on which arrives first, and the first's `without` may reach the shards under the second's metadata.
 
 ## Commands

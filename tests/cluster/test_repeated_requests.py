@@ -101,6 +101,21 @@ def test_a_repeat_undoes_no_later_setting(setting, book, other, unanswered):
     assert value() == 1
 
 
+def test_a_change_that_was_given_up_is_not_made_by_a_later_one(scene, book, unanswered):
+    unanswered(lambda: book.set_weights(1, served_as="given-up"), "/v1/")
+    unanswered(lambda: book.quarantine_host("h0"), "/v1/")
+    book.set_weights(2)
+    book.add_host("h0")
+    assert scene.cluster.get("/v1/weights").ok() == {"version": "2"}
+    assert not scene.cluster.status()["quarantined"]
+
+
+def test_a_setting_is_made_after_two_unanswered_changes(book, unanswered):
+    for version in 1, 2:
+        unanswered(lambda version=version: book.set_weights(version), "/v1/", arrives=True)
+    assert book.set_weights(2) == "2"
+
+
 @FATES
 def test_a_repeated_abandon_spares_a_later_call(scene, book, unanswered, arrives):
     (agent,) = begun(scene, 1)

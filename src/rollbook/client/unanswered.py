@@ -31,6 +31,11 @@ class Request(Struct, eq=False):
     id: str = field(default_factory=new_id)
     found: dict[str, Any] = {}
     repeated: bool = False
+    replaced: bool = False
+    """Its id has gone with two sets of arguments, so it may have acted for either."""
+
+    def is_repeated_by(self, verb: str, arguments: dict[str, Any], id: str | None) -> bool:
+        return not self.replaced and (self.verb, self.arguments, self.id) == (verb, arguments, id or self.id)
 
     async def once(self, name: str, look_up: Callable[[], Awaitable[T]]) -> T:
         if name not in self.found:
@@ -69,7 +74,7 @@ class Unanswered:
         """The equal one that has had no answer, or else a new one. `id` is the caller's own."""
         arguments = as_json(arguments)
         for each in self.about(subject):
-            if (each.verb, each.arguments, each.id) == (verb, arguments, id or each.id) and self.take(each):
+            if each.is_repeated_by(verb, arguments, id) and self.take(each):
                 return each
         return Request(subject, verb, arguments, id or new_id())
 
