@@ -115,7 +115,7 @@ class Trainer:
         counts = attempt.committed.counts
         print(f"checkpoint {name}: {counts.delivered} calls delivered, {counts.held} held", flush=True)
         if not self.keep_all:
-            for old in await self.book.keep_last(2):
+            for old in await self.book.keep_last(2, prefix="step-"):
                 if old.state == "deleted":
                     (self.snapshots / f"{old.name}.json").unlink(missing_ok=True)
 

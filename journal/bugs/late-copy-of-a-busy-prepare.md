@@ -1,6 +1,6 @@
 # A late copy of a `prepare` that found its name busy begins an attempt
 
-**Found by** a model testing checkpoints from outside. It is open.
+**Found by** a model testing checkpoints from outside. It was [fixed later](late-copy-of-a-refused-request.md), at the price below.
 
 **How it showed.** A dead trainer had left a name open. The new one asked a frozen worker and then another, heard `busy`, and aborted the old attempt. The frozen worker
 woke and began an attempt that nobody ended. Calls then wait for up to 28 s, or a roll keeps other checkpoints out until its limit. Nothing is lost.

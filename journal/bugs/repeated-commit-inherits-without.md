@@ -10,4 +10,6 @@
 
 **Cost.** None. A name that a shard has already recorded stays, since in a roll that rollout has moved on. A restore cancels it, and its task starts again.
 
-**Test.** `tests/client/test_client.py`, `test_a_commit_that_is_asked_again_can_take_back_its_without`.
+**Since.** Such a repeat is [refused](partial-repeat-of-a-commit.md).
+
+**Test.** `tests/client/test_client.py`, `test_a_commit_that_is_asked_again_cannot_change_what_its_first_try_had`.

@@ -85,6 +85,7 @@ def test_it_resumes_after_the_recipe_for_a_full_disk_and_from_an_archive(tmp_pat
         book.load("step-2.2", tmp_path / "archive")
         lines = train(cluster)
         assert (lines[0], lines[-1]) == ("restored step-2.2 as timeline 3", result)
+        assert book.get_checkpoint("an-operators").state == "committed"
 
 
 def test_it_starts_after_a_trainer_that_died_in_its_first_checkpoint(tmp_path):
