@@ -6,8 +6,10 @@
 
 **Cause.** `default` always stood for the trainer's version.
 
-**Fix.** It gets no version while another server names one, or if one was named since the trainer's last update. The watcher asks each server for its version, and one that has none beside one that has is `failing`.
+**Fix.** It gets no version once any of the model's servers has named one. The watcher asks each server for its version, and one that has none beside one that has is `failing`.
 
 **Cost.** One or two small requests a second to each server. If every server and every worker starts again, nothing remembers that versions were named.
+
+**What failed.** The first fix trusted `default` again after each `set_weights`. A model testing it showed a server that died while loading those weights, and a stream whose later parts got the version.
 
 **Test.** `tests/engines/test_server_versions.py`, `test_a_server_that_has_lost_its_version_does_not_get_the_trainers`.

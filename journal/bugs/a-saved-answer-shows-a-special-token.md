@@ -8,4 +8,6 @@
 
 **Fix.** If such a token is left in the message, and the chat endpoint would have hidden it, the reply is parsed again without it.
 
+**What failed.** Asking that route for the text with no request, to learn which tokens are special: vLLM refuses that if it has a parser. Each is now generated once.
+
 **Test.** `tests/engines/test_continuation.py`, `test_nor_does_the_answer_after_a_thought`, and `real/test_cuts.py`.

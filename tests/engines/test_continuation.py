@@ -383,8 +383,8 @@ async def test_nor_does_the_answer_after_a_thought():
     engine.special[30] = b"<tag>"
 
     async def derender(request):
-        [choice] = (body := await request.json())["generate_response"]["choices"]
-        text = engine.decode(choice["token_ids"], special="chat_request" in body)
+        [choice] = (await request.json())["generate_response"]["choices"]
+        text = engine.decode(choice["token_ids"], special=True)
         return web.json_response({"choices": [{"message": markup.parse(text)}]})
 
     engine.routes["/v1/chat/completions/derender"] = derender
@@ -397,6 +397,18 @@ async def test_reasoning_is_left_out_here_since_vllm_would_leave_out_the_tokens_
         made = await ask(upstreams, "chat", {"include_reasoning": False})
     assert engine.requests[0]["include_reasoning"] and made.token_ids == engine.tokens
     assert made.completion["choices"][0]["message"].keys() == {"role", "content", "tool_calls"}
+
+
+async def test_text_that_vllms_parser_has_cut_is_not_cut_again_at_an_earlier_stop():
+    engine = Reciter("vllm", "<think>Hm</think>One; two; three")
+
+    async def derender(request):
+        [choice] = (await request.json())["generate_response"]["choices"]
+        message = markup.parse(engine.decode(choice["token_ids"]).rsplit(";", 1)[0])
+        return web.json_response({"choices": [{"message": message}]})
+
+    engine.routes["/v1/chat/completions/derender"] = derender
+    assert await text_after(engine, [5], stop=[";"], min_tokens=11) == "One; two"
 
 
 async def test_a_stop_string_that_min_tokens_let_pass_stays_in_the_thought():

@@ -11,12 +11,14 @@ from rollbook.core.worker.engines import Health
 from rollbook.engines.servers import pool
 from rollbook.engines.upstream import Upstreams
 from tests.engines.reciter import PROSE, Reciter, ask, either_engine
+from tests.engines.saves import Saves
+from tests.engines.streaming import Streaming
 from tests.engines.support import BODY, asking, running_engine
 from tests.sim.lookouts import Cluster, in_virtual_time
 
 
 @either_engine
-@pytest.mark.parametrize("learns_from", ["a reply", "another server"])
+@pytest.mark.parametrize("learns_from", ["a reply", "another server", "the watcher"])
 async def test_a_server_that_has_lost_its_version_does_not_get_the_trainers(name, learns_from):
     with running_engine(name) as engine:
         other = "http://127.0.0.1:1/v1"
@@ -27,9 +29,20 @@ async def test_a_server_that_has_lost_its_version_does_not_get_the_trainers(name
                 engine.label("step-120")
                 await upstreams.generate("r", BODY)
                 engine.label("default")
+                upstreams._weight_version = lambda: "121"  # It died while it loaded those.
+            elif learns_from == "the watcher":
+                upstreams.pool.obey([Health(other, "hung"), Health(engine.url, lost_version=True)])
             else:
                 upstreams.pool.obey([Health(other, "hung", version="step-120")])
             assert (await upstreams.generate("r", BODY)).spans == ()
+
+
+async def test_nor_does_any_part_of_its_stream():
+    engine = Streaming("vllm", PROSE)
+    async with asking(engine.serve(), save_every_s=1e-4) as upstreams:
+        upstreams._weight_version, upstreams.pool.versions.are_given, engine.aborts = lambda: "120", True, [1]
+        made = await Saves().during(ask(upstreams, "ids", {}))
+    assert not [span for span in made.spans if span.end > 1 and (span.version or span.since)]
 
 
 @in_virtual_time
@@ -76,6 +89,7 @@ async def test_a_version_that_the_trainer_did_not_announce_is_known_before_a_rol
         ("sglang", "lora", "m:lora"),
         ("sglang", "m:lora", "m:lora"),
         ("sglang", "m", "m"),
+        ("sglang", "own", "own"),
         ("vllm", "lora", "lora"),
     ],
 )
@@ -84,8 +98,14 @@ async def test_an_adapter_is_asked_for_under_the_name_that_applies_it(owner, nam
         cards = {"id": "m", "max_model_len": 99}, {"id": "lora", "parent": "m"}
         return web.json_response({"data": [card | {"owned_by": owner} for card in cards]})
 
+    async def options(_):
+        return web.json_response({"served_model_name": "own"})
+
     engine = Reciter(owner, PROSE)
-    engine.routes["/v1/models"] = models
+    engine.routes = {"/v1/models": models, "/server_info": options}
+    async with asking(engine.serve(), model=name) as upstreams:
+        await ask(upstreams, "chat", {})
+        assert engine.requests.pop()["model"] == sent
     async with asking(engine.serve()) as upstreams:
         upstreams.served_as, upstreams._weight_version = lambda: name, lambda: "121"
         assert ((await ask(upstreams, "chat", {})).weight_version, engine.requests[0]["model"]) == (

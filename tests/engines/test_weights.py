@@ -22,14 +22,29 @@ def shared(request, tmp_path_factory):
         yield scene
 
 
-@pytest.fixture
-def scene(shared):
+@pytest.fixture(scope="module", params=ENGINES)
+def shared_named(request, tmp_path_factory):
+    """Its engine is given versions, after which the trainer's no longer stand in."""
+    with running_scene(tmp_path_factory.mktemp(request.param), request.param) as scene:
+        yield scene
+
+
+def tidied(shared):
     yield shared
     shared.hang_up()
     shared.upstream.gpu.busy = shared.upstream.gpu.endless = False
     shared.upstream.resume()
-    shared.upstream.label("default")
     shared.leave_cluster_idle()
+
+
+@pytest.fixture
+def scene(shared):
+    yield from tidied(shared)
+
+
+@pytest.fixture
+def named(shared_named):
+    yield from tidied(shared_named)
 
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
@@ -67,10 +82,10 @@ def test_a_bad_version_changes_nothing(scene, body):
     assert current(scene) == "good"
 
 
-def test_the_engines_own_version_wins(scene):
-    agent = scene.agent()
-    publish(scene, "trainer's")
-    scene.upstream.label("engine's")
+def test_the_engines_own_version_wins(named):
+    agent = named.agent()
+    publish(named, "trainer's")
+    named.upstream.label("engine's")
     answer = agent.delivered()
     assert version_of(agent, answer) == "engine's"
     assert b"engine's" not in answer.body
@@ -115,8 +130,8 @@ def test_a_restore_brings_the_checkpoints_version_back(scene):
     assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
 
 
-def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene):
-    agent, engine = scene.agent(stub={"tokens": 10}), scene.upstream
+def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(named):
+    agent, engine = named.agent(stub={"tokens": 10}), named.upstream
     engine.label("before")
     exchange = send_and_abort(agent, engine)
     # vLLM turns retries away, more often than an error would be retried. SGLang keeps one waiting.
@@ -135,7 +150,6 @@ def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene)
 
 def test_an_aborted_reply_goes_on_under_a_version_set_late_in_the_pause(scene):
     agent, engine = scene.agent(tools=TOOLS, stub={"reasoning": True, "tool_calls": 2}), scene.upstream
-    engine.label("default")
     scene.cluster.post("/v1/weights", version="old").ok()
     whole = agent.delivered()
     exchange = send_and_abort(agent, engine)
@@ -184,8 +198,8 @@ def test_retries_end_when_the_client_leaves(scene):
     scene.cluster.wait_for_calls("generating", 0)
 
 
-def test_a_reply_that_spans_an_update_says_which_tokens_had_which_weights(scene):
-    agent, engine = scene.agent(stub={"tokens": 10}), scene.upstream
+def test_a_reply_that_spans_an_update_says_which_tokens_had_which_weights(named):
+    agent, engine = named.agent(stub={"tokens": 10}), named.upstream
     engine.label("v1")
     engine.gpu.busy = True
     exchange = start_generating(agent)

@@ -152,7 +152,7 @@ async def _about_aborts(
     with closing(Server(url, settings.api_key)) as server, closing(Setup()) as setup:
         parses = bool(settings.tokenizer)
         with suppress(Setback):
-            parses = parses or bool(await reply_parsers.vllms(server, {"model": model}, made))
+            parses = parses or bool(await reply_parsers.vllms(server, setup, {"model": model}, made))
         penalties = await setup.vllms_penalties(server, model)
     if not parses or penalties is None:
         return check.warn(

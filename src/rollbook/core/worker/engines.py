@@ -54,6 +54,7 @@ class Health(Struct, frozen=True, array_like=True, gc=False):
     """How many data parallel ranks it has. It is 0 until it has shown that."""
     version: str | None = UNTOLD
     """What it calls its weights."""
+    lost_version: bool = False
 
 
 @dataclass(slots=True)
@@ -157,7 +158,17 @@ class Judge:
             for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
             barred = case.barred or bool(case.flaw)
             found.append(
-                Health(case.url, state, detail, for_s, move and refuge, barred, case.ranks, case.version)
+                Health(
+                    case.url,
+                    state,
+                    detail,
+                    for_s,
+                    move and refuge,
+                    barred,
+                    case.ranks,
+                    case.version,
+                    case.lost_version,
+                )
             )
         return found
 

@@ -320,7 +320,7 @@ class Continuation:
         if (text := plain or await self._text_of(server, aborted.token_ids)) is None:
             raise CannotContinue("no_parser")
         if not sglang:
-            self._parser = await reply_parsers.vllms(server, request, aborted)
+            self._parser = await reply_parsers.vllms(server, self._habits.setup, request, aborted)
         elif options is not None:
             self._parser = await sglang_parsers.parser(server, options, request, aborted, text)
         if not (self._parser or plain):

@@ -10,6 +10,7 @@ from rollbook.engines.forms.partial import Partial
 from rollbook.engines.resume import split_chat
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
+from rollbook.engines.servers.setup import Setup
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.parsing.fields import Json
@@ -37,7 +38,7 @@ async def unparsed(server: Server, reply: Partial) -> Parsed:
     return Parsed(reply.text, None, [])
 
 
-async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | None:
+async def vllms(server: Server, setup: Setup, request: Json, aborted: Generation) -> Parser | None:
     """It has one if it was started with `--enable-scale-out`."""
     prompt = rows.prompt_ids(aborted.prompt or b"0,")
 
@@ -46,7 +47,7 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
         hides_last = stopped and not isinstance(stop, str) and not reply.keeps_stop
         tokens = reply.token_ids[: -1 if hides_last else None]
         parsed = await _derender(server, request, prompt, tokens)
-        if parsed and (hidden := await _hidden_by_chat(server, request, reply, parsed)):
+        if parsed and (hidden := await _hidden_by_chat(server, setup, request, reply, parsed)):
             parsed = await _derender(server, request, prompt, [each for each in tokens if each not in hidden])
         if parsed and not may_call(request):  # That route finds gpt-oss's calls even so.
             parsed = parsed._replace(calls=[])
@@ -55,7 +56,9 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
     return parse if await _derender(server, request, prompt[-1:], aborted.token_ids[:1] or [0]) else None
 
 
-async def _hidden_by_chat(server: Server, request: Json, reply: Partial, parsed: Parsed) -> set[int]:
+async def _hidden_by_chat(
+    server: Server, setup: Setup, request: Json, reply: Partial, parsed: Parsed
+) -> set[int]:
     """That route shows a parser every special token. The chat endpoint does only if the parser asks."""
     said = "".join([parsed.content, parsed.reasoning or "", *(call.arguments for call in parsed.calls)])
     if not (shown := {token: name for token, name in reply.markup(0).items() if name in said}):
@@ -63,14 +66,7 @@ async def _hidden_by_chat(server: Server, request: Json, reply: Partial, parsed:
     settled = await split_chat.settled(server, request | {"max_tokens": 1, "min_tokens": 0}, [0])
     if not settled or settled["sampling_params"].get("skip_special_tokens") is False:
         return set()
-    unparsed = {
-        "model": request.get("model"),
-        "generate_response": {"choices": [{"index": 0, "token_ids": [*shown]}]},
-    }
-    match await questions.look_up(server, b"/chat/completions/derender", unparsed):
-        case {"choices": [{"message": {"content": str() | None as text}}]}:
-            return {token for token, name in shown.items() if name not in (text or "")}
-    return set()
+    return {token for token in shown if await setup.is_special(server, request.get("model"), token)}
 
 
 async def _derender(server: Server, request: Json, prompt: list[int], reply: list[int]) -> Parsed | None:
@@ -94,8 +90,8 @@ def _cut(parsed: Parsed, stop: str, reply: Partial) -> Parsed:
 
     def cut(text: str, before: str) -> str:
         passed = max(0, reply.text.count(stop) - reply.keeps_stop - before.count(stop))  # By `min_tokens`.
-        *kept, _ = text.split(stop, passed + 1)
-        return stop.join(kept) + stop * reply.keeps_stop if kept else text
+        *kept, _ = text.split(stop, passed + 1)  # A newer release has cut it already.
+        return stop.join(kept) + stop * reply.keeps_stop if len(kept) > passed else text
 
     if parsed.content or not parsed.reasoning:
         return parsed._replace(content=cut(parsed.content, parsed.reasoning or ""))

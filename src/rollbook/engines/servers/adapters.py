@@ -3,6 +3,7 @@
 SGLang lists one by its own name, but applies it only for `BASE:ADAPTER`. Any other name gets the base model.
 """
 
+
 from cachetools import LRUCache
 
 from rollbook.core.errors import ApiError
@@ -16,6 +17,8 @@ class Adapters(Memory):
         super().__init__()
         self.names: LRUCache[str, str] = LRUCache(4096)
         """What to send for each of the trainer's names that has been looked up."""
+        self.pinned: str | None = None
+        """What to send in place of the file's name."""
 
     async def look_up(self, server: Server, name: str) -> None:
         """Raises a 502 if the server would answer to it with weights that it does not name."""
@@ -27,8 +30,14 @@ class Adapters(Memory):
         )
         raise ApiError(502, "model_not_loaded", f"{why}. Load it before you name it.")
 
+    async def look_up_pin(self, server: Server, name: str) -> None:
+        """The file may call the base model anything, so only an adapter's name is kept."""
+        found = await self.recall(("pin", name), lambda: _as_sent(server, name, any_name=True))
+        if found != name:
+            self.pinned = found
 
-async def _as_sent(server: Server, name: str) -> str | None:
+
+async def _as_sent(server: Server, name: str, *, any_name: bool = False) -> str | None:
     match await questions.look_up(server, b"/models"):
         case {"data": list(listed)}:
             cards = [card for card in listed if isinstance(card, dict)]
@@ -39,6 +48,10 @@ async def _as_sent(server: Server, name: str) -> str | None:
                         if card.get("parent") and not any(map(questions.is_vllm, cards))
                         else name
                     )
-            if any(card.get("owned_by") == "sglang" for card in cards):
-                return None
+            if not any_name and any(card.get("owned_by") == "sglang" for card in cards):
+                # After an update from disk, it lists that folder in place of its own name.
+                options = await questions.look_up(server, b"/server_info", root=True)
+                return (
+                    name if isinstance(options, dict) and options.get("served_model_name") == name else None
+                )
     return name

@@ -123,6 +123,15 @@ async def generated(server: Server, body: dict[str, Any]) -> Generation | None:
         raise Paused("aborted a question") from None
 
 
+async def is_special(server: Server, model: Any, token: int) -> bool:
+    """Or may be. vLLM leaves special tokens out only of the text that it generates."""
+    if not await text_of(server, [token], model, True):
+        return True
+    forced = {"prompt": [token], "max_tokens": 1, "temperature": 0, "logit_bias": {str(token): 100}}
+    made = await generated(server, forced | ASK_FOR | {"logprobs": 0} | ({"model": model} if model else {}))
+    return not (made and made.token_ids == [token] and made.completion["choices"][0].get("text"))
+
+
 async def ends_on_sglang(server: Server, model: Any, token: int) -> bool | None:
     """Whether `token` ends a reply there. Some releases say `length` for an end token at the limit."""
     body = {"model": model or "default", "prompt": [token], "max_tokens": 2, "logit_bias": {str(token): 100}}

@@ -61,6 +61,9 @@ class Setup(Memory):
 
         return await self.recall((server, str(model), "cap"), question) or None
 
+    async def is_special(self, server: Server, model: Any, token: int) -> bool:
+        return await self.recall(("special", token), partial(questions.is_special, server, model, token))
+
     async def seeds_by_position(self, server: Server, model: Any) -> bool:
         """Whether vLLM has shown that a seeded reply goes on as it would have, if it keeps its seed.
 

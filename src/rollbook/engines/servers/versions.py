@@ -19,9 +19,8 @@ class Versions:
     def __init__(self) -> None:
         self._named: dict[str, str] = {}
         self._told: dict[str, str | None] = {}
-        self._last: str | None = None
-        self._replied_under: int | None = None
-        """How many updates the trainer had announced, when a reply that names a version was asked for."""
+        self.are_given = False
+        """The trainer names its weights at the servers. So one with no name has been started again."""
         self._asked_at = -math.inf
         self._asking: asyncio.Task[None] | None = None
 
@@ -33,28 +32,17 @@ class Versions:
         self._named = {url: each for url, each in self._named.items() if url in urls}
         self._told = {url: each for url, each in self._told.items() if url in urls}
 
-    def _note(self, url: str, version: str | None) -> None:
+    def note(self, url: str, version: str | None) -> None:
         if version:
-            self._named[url] = self._last = version
+            self._named[url], self.are_given = version, True
         elif version != UNTOLD:
             self._named.pop(url, None)
-
-    def replied(self, url: str, version: str | None, updates: int) -> None:
-        self._note(url, version)
-        if version:
-            self._replied_under = max(updates, self._replied_under or 0)
 
     def told(self, url: str, version: str | None) -> None:
         """By the worker that watches the servers. Only a change is news, since a reply may be newer."""
         if version != UNTOLD and self._told.get(url) != version:
             self._told[url] = version
-            self._note(url, version)
-
-    def should_be_named(self, trainers: str | None, updates: int) -> bool:
-        """Whether the present weights have a name at the servers, so that one with none has other weights."""
-        return (
-            bool(self._named) or self._replied_under == updates or bool(trainers and trainers == self._last)
-        )
+            self.note(url, version)
 
     async def renew(self, servers: Mapping[str, Ask]) -> None:
         """Those who need it at the same time share one asking."""
@@ -69,4 +57,4 @@ class Versions:
         url = random.choice([*servers])
         if await servers[url]() not in (UNTOLD, self._named.get(url)):
             for url, version in zip(servers, await every(ask() for ask in servers.values()), strict=True):
-                self._note(url, version)
+                self.note(url, version)

@@ -13,7 +13,7 @@ from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Answer
 from rollbook.engines.servers.questions import Server
 from rollbook.wire import rows
-from rollbook.wire.engine_answer import ASK_FOR, Generation
+from rollbook.wire.engine_answer import Generation
 from rollbook.wire.engine_failures import BUSY, Failed
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
@@ -72,13 +72,7 @@ class Asked:
         return await self.answer(lambda server: questions.text_of(server, ids, self.model, False))
 
     async def is_special(self, token: int) -> bool:
-        """Or may be. vLLM leaves special tokens out only of the text that it generates."""
-        if not await self.answer(lambda server: questions.text_of(server, [token], self.model, True)):
-            return True
-        forced = {"prompt": [token], "max_tokens": 1, "temperature": 0, "logit_bias": {str(token): 100}}
-        body = forced | ASK_FOR | {"logprobs": 0} | ({"model": self.model} if self.model else {})
-        made = await self.answer(partial(questions.generated, body=body))
-        return not (made and made.token_ids == [token] and made.completion["choices"][0].get("text"))
+        return await self.answer(lambda server: questions.is_special(server, self.model, token)) is not False
 
     async def answer(self, question: Callable[[Server], Awaitable[T]]) -> T | None:
         """A gateway may fail on a path that it lacks. That is believed only just after a generation."""
