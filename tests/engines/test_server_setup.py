@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.config import Engine
+from rollbook.engines.servers.setup import Setup
 from rollbook.engines.vetting import objection
 from rollbook.wire import rows
 from tests.engines.hard_reciters import STRICT, Penalised, Splitting
@@ -194,3 +195,10 @@ async def test_sglangs_rust_server_is_refused(frontend):
     with engine.serve() as url:
         why = await objection([f"{url}/v1"], Engine(tokenizer="any"), patience_s=60)
     assert ("SGLANG_RUST_SERVER" in str(why)) == (frontend == "rust")
+
+
+async def test_no_break_waits_for_vllms_slow_list_of_its_options():
+    engine = Reciter("vllm", WORK)
+    async with asking(engine.serve()) as upstreams:
+        assert not await Setup().is_sglang(upstreams.pool.informant(*upstreams.pool.listed))
+    assert not engine.paths["/server_info"]

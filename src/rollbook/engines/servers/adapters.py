@@ -3,7 +3,6 @@
 SGLang lists one by its own name, but applies it only for `BASE:ADAPTER`. Any other name gets the base model.
 """
 
-
 from cachetools import LRUCache
 
 from rollbook.core.errors import ApiError

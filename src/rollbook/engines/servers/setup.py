@@ -25,7 +25,12 @@ class Setup(Memory):
         return found if isinstance(found, dict) else None
 
     async def is_sglang(self, server: Server) -> bool:
-        """vLLM may have that route too."""
+        """vLLM may have that route too, but there it takes seconds, or crashes."""
+        card = questions.model_card(
+            await self.recall((server, "models"), partial(questions.look_up, server, b"/models")), None
+        )
+        if questions.is_vllm(card):
+            return False
         return "tool_call_parser" in (await self.sglangs_options(server) or {})
 
     async def sglangs_cap(self, server: Server) -> int | None:
