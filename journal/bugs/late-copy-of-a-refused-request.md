@@ -8,6 +8,6 @@
 
 **Fix** Both are refused as `request_spent`, and a trainer that is still there sends a new id. Requiring an id from the start would also have broken every program that is never refused.
 
-**Cost** Over plain HTTP, a try after a refusal needs a new `request_id`. A roll's commit with no id writes to the control store once more.
+**Cost** Over plain HTTP, a try after a refusal needs a new `request_id`, as the manual advised. Two of 28 probes that a model had written from the manual sent none, and had to be changed. A roll's commit with no id writes to the control store once more.
 
 **Test** `tests/cluster/test_stale_requests.py`, `test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again`.
