@@ -131,3 +131,11 @@ async def test_a_call_of_mistrals_keeps_an_id_of_nine_characters(seen_before):
             made = await ask(upstreams, "chat", {"tools": TOOLS})
     [served] = made.completion["choices"][0]["message"]["tool_calls"]
     assert served["id"].isalnum() and len(served["id"]) == 9 and not made.restarts
+
+
+async def test_the_rest_has_the_special_tokens_that_vllms_parser_asks_for():
+    engine = Streaming("vllm", "<think>Hm.</think>It is.")
+    engine.aborts, engine.defaults["skip_special_tokens"] = [2], False
+    async with asking(engine.serve()) as upstreams:
+        await ask(upstreams, "chat", {"stop": ["</think>"]})
+    assert engine.requests[-1]["skip_special_tokens"] is False

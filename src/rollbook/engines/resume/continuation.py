@@ -66,6 +66,8 @@ _NO_STEPPING_S = 600.0
 """So long afterwards none tries there, or each would lose that time between any two updates."""
 _FRAMING_EVERY_TURN = ("beam", "response_template")
 """These parsers of SGLang's make a grammar for a request with no tools too."""
+_OF_THE_TEXT = ("skip_special_tokens", "spaces_between_special_tokens")
+"""In which stop strings are looked for."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
 
 
@@ -307,7 +309,7 @@ class Continuation:
             raise CannotContinue("unsupported")  # The server has yet to see that limit, and may refuse it.
         if not self._chat:
             return Partial(request, aborted, str(choice.get("text") or ""))
-        if reply_parsers.may_call(request):
+        if (sglang or not await self._allow_for_vllms_parser(server)) and reply_parsers.may_call(request):
             request["skip_special_tokens"] = False  # As the chat endpoint has it: markup may be special.
         options = await self._allow_for_sglangs_options(server) if sglang else None
         # Some parsers serve an unfinished thought as content, and any leaves an empty one out.
@@ -328,6 +330,16 @@ class Continuation:
         if sglang and not self._grammar:
             self._grammar = await self._sglang_adds_grammar(server)
         return Partial(request, aborted, text)
+
+    async def _allow_for_vllms_parser(self, server: Server) -> bool:
+        """A parser may change a request, but only at the chat endpoint. False if the server does not say."""
+        request = self._request
+        settled = await split_chat.settled(server, _given(request | ONE_TOKEN), [0])
+        if not settled or "token_ids" not in settled:
+            return False
+        request |= {key: value for key, value in settled["sampling_params"].items() if key in _OF_THE_TEXT}
+        self._grammar |= bool(split_chat.grammar_of(settled)) and not reply_parsers.may_call(request)
+        return True
 
     async def _allow_for_sglangs_options(self, server: Server) -> Json | None:
         """Has the request say what its chat endpoint does unasked, and returns those options."""
