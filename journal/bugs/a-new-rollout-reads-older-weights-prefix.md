@@ -6,10 +6,10 @@
 
 **Cause.** The cache salt had only the trainer's version.
 
-**Fix.** It has the servers' too, from replies and from the watcher. Rollouts start just after an update, before either can tell. So unless the trainer announces the versions, a request with no assistant's turn first has one server asked.
+**Fix.** It has the servers' too, from replies and from the watcher. Rollouts start just after an update, before either can tell. So unless the trainer announces the versions, a worker asks one server when it first meets a rollout.
 
-**Cost.** For such a trainer, a rollout's first call waits for one small request.
+**Cost.** For such a trainer, a rollout's first call at each worker waits for one small request.
 
-**What failed.** Putting the version into each request's salt would be exact, but every running rollout would lose its cache at each update. So a first prompt that has an assistant's turn can still get the old salt, for about two seconds.
+**What failed.** Putting the version into each request's salt would be exact, but every running rollout would lose its cache at each update.
 
 **Test.** `tests/engines/test_engine_salts.py`, and `tests/engines/test_server_versions.py`.

@@ -17,7 +17,6 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.forms import sglang_generate
 from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER, Conversation
 from rollbook.engines.forms.partial import (
-    ADDED_PENALTIES,
     CannotContinue,
     Partial,
     counts_tokens,
@@ -27,7 +26,7 @@ from rollbook.engines.forms.partial import (
     may_be_json,
     samples_otherwise,
 )
-from rollbook.engines.resume import known_settings, reply_parsers, sglang_parsers, split_chat
+from rollbook.engines.resume import known_settings, reply_parsers, sglang_parsers, split_chat, unasked
 from rollbook.engines.resume.call_ids import CallIds
 from rollbook.engines.resume.chunks import Piece
 from rollbook.engines.resume.default_penalty import DefaultPenalty
@@ -66,8 +65,6 @@ _NO_STEPPING_S = 600.0
 """So long afterwards none tries there, or each would lose that time between any two updates."""
 _FRAMING_EVERY_TURN = ("beam", "response_template")
 """These parsers of SGLang's make a grammar for a request with no tools too."""
-_OF_THE_TEXT = ("skip_special_tokens", "spaces_between_special_tokens")
-"""In which stop strings are looked for."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
 
 
@@ -259,7 +256,7 @@ class Continuation:
             or "token_ids" not in settled
         ):
             return False
-        await self._name_vllms_penalties(server)
+        await unasked.by_vllms_penalties(server, self._habits.setup, request)
         if samples_otherwise(request, sglang=False) or request.get("presence_penalty"):
             return False
         if not self._chat:
@@ -299,7 +296,7 @@ class Continuation:
         if self._grammar and (not self._chat or (sglang and forces_a_call(request))):
             raise CannotContinue("grammar")
         if not sglang:
-            await self._name_vllms_penalties(server)
+            await unasked.by_vllms_penalties(server, self._habits.setup, request)
         if samples_otherwise(request, sglang=sglang):
             raise CannotContinue("sampling")
         self._limit = await self._find_limit(server, sglang=sglang)
@@ -309,9 +306,12 @@ class Continuation:
             raise CannotContinue("unsupported")  # The server has yet to see that limit, and may refuse it.
         if not self._chat:
             return Partial(request, aborted, str(choice.get("text") or ""))
-        if (sglang or not await self._allow_for_vllms_parser(server)) and reply_parsers.may_call(request):
+        settled = None if sglang else await unasked.by_vllms_parser(server, request)
+        if not reply_parsers.may_call(request):
+            self._grammar |= bool(settled and split_chat.grammar_of(settled))
+        elif not settled:
             request["skip_special_tokens"] = False  # As the chat endpoint has it: markup may be special.
-        options = await self._allow_for_sglangs_options(server) if sglang else None
+        options = await unasked.by_sglangs_options(server, self._habits.setup, request) if sglang else None
         # Some parsers serve an unfinished thought as content, and any leaves an empty one out.
         plain = (
             None
@@ -330,32 +330,6 @@ class Continuation:
         if sglang and not self._grammar:
             self._grammar = await self._sglang_adds_grammar(server)
         return Partial(request, aborted, text)
-
-    async def _allow_for_vllms_parser(self, server: Server) -> bool:
-        """A parser may change a request, but only at the chat endpoint. False if the server does not say."""
-        request = self._request
-        settled = await split_chat.settled(server, _given(request | ONE_TOKEN), [0])
-        if not settled or "token_ids" not in settled:
-            return False
-        request |= {key: value for key, value in settled["sampling_params"].items() if key in _OF_THE_TEXT}
-        self._grammar |= bool(split_chat.grammar_of(settled)) and not reply_parsers.may_call(request)
-        return True
-
-    async def _allow_for_sglangs_options(self, server: Server) -> Json | None:
-        """Has the request say what its chat endpoint does unasked, and returns those options."""
-        request, setup = self._request, self._habits.setup
-        if (options := await setup.sglangs_options(server)) is None:
-            return None
-        # It would begin each piece inside the thought, with a new budget that no route shows.
-        if options.get("enable_strict_thinking"):
-            raise CannotContinue("grammar")
-        if "input_ids" not in request:  # Otherwise the first piece had no stops but its own.
-            if (stops := await setup.sglangs_stops(server, request)) is None:
-                raise CannotContinue("template")
-            request |= {"stop": stops} if stops else {}
-        if sglang_parsers.shows_special(options):
-            request["skip_special_tokens"] = False
-        return options
 
     async def _sglang_adds_grammar(self, server: Server) -> bool:
         """Or may."""
@@ -382,15 +356,6 @@ class Continuation:
         cap = await questions.reply_limit(server, model, asked) if questions.is_vllm(card) else None
         room = questions.room_for_reply(card, self._aborted.prompt.count(b","))
         return min(cap or room, asked or room, room)
-
-    async def _name_vllms_penalties(self, server: Server) -> None:
-        """The server's own count as the request's, so that they too are made up for."""
-        request = self._request
-        if (defaults := await self._habits.setup.vllms_penalties(server, request.get("model"))) is not None:
-            request |= {key: value for key, value in defaults.items() if request.get(key) is None}
-        needed = [*ADDED_PENALTIES, *["repetition_penalty"] * counts_tokens(request)]
-        if any(request.get(key) is None for key in needed):
-            raise CannotContinue("sampling")
 
     async def _check_penalty(self, server: Server, reply: Partial) -> None:
         """Of SGLang's chat endpoint."""
