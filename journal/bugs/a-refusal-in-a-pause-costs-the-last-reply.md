@@ -7,7 +7,9 @@
 **Cause.** That request was the only proof of the second reply, and belongs to the next epoch. The snapshot had an agent that would never send it again.
 
 **Fix.** Any error but a 410 or a 503 waits like a reply, until the pause in which its request came is over, or its rollout's hold. The restored agent then asks again.
-After 29.5 s it gets a 503 instead, so a long hold keeps no call for longer.
+
+**What failed.** A model testing the first fix from outside found two faults. An error became a 503 after 29.5 s, so a long hold spent an SDK's retries. It now waits for `hold_limit_s`, and then ends the hold.
+And it waited for a hold that was itself waiting for the agent's next call. No snapshot has begun then, so it now passes.
 
 **Cost.** Such errors come later. While a roll is open, each takes a question to its shard.
 

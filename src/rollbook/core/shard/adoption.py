@@ -46,7 +46,8 @@ def was_held(book: Book, call: Call) -> bool:
 
 def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
     """Whether a snapshot may be why this open call is retried, though its worker has yet to notice."""
-    met_pause = call.arrived_in < retry.epoch or _is_marked(call)
+    adopts = bool(call.adoption and call.adoption.source)
+    met_pause = call.arrived_in < retry.epoch or _is_marked(call) or adopts
     return (retry.after_pause and met_pause) or (retry.in_roll and was_held(book, call))
 
 
@@ -98,9 +99,11 @@ def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted
     return max(orphans, key=lambda call: call.id == replaced, default=None)
 
 
-def source(book: Book, call: Call) -> Orphan | None:
-    id = call.adoption and call.adoption.source
-    return Orphan(id, book.branch(call.rollout).calls[id].worker) if id else None
+def source(book: Book, call: Call, *, deep: bool = True) -> Orphan | None:
+    if not (id := call.adoption and call.adoption.source):
+        return None
+    given = book.branch(call.rollout).calls[id]
+    return Orphan(id, given.worker, source(book, given, deep=False) if deep else None)
 
 
 def confirm(entry: Entry, call: Call, adopted: Orphan | None) -> bool:
@@ -108,4 +111,4 @@ def confirm(entry: Entry, call: Call, adopted: Orphan | None) -> bool:
     given = source(entry.book, call)
     if given and not adopted:
         entry.add(facts.Adopted(call.rollout, call.id, None))
-    return adopted in (None, given)
+    return not adopted or bool(given and given.call == adopted.call)

@@ -15,12 +15,12 @@ _TRANSFER_S = 0.2
 
 class Adoption:
     def __init__(self, process: Process, orphan: Orphan, call: str, gave_up_before: int) -> None:
-        self._process, self._orphan = process, orphan
+        self._process, self._orphan, self._named = process, orphan, orphan
         self._answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._granted = False
         self.heard_at = now()
         """When that worker last said that it had the generation."""
-        self.draft = process.crew.spawn(self._collect(call, gave_up_before))
+        self.draft = process.crew.spawn(self._find(call, gave_up_before))
         """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
         self.draft.add_done_callback(self._end)
 
@@ -28,6 +28,14 @@ class Adoption:
         """Whether that worker still had the generation."""
         await self._answered
         return self._granted
+
+    async def _find(self, call: str, gave_up_before: int) -> Draft | None:
+        draft = await self._collect(call, gave_up_before)
+        if self._granted or not self._orphan.behind:
+            return draft
+        self._evict()
+        self._orphan = self._orphan.behind
+        return await self._collect(call, gave_up_before)
 
     async def _collect(self, call: str, gave_up_before: int) -> Draft | None:
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
@@ -53,7 +61,11 @@ class Adoption:
         return None
 
     def _end(self, _: object) -> None:
-        """Telling that worker only saves time, since an orphan that nobody asks for expires."""
         resolve(self._answered)
+        if self._granted or self._orphan is self._named:  # Or it may be another call's.
+            self._evict()
+
+    def _evict(self) -> None:
+        """Telling that worker only saves time, since an orphan that nobody asks for expires."""
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
         process.crew.spawn(ask(process.network, worker, Evict(source, commands.UNWANTED), timing.PEER))

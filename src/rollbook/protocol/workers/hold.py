@@ -72,11 +72,17 @@ class Hold:
                         return
                 await asyncio.sleep(timing.HOLD_POLL)
 
-    async def outlast(self) -> None:
-        """Returns once the hold that is on now, if any, is over. Only calls are woken, so it asks."""
-        first = self._token if await self.is_on() else None
-        while first is not None and await self.is_on() and self._token == first:
-            await asyncio.sleep(_LOOK_GAP_S)
+    async def outlast(self, ready_at: float, limit: asyncio.Timeout) -> None:
+        """For an error, which waits like a reply, but only for a snapshot that may have begun by now."""
+        first = answer = await self._ask(commands.FindHold(self._rollout))
+        if not isinstance(first, commands.Withheld) or first.working:
+            return
+        lapses_at = ready_at + (first.limit_s or timing.HOLD_LAPSE)
+        limit.reschedule(max(ready_at + timing.HELD_REPLY, lapses_at + timing.LETTING_GO))
+        while isinstance(answer, commands.Withheld) and answer.token == first.token and not answer.working:
+            await asyncio.sleep(min(_LOOK_GAP_S, lapses_at - now()))  # Only calls are woken.
+            lapse = lapses_at - now() < _TIMER_ERROR_S
+            answer = await self._ask(commands.FindHold(self._rollout, lapse=lapse))
 
     async def excuses_silence(self) -> bool:
         """A held rollout's sandbox may be frozen for its snapshot. What counts is the release."""
