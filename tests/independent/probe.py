@@ -7,7 +7,7 @@ import traceback
 from signal import SIGKILL
 
 from tests.independent.cluster import send_signal, until
-from tests.independent.wire import request_body
+from tests.independent.wire import DROP_ALL, drop, request_body
 
 PROBES = {}
 RETRY = {"x-stainless-retry-count": 1}
@@ -64,11 +64,17 @@ class Bench:
         self.model.released[tag].set()
         until(lambda: sum(w.get("held") or 0 for w in self.get("status").json["workers"]) >= held, "held", 20)
 
+    def vanish_as_it_is_sent(self, exchange, tag):
+        """No sooner, or a probe or the reply's first byte could show that the client has gone."""
+        exchange.lose_data()
+        self.model.released[tag].set()
+        until(lambda: exchange.dropped, "the reply on its way", 20)
+        drop(exchange.sock, DROP_ALL)
+
     def in_doubt(self, rollout, **more):
         """A call whose client vanished just before its reply: (its turns, its id)."""
         exchange = self.generating(rollout, tag := self.fresh(), **more)
-        exchange.go_silent()
-        self.release(tag)
+        self.vanish_as_it_is_sent(exchange, tag)
         until(lambda: "in_doubt" in self.fates(rollout), "a call in doubt", 20)
         exchange.close(reset=True)
         return [f"{tag} hold "], self.rows(f"rollouts/{rollout}/calls")[-1]["id"]

@@ -100,8 +100,7 @@ def late_requests(b):
 @probe("a reply that was given up does not arrive in a later pause")
 def stragglers(b):
     slow, silent = b.send("slow", ["slow big"]), b.generating("vanished", "vanished")
-    silent.go_silent()
-    b.release("vanished")
+    b.vanish_as_it_is_sent(silent, "vanished")
     until(
         lambda: b.fates("vanished") == ["in_doubt"] and b.fates("slow") == ["abandoned"], "both given up", 30
     )
