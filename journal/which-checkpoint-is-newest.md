@@ -7,7 +7,7 @@ So `keep_last` deleted new checkpoints, a prune deleted one that a run had gone 
 
 ## The rule
 
-Checkpoints are ordered by the dates of their commits, everywhere. A run stands at the last commit or restore. `keep_last` and a prune spare that checkpoint, and a resume takes it.
+Checkpoints are ordered by the dates of their commits, everywhere. A run stands at the last commit or deliberate restore. `keep_last` and a prune spare that checkpoint, and a resume takes it.
 Commits and restores draw their dates from one sequence, which a load moves past the archive's.
 
 ## How an archive learns of a restore

@@ -6,6 +6,6 @@
 
 **Cause.** It looked for the restore point among all names, and a resume among those with the prefix.
 
-**Fix.** It spares both.
+**Fix.** It spares both. A prune has no prefix, so it spares a restored checkpoint for as long as it keeps one that the restore gave up.
 
-**Test.** `tests/archives/test_newest.py`, of `keep_last`.
+**Test.** `tests/archives/test_newest.py`, of a resume with a prefix.

@@ -44,7 +44,7 @@ def test_any_damaged_file_is_named_and_the_load_works_once_it_is_back(saved, new
             assert file.name in answer.json["error"]["message"]
             assert new.cluster.post(f"{checkpoint.path}/restore").error == (404, "unknown_checkpoint")
         file.write_bytes(sound)
-    loaded(new, checkpoint, location).restore().ok()
+    loaded(new, checkpoint, location).restore(request_id="at last").ok()
     path = "/v1/calls?include=reply,tokens"
     assert listing(new.cluster, path) == listing(old.cluster, path)
 

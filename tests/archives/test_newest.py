@@ -103,14 +103,17 @@ def test_a_quarantined_host_still_shows_that_the_archive_is_shared(new_scene, tm
     until(lambda: saved(tmp_path / "archive"), "the save")
 
 
-def test_keep_last_spares_what_a_resume_with_its_prefix_would_take(new_scene):
-    book = client(new_scene())
+def test_what_a_resume_with_a_prefix_would_take_is_spared(new_scene, tmp_path):
+    book = client(new_scene(options=["--archive", archive := tmp_path / "archive"]))
     for name in "step-1", "step-2":
-        checkpoint(book, name)
+        checkpoint(book, name, wait_saved=True)
     book.restore("step-1")
-    checkpoint(book, "debug")
+    checkpoint(book, "debug", wait_saved=True)
     book.keep_last(1, prefix="step-")
-    assert book.resume(prefix="step-").checkpoint.name == "step-1"
+    rollbook("archive", "prune", archive, "--keep", 2)
+    assert "step-1" in saved(archive)
+    resumed = book.resume(prefix="step-")
+    assert (resumed.source, resumed.checkpoint.name) == ("cluster", "step-1")
 
 
 def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp_path):
@@ -124,3 +127,26 @@ def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp
     assert book.resume().checkpoint.name == "mine"
     book.restore("theirs")
     assert client(new_scene()).resume(own).checkpoint.name == "theirs"
+
+
+@pytest.mark.parametrize("earlier", [[], ["first"]])
+def test_a_resume_does_not_give_up_what_the_last_job_was_still_saving(new_scene, tmp_path, earlier):
+    old, new = client(new_scene()), client(new_scene(options=["--archive", archive := tmp_path / "archive"]))
+    for name in earlier:
+        checkpoint(old, name)
+        old.save(name, archive)
+    checkpoint(old, "last")
+    new.resume()
+    old.save("last", archive)
+    assert new.resume().checkpoint.name == "last"
+
+
+def test_a_load_that_meets_damage_leaves_nothing_behind(new_scene, tmp_path):
+    archive, book = tmp_path / "archive", client(old := new_scene())
+    old.agent().turn()
+    checkpoint(book, "rotten")
+    book.save("rotten", archive)
+    rot(*files(archive, "data/*.pack"))
+    with pytest.raises(RequestRejected, match="damaged"):
+        (book := client(new_scene())).resume(archive)
+    assert book.delete_checkpoints(["rotten"], dry_run=True)[0].state == "absent"

@@ -61,6 +61,8 @@ class Loader:
         try:
             moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
         except ApiError as error:
+            if error.code == "archive_damaged":
+                await self.abandon(name)
             if error.code == "request_spent":  # Another worker's answer lacks the next id.
                 guard.require((await self._view.read()).run)
             elif request_id:
@@ -70,6 +72,11 @@ class Loader:
             await spend(self._view, guard, timeline)
         assert moved.loaded
         return moved.loaded
+
+    async def abandon(self, name: str, timeline: int | None = None) -> None:
+        await self._view.update(
+            lambda run, stored: retention.abandon_load(run, name, stored), name, timeline=timeline
+        )
 
     async def do(self, job: Load | FinishLoad) -> Moved:
         if isinstance(job, Load):

@@ -32,7 +32,8 @@ async def restores(archive: Archive) -> dict[str, Restore]:
 
 async def note_restore(archive: Archive, run: Run) -> None:
     """The run's latest, if the archive has anything that it could have given up."""
-    if not run.origins or not (origin := run.origins[-1]).date:
+    origin = next((each for each in reversed(run.origins) if each.date), None)
+    if not origin or not origin.date:
         return
     file = f"{MANIFESTS}/{float(origin.date)}_{float(origin.base_date)}_{origin.name}.restored"
     present = await archive.store.entries(MANIFESTS)

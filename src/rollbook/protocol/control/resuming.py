@@ -21,6 +21,9 @@ from rollbook.protocol.workers.shard_client import ShardClient
 class Saves(Protocol):
     """The archive that a resume names."""
 
+    foreign: bool
+    """The cluster saves to another."""
+
     async def newest(self, prefix: str) -> Archived: ...
 
     async def load(self, name: str, timeline: int) -> Checkpoint: ...
@@ -107,8 +110,13 @@ async def _try(
         if (run.kept, run.committed_at) != (chosen_in.kept, chosen_in.committed_at):
             return None
         if checkpoint:
-            return barrier.restore(run, checkpoint, guard.request_id, process.unix_time(), source)
-        return barrier.start_afresh(run, guard.request_id, process.unix_time(), beside_archive=bool(saves))
+            chosen = bool(saves and saves.foreign and source == "archive")
+            return barrier.restore(
+                run, checkpoint, guard.request_id, process.unix_time(), source, chosen=chosen
+            )
+        return barrier.start_afresh(
+            run, guard.request_id, process.unix_time(), beside_archive=bool(saves), chosen=not archived
+        )
 
     await view.update(write, checkpoint.name if checkpoint else None, timeline=timeline)
 
