@@ -8,4 +8,4 @@
 
 **Fix.** Each keeper says whether it can read the control store, and whether its member is left out. Such a host is named, fails `/healthz`, and is not counted on. If no host can read it, `/healthz` stays 200, since calls still flow.
 
-**Test.** `tests/sim/test_blocked_moves.py`, the last.
+**Test.** `tests/sim/test_blocked_moves.py`, of a host that is cut off.

@@ -13,10 +13,10 @@ log must reach every note. `recover` clears the note. A leader that finds a foll
 **Cost.** One write to the control store a second for each busy shard, and 16 a second at most, which nothing waits for or watches. One more read in a takeover.
 A ledger that is put back behind its control store now needs `recover`.
 
-**What is left.** Two copies that both lose only what came after the last note. The same disks and notes result from a power cut just before those entries, which must not stall. Telling them
+**What is left.** Two copies that both lose only what came after the last note, if [no worker recalls it](two-disks-lose-their-last-second.md). The same disks and notes result from a power cut just before those entries, which must not stall. Telling them
 apart would make every call wait for the control store.
 
 **Failed attempts.** One floor for the shard is not enough, since the lagging copy is usually past it.
 
 **Test.** `tests/sim/test_old_disk_scripts.py`, and `tests/cluster/test_recover.py`, `test_two_old_disks_beside_a_lagging_copy_stall_until_one_is_put_right`.
-`test_two_disks_that_lose_only_their_last_moment_stall` is expected to fail.
+One case of `test_two_disks_that_lose_only_their_last_moment_stall` is expected to fail.

@@ -169,3 +169,21 @@ def test_a_host_that_is_cut_off_from_the_control_store_is_named_and_not_counted_
         return ends
 
     play(script, hosts=3, shards=3)
+
+
+UNNAMED = pytest.mark.xfail(strict=True, reason="Each of the two is the other's witness.")
+
+
+@pytest.mark.parametrize("racks", ["abbcc", pytest.param("", marks=UNNAMED)])
+def test_two_hosts_that_reach_only_each_other_and_the_control_store_stand_aside(racks):
+    async def script(stage):
+        inside, store = [*stage.cluster.on("h3"), *stage.cluster.on("h4")], stage.cluster.store
+        links = [(a, b) for a in inside for b in stage.cluster.processes if b not in inside]
+        end = stage.faults._cut([*links, *(link[::-1] for link in links)])
+        await asyncio.sleep(15)
+        roster = store.run.roster
+        await asyncio.sleep(15)
+        assert (store.run.roster, sorted(roster)) == (roster, stage.workers[:3])
+        return [end]
+
+    play(script, shards=2, racks=racks)

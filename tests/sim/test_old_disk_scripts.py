@@ -15,7 +15,8 @@ from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
-from rollbook.sim.disk import Mount
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.disk import Drive, Mount
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
 from tests.sim.storage_steps import followers, log_on, some_calls
@@ -190,8 +191,35 @@ async def a_gap_that_no_other_copy_could_fill_is_never_vouched_for(stage):
     await some_calls(stage, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
-def test_two_disks_that_lose_only_their_last_moment_stall():
+def test_a_copy_that_comes_back_after_an_accepted_loss_is_set_aside_and_not_deleted():
+    async def come_back(stage):
+        await calls_and_a_note(stage)
+        gone, survivor = [stage.leader, followers(stage)[0]], followers(stage)[1]
+        stage.cluster.kill(keeper_name(survivor))
+        await some_calls(stage, 2)
+        ends = [stage.faults.host_off(host) for host in gone]
+        stage.cluster.start(keeper_name(survivor))
+        await asyncio.sleep(10)
+        process = stage.program(worker := f"{survivor}/w0").process
+        assert await stage.start(worker, recover(process, await stage.start(worker, find_stall(process, 0))))
+        await stage.until(lambda: len(stage.cluster.store.placements[0].voters) == 3)
+        for end in ends:
+            end()
+        stage.faults.heal()
+        await asyncio.sleep(10)
+        assert all(stage.cluster.drives[host].destroyed for host in gone)
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    with patch.object(Drive, "check_agreement"), patch.object(Cluster, "_witness"):  # The loss is meant.
+        assert perform(come_back, 1, hosts=5, churns=False, rebuild_after_s=120) is None
+
+
+NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
+
+
+@pytest.mark.parametrize("workers", ["live", pytest.param("die", marks=NO_WITNESS)])
+def test_two_disks_that_lose_only_their_last_moment_stall(workers):
     async def lose_the_last_call(stage):
         await calls_and_a_note(stage)
         old = {host: backup(stage, host) for host in (stage.leader, followers(stage)[0])}
@@ -201,6 +229,8 @@ def test_two_disks_that_lose_only_their_last_moment_stall():
             for host, disk in old.items():
                 stage.cluster.kill(keeper_name(host))
                 stage.cluster.drives[host].swap_for(disk)
+        for worker in stage.workers if workers == "die" else ():
+            stage.cluster.kill(worker)
         stage.faults.heal()
         await stall(stage)
         stage.world.scheduler.stopped = True

@@ -536,7 +536,7 @@ async def a_copy_is_removed_while_it_is_read(stage):
     await asyncio.sleep(1)
 
 
-@script(Plant(Keeper._is_replaced, "sound >= 2 and ", ""), "was removed", hosts=4)
+@script(Plant(Keeper._heirs, "sound if len(sound) >= 2 and", "[own] if"), "was removed", hosts=4)
 async def a_copy_is_not_removed_on_the_word_of_a_placement_alone(stage):
     await some_calls(stage, 2)
     placement = stage.cluster.store.placements[0]

@@ -17,13 +17,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
+from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew, ask, now
-from rollbook.racks import Racks
+from rollbook.racks import ENOUGH, Racks
 
 logger = logging.getLogger(__name__)
 
@@ -109,12 +110,17 @@ class Reach:
             await asyncio.sleep(timing.PING)
 
     def _choose_witnesses(self) -> list[str]:
-        """At first, the hosts before this one, whose keepers would evict its workers."""
+        """At first, the hosts before this one, whose keepers would evict its workers.
+
+        A rack that can serve no shard by itself may be cut off as one, so its hosts are no witnesses for it.
+        """
         run, here = self._view.run, host_of(self._name)
-        if (run.hosts, run.racks) != self._chosen_among:
-            self._chosen_among = run.hosts, run.racks
+        if (run.hosts, run.racks, run.draining) != self._chosen_among:
+            self._chosen_among = run.hosts, run.racks, run.draining
             racks = Racks(run.hosts, run.racks)
             ring = racks.mixed(reversed(racks.after(here) or run.hosts))
+            if len(hosts.racks(run).groups) >= ENOUGH:
+                ring = [host for host in ring if racks.of(host) != racks.of(here)]
             self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
 

@@ -105,7 +105,8 @@ class Reached(Struct, frozen=True):
     """How far a shard's copies had lately come. It has a key of its own, which nobody watches."""
 
     copies: dict[str, int] = {}
-    """For each host, the most of the confirmed log that its disk is known to have had."""
+    """For each host, the most of the confirmed log that its disk is known to have had.
+    Under no name, what a worker recalls as confirmed."""
     format: Literal[1] = 1
 
 

@@ -20,7 +20,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
-from rollbook.protocol.keepers.progress import note_progress
+from rollbook.protocol.keepers.progress import note_progress, require_recalled
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.rule_failures import LEADING
@@ -113,6 +113,8 @@ class Candidate:
             self._reached = placement.serial, await self._process.view.reached(self._replica.shard)
         if not led:  # Otherwise the copies have gone on since they answered.
             choose_log(placement, standings, self._known(placement))
+            if placement.floor and sum(not each.current for each in standings.values()) > 1:
+                await require_recalled(self._process, self._replica.shard, best, self._known(placement))
         return True
 
     def _known(self, placement: Placement) -> Reached:

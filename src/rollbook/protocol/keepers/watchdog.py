@@ -108,6 +108,8 @@ class Watchdog:
         process = self._process
         if host_of(target.worker) == process.host:
             return True
+        if process.reach.problem and process.reach.lonely:  # Only its own rack would answer.
+            return False
         witnesses = process.routes.third_keepers(target.worker)
         ping = Relay(target.worker, Ping(), timing.PING_REPLY / 2)
         replies = await every(ask(process.network, witness, ping, timing.PING_REPLY) for witness in witnesses)

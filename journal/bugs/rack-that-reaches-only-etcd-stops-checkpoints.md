@@ -1,0 +1,13 @@
+# A rack that reaches only etcd stops all checkpoints
+
+**Found by** a model testing the operator's tools from outside.
+
+**How it showed.** With the peer ports cut between one rack and the rest, the two sides evicted each other's workers for good.
+
+**Cause.** A host of the same rack counted as a witness that a process was not cut off.
+
+**Fix.** With three racks, witnesses are in the others, and a keeper that reaches none evicts only its own workers.
+
+Hosts that name no rack can still be cut off in pairs. Asking for a majority was argued: a cluster that has lost half its hosts would then serve nothing.
+
+**Test.** `tests/sim/test_blocked_moves.py`, of two hosts. The case with no racks is expected to fail.
