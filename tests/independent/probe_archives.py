@@ -93,7 +93,9 @@ def move(b):
         b.equal(transfer(b, other, verb, rival), (409, "name_taken"), f"{verb} of another's name")
     everywhere("load", {"from": str(archive)})
     b.equal([row["id"] for row in b.rows("calls")], [own], "the ledger between load and restore")
-    answers = [b.post("checkpoints/move/restore", from_timeline=1).json for _ in range(2)]
+    answers = [
+        b.post("checkpoints/move/restore", from_timeline=1, request_id="at last").json for _ in range(2)
+    ]
     b.equal((answers[0], answers[0]["timeline"] > timeline), (answers[1], True), "restore, repeated")
     for path, rows in seen(b).items():
         b.equal(rows ^ before[path], set(), f"{path}, against a restore in the first cluster")
