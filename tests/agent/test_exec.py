@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import queue
+import shutil
 import signal
 import socket
 import subprocess
@@ -403,6 +404,29 @@ def test_neither_the_agent_nor_its_relay_has_the_launchers_secrets(own):
 def test_the_relay_is_no_child_of_the_agent(own):
     process = run(own, sys.executable, "-c", "import os; os.waitpid(-1, os.WNOHANG)")
     assert "ChildProcessError" in process.communicate()[1]
+
+
+def test_as_a_containers_first_process_it_gives_the_agent_its_signals_and_no_child(own):
+    container = "unshare", "--pid", "--fork", "--kill-child"
+    if not shutil.which("unshare") or subprocess.run([*container, "true"], capture_output=True).returncode:
+        pytest.skip("It needs a namespace of processes.")
+    agent = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+try:
+    os.waitpid(-1, os.WNOHANG)
+except ChildProcessError:
+    print("no child", flush=True)
+    signal.sigwait([signal.SIGTERM])
+    sys.exit(7)
+"""
+    with run(own, sys.executable, "-c", agent, launcher=(*container, ROLLBOOK, "exec")) as process:
+        assert process.stdout.readline() == "no child\n"
+        for each in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if b"PPid:\t%d\n" % process.pid in (each / "status").read_bytes():
+                    os.kill(int(each.name), signal.SIGTERM)
+    assert process.returncode == 7
 
 
 @pytest.mark.parametrize("closed", ["<&-", "<&- >&- 2>&-"])
