@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.network.rig import clear_rules, private_network, set_rule
+from tests.network.rig import _shell, private_network, set_rule
 from tests.support.cluster import running_cluster
 from tests.support.scene import Scene
 from tests.support.upstream import running_upstream
@@ -62,7 +62,9 @@ def test_a_reply_that_the_network_kept_does_not_arrive_in_a_pause(namespaces, tm
             agent.wait_for_fates("in_doubt")
             packets = carried(tap, port)
         assert checkpoint.prepare().ok() and packets
-        clear_rules()
+        # The worker repeats its reset, which would end the connection and make its socket readable.
+        only_resets = f"add rule ip cut c tcp dport {port} tcp flags & rst != 0 drop"
+        _shell("nft -f -", text=f"flush chain ip cut c\n{only_resets}\n")
         for packet in packets * late:
             wire.sendto(with_checksum(packet), ("127.0.0.1", 0))
         arrived = exchange.has_bytes(1)
