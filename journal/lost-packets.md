@@ -75,3 +75,12 @@ Any answer from the worker's kernel withdraws an excuse, since every packet of t
 - A reply of one packet had no bound on its timeout, so it was repeated after 3.2, 6.0 and 9.6 s. A renewed lease now bounds it at 1 s too.
 - A reset that came after the first lease was taken for the kernel's giving up, so the commit waited out its 10 s and the call was in doubt.
 - A server that read slowly, with nothing lost, had up to 1 s in 10 excused. `stuck_s` now needs a retransmission. It still cannot tell the network from a host that drops packets, as for a full accept queue.
+
+## On one starved machine
+
+Starvation alone did not reproduce them. We ran eight hosts of two workers, with their agents and stub, on four shared cores:
+
+    rollbook drill scale today --hosts 8 --workers 2 --rollouts 4000 --first-kb 4 --last-kb 30 --processes 3 --checkpoints 6 --hold 7 --warm 15 --play 6 --restores 1 --roll 15
+
+Calls were up to 11 s late, and the kernel retransmitted 16,811 segments. All six promises held, over 8 checkpoints, 14,553 held rows and 77,081 replies.
+On the same cores, `measure_losses acks` left no call unconfirmed. `resets` left 40 that had been read, each named as unconfirmed.

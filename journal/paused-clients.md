@@ -36,4 +36,16 @@ A send that is given up must end in a reset, or its bytes could arrive in a late
 
 - Before Linux 6.15 the gaps between retransmissions cannot be capped, and double up to 120 s. A client that was sent a keep-alive event or a FIN while paused may wait as long again as it was paused.
 - A worker that is killed within 3 s of sending to a paused client resets once.
-- All of this was tested by dropping packets, and not with real virtual machines or an address translator.
+- A proxy that ends the connection drops a paused client with one reset. If it bore the silence, the worker would take a vanished client to have stayed.
+- An address translator passes on no repeated reset. Behind one, a client that is cut off during a send, with no failed checkpoint, still waits.
+
+## Measured
+
+Each is one run of about 60 calls, half of them streams, whose packets were dropped. No real virtual machine was tried.
+
+| The clients were silent | Translator | Still waiting 15 s after they were back |
+| --- | --- | --- |
+| 110 s, in a hold that allowed it | Yes | 0. All 59 were `held` rows |
+| 70 s, across an abort, a pause's limit or a lapse | Yes | 0 in each. All had an error within 1 s |
+| 70 s, with no checkpoint | No | 0 |
+| The same | Yes | 7, whose replies were being sent |

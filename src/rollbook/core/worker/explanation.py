@@ -47,7 +47,7 @@ _CAUSES = {
     "client_left": "its client left",
     "client_silent": "its client went silent",
     "cut_off": "its client closed the connection",
-    NO_ROOM: "its client stopped reading, and had no room for the end of the reply",
+    NO_ROOM: "its client stopped reading or answering, so the end of the reply was never sent",
     "asked_again": "the restored client asked again",
     "retried": "a retry of its request took its place",
     "call_replaced": "a retry came that may have been its client's",
