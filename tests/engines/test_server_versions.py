@@ -1,6 +1,7 @@
 """What the servers call their weights, and what a worker makes of a server that differs."""
 
 import asyncio
+import secrets
 
 import pytest
 from aiohttp import web
@@ -79,7 +80,7 @@ async def test_a_version_that_the_trainer_did_not_announce_is_known_before_a_rol
             engine.label("2")
             async with asyncio.timeout(30):
                 while upstreams.pool.versions.in_use != ["2"]:  # A busy machine may not answer in time.
-                    await upstreams.learn_versions()
+                    await upstreams.learn_versions(secrets.token_hex())
                     await asyncio.sleep(0.01)
 
 
