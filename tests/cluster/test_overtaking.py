@@ -36,9 +36,7 @@ def test_a_slow_request_that_still_arrives_first_is_replaced(scene, first, again
     stale.finish()
     until(lambda: agent.generated, "the call to reach the model")
     retry.finish()
-    assert stale.answer().error == (
-        (410, "call_abandoned") if "Idempotency-Key" in again else (503, "call_replaced")
-    )
+    assert stale.answer().error == (503, "call_replaced")
     agent.let_generate()
     call = retry.answer().id
     agent.wait_for_fates("abandoned", "delivered")

@@ -23,7 +23,7 @@ either = pytest.mark.parametrize(("first", "again"), MARKED + UNMARKED[:1])
     [
         pytest.param({}, RETRY, (503, "call_replaced"), id="retry count"),
         pytest.param(KEY, KEY, (503, "call_replaced"), id="same key"),
-        pytest.param(KEY | FIRST_TRY, KEY | RETRY, (410, "call_abandoned"), id="same key and a higher count"),
+        pytest.param(KEY | FIRST_TRY, KEY | RETRY, (503, "call_replaced"), id="same key and a higher count"),
     ],
 )
 def test_a_retry_replaces_an_open_call(scene, first, again, error):

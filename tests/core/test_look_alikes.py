@@ -51,8 +51,9 @@ class Client:
 def ends_with_latest(given_up, last, *, crossing):
     """With `crossing`, y arrives once x has leave to be sent, and no worker has seen the two overlap."""
     agent = Client(run := Recorded())
-    agent.send(given_up)
-    agent.send(last)
+    agent.call("first")
+    for attempt in given_up, last:
+        agent.send(attempt, after="first" if attempt == "y" else None)
     agent.arrive("x")
     run.write("x")
     steps = [lambda: run.settle("x", TAKEN), lambda: agent.arrive("y")]
@@ -71,7 +72,7 @@ def test_a_late_request_that_was_given_up_looks_like_the_last_one(crossing):
     late, used_if_late = ends_with_latest(given_up="y", last="x", crossing=crossing)
     assert late.heard == in_turn.heard
     assert in_turn.trained() == used
-    assert used.isdisjoint(used_if_late)
+    assert used & used_if_late == {"first"}
 
 
 def both_ask(run, old, rewarded):

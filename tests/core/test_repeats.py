@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
-from rollbook.core.commands import ABANDONED, DISPLACED, Done
+from rollbook.core.commands import DISPLACED, Done
 from rollbook.core.request import Receipt
 from rollbook.core.shard.state.call_index import SCANNED_CALLS
 from rollbook.core.shard.state.rollout import from_record, record_of
@@ -31,11 +31,12 @@ def test_equal_counts_are_parallel_samples(shard):
     assert open_calls(shard) == set("bcde")
 
 
-@pytest.mark.parametrize(("key", "answer"), [(None, DISPLACED), (b"key", ABANDONED)])
-def test_a_replaced_try_may_ask_again_unless_a_key_shows_that_its_own_client_did(shard, key, answer):
+@pytest.mark.parametrize("key", [None, b"key"])
+def test_a_replaced_try_may_ask_again(shard, key):
+    """With a key too, since it may be of a loop that has begun again, and the other a late one."""
     shard.arrive("first", retry=0, key=key)
     shard.arrive("second", retry=1, key=key)
-    assert shard.record("first", Stamp(1)) == shard.arrive("first", retry=0, key=key) == answer
+    assert shard.record("first", Stamp(1)) == shard.arrive("first", retry=0, key=key) == DISPLACED
 
 
 @pytest.mark.parametrize("count", [None, 0, 2])
@@ -219,7 +220,6 @@ def test_samples_that_are_taken_for_a_late_try_get_replies_of_their_own_for_one_
         assert isinstance(answered(shard, f"{n}/{turned_away:d}", int(turned_away)), commands.Generate)
         refusals += turned_away
     assert refusals == 3 * limits.LATE_TRY_SAMPLES
-    assert isinstance(shard.arrive("a real retry", retry=1), commands.Replay)
 
 
 def sample(shard, name):
@@ -290,12 +290,27 @@ def test_a_retry_with_no_key_takes_an_open_try_before_an_abandoned_one_that_has_
     assert open_calls(shard) == {"retry"}
 
 
-def test_a_retry_is_replayed_the_reply_that_was_delivered_last(shard):
+def test_a_retry_is_replayed_no_reply_of_samples_that_were_drawn_at_once(shard):
     shard.arrive("slow", retry=0)
     answered(shard, "quick", 0)
     answered(shard, "slow", 0)
+    assert isinstance(shard.arrive("retry", retry=1), commands.Generate)
+
+
+def test_a_retry_is_replayed_the_last_reply_of_samples_that_were_drawn_in_turn(shard):
+    for id in "ab":
+        answered(shard, id, 0)
     shard.arrive("retry", retry=1)
-    assert shard.book.branch("r").claimed_by("retry").id == "slow"
+    assert shard.book.branch("r").claimed_by("retry").id == "b"
+
+
+@pytest.mark.parametrize(("first", "retry"), [(0, 1), (0, 2), (1, 2)])
+def test_a_retry_ends_a_try_with_no_count_though_an_earlier_reset_was_noticed_late(shard, first, retry):
+    shard.arrive("reset", retry=first)
+    shard.arrive("given up", retry=None)
+    shard.settle("reset", UNSENT)
+    shard.arrive("retry", retry=retry)
+    assert open_calls(shard) == {"retry"}
 
 
 @pytest.mark.xfail(strict=True, reason="If the client that left had retried, the requests would be the same.")

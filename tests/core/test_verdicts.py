@@ -10,7 +10,7 @@ from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
-from tests.core.shard import mark, proofs
+from tests.core.shard import mark, proofs, read
 
 in_one_cluster = pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
 SHOWING_X = {"quoted": {"parent": "x"}, "marked": {"marks": (ToolMark("x"),)}, "echoed": {"echoes": (b"x",)}}
@@ -612,27 +612,29 @@ def test_latest_is_refused_however_the_agent_went_on_from_a_retry_or_a_sibling(r
 @pytest.mark.parametrize("settled", [False, True])
 @pytest.mark.parametrize("unwritten", [(), ("x",)], ids=["in turn", "overlapping"])
 def test_latest_is_refused_just_if_a_worker_had_its_request_before_a_write(run, unwritten, settled, restores):
+    run.call("a")
     run.arrive("x")
     run.record("x", Stamp(1), reply="x")
     if settled:
         run.settle("x", TAKEN)
-    run.call("y", unwritten=unwritten)
+    run.call("y", after="a", unwritten=unwritten)
     run.settle("x", TAKEN)
     for _ in range(restores):
         run.round_trip()
     answer = run.declare(ending="finished", latest=True, one_agent=True)
-    expected = ("latest_unknown", set()) if unwritten else (None, {"y"})
+    expected = ("latest_unknown", {"a"}) if unwritten else (None, {"a", "y"})
     assert (getattr(answer, "code", None), run.trained()) == expected
 
 
 def test_an_unwritten_try_does_not_overlap_what_follows_its_replay(run):
+    run.call("a")
     run.arrive("x", "q", key=b"key")
     run.record("x", Stamp(1), reply="x")
     run.settle("x", UNKNOWN)
     assert isinstance(run.call("retry", "q", key=b"key"), commands.Replay)
-    run.call("y", unwritten=("x", "never arrived"))
+    run.call("y", after="a", unwritten=("x", "never arrived"))
     run.declare(ending="finished", latest=True)
-    assert run.trained() == {"y"}
+    assert run.trained() == {"a", "y"}
 
 
 @pytest.mark.parametrize("restores", [0, 2])
@@ -687,14 +689,24 @@ LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B
 
 
 @pytest.mark.parametrize("read", ["second", pytest.param("first", marks=LOOKS_THE_SAME)])
-@pytest.mark.parametrize("after", [None, "a"])
-def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after):
+def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read):
     """The agent made them in turn. Or it gave up the one that came second, and then made the other."""
     run.call("a")
     run.call("first")
-    run.call("second", after=after)
+    run.call("second", after="a")
     run.declare(ending="finished", latest=True)
     assert run.trained() - {"a"} == {read}
+
+
+@pytest.mark.parametrize("word", ["none", "the first was used", "the second was used", "a receipt"])
+def test_latest_is_refused_if_only_its_arrival_puts_a_fresh_prompt_last(run, word):
+    run.call("first")
+    run.call("second")
+    if word == "a receipt":
+        read(run, "second")
+    answer = run.declare(ending="finished", latest=True, used=tuple({"first", "second"} & {*word.split()}))
+    known = word in ("the second was used", "a receipt")
+    assert (isinstance(answer, commands.Declared), "second" in run.trained()) == (known, known)
 
 
 def test_one_unknown_call_in_used_changes_nothing(run):
@@ -746,14 +758,13 @@ def test_no_unproven_reply_is_trained_on_in_a_rollout_that_went_back(run, way, h
         run.round_trip()
 
 
-@pytest.mark.parametrize("sender", ["the new agent", pytest.param("an old agent", marks=LOOKS_THE_SAME)])
-def test_no_old_agents_reply_is_risked_in_a_rollout_that_is_first_heard_of_after_a_restore(run, sender):
+def test_no_old_agents_reply_is_risked_in_a_rollout_that_is_first_heard_of_after_a_restore(run):
     run.round_trip()
     run.call("stray")
     run.call("a")
     run.declare(ending="finished", ack="a")
     assert run.trained() == {"a"}
-    assert at_the_users_risk(run) == ({"stray"} if sender == "the new agent" else set())
+    assert at_the_users_risk(run) == set()
 
 
 @pytest.mark.parametrize("names", [{"timeline": 2}, {"sender": Sender(2, 1, "new")}])

@@ -112,7 +112,8 @@ class Evidence:
             return maybe | {None} | {call.id for call in earlier if call.fate == "delivered"}
         sure = {call.id for call in earlier if call.id not in children and not call.proven}
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
-        return maybe | (sure or {None})
+        # Beside other samples, the reply may be another client's.
+        return maybe | sure | ({None} if not sure or (len(equal) > 1 and not key) else set())
 
     def asked_last(self):
         """The call of the last request that has one. After a replay, that is not the newest call."""

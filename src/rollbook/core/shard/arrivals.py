@@ -92,11 +92,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             certain = shown.quoted + shown.marked
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
         redraws.note_retry(entry, earlier, command)
-        entry.evict(
-            earlier,
-            "retried",
-            ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
-        )
+        entry.evict(earlier, "retried", commands.DISPLACED)
         for rival in filter(would_retry, rivals):
             entry.evict(rival, "retried", commands.DISPLACED)
             entry.add(facts.Orphaned(request.rollout, rival.id))
@@ -138,6 +134,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             replaces,
             steps=steps if not index or explainable(branch) else steps[-ENDING_BYTES:],
             retry=retry,
+            uncounted=request.retry is None,
             outdates=outdated_by(request, equal) if equal and not replaces else (),
             asked=asked,
             came_back=expected and not replaces,

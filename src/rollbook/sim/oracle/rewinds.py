@@ -99,13 +99,19 @@ def _check_fence(history: History, exchange: Exchange) -> None:
         others = history.exchanges if exchange.credential and exchange.credential.name else ()
         return [each for each in others if each.names == (timeline, life) and each.prompt.rollout == rollout]
 
+    def was_replaced() -> bool:
+        """A key that was made for a later life than its own has called, in a life that this may come from."""
+        key, others = exchange.credential, (e for e in history.exchanges if e.prompt.rollout == rollout)
+        newer = (e.credential for e in others if e.credential and e.sent_at < exchange.served_until)
+        return bool(key and key.name and any(each.made_for > key.made_for for each in newer))
+
     if exchange.refusal == "life_ended" and len(lives) == 1 and not _may_have_acted_unseen(history, exchange):
         raise Violation("rewind", f"{exchange} was told that its life had ended.")
     if exchange.written_at < NEVER and not (exchange.told_life == exchange.life in lives):
         raise Violation("rewind", f"{exchange} came in life {exchange.life}, and was answered in another.")
     if exchange.refusal == "agent_replaced":
         older = (life for life in lives if exchange.names not in (None, (timeline, life)))
-        if not any(life in refusing or replacements(life) for life in older):
+        if not any(life in refusing or replacements(life) or was_replaced() for life in older):
             raise Violation("replaced", f"{exchange} was turned away, though nothing had replaced its key.")
     if exchange.call and exchange.names not in (None, (timeline, exchange.life)):
         replaced = any(each.written_at < exchange.sent_at for each in replacements(exchange.life))

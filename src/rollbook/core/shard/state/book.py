@@ -546,7 +546,7 @@ class Book(Lookup):
             key=fact.key,
             parent=fact.parent,
             stamp=Stamp(fact.epoch),
-            claim=Claim(fact.call, fact.holder, retry=fact.retry),
+            claim=Claim(fact.call, fact.holder, retry=fact.retry, uncounted=fact.uncounted),
             steps=fact.steps,
             arrived_in=fact.epoch,
             quote=fact.quote,
