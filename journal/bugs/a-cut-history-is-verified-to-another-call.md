@@ -8,7 +8,7 @@ A sliding window over recurring replies was likewise verified to the rollout's f
 **Cause.** The shard has only digests, so it could not tell that one reply begins with another.
 
 **Fix.** Each reply's mark has a short sketch, from `core/shard/state/cuts.py`. A link is `ambiguous` if another reply to the same prompt could be cut to the quoted one, and such a request is not refused as discarded.
-It is also `ambiguous` if the agent had already gone on from that call, and has since had the same reply at the end of a longer history. A mark, a response's id or `Rollbook-Parent` still decides.
+It is also `ambiguous` if the agent had already gone on from that call, and has since had the same turns at the end of a longer history. A mark, a response's id or `Rollbook-Parent` still decides.
 
 | Option | Why not |
 | --- | --- |
@@ -18,7 +18,7 @@ It is also `ambiguous` if the agent had already gone on from that call, and has 
 
 An edit other than a cut can still make one history equal another's, if the reply has no tool call. Nothing in the request shows it.
 
-**Cost.** A sketch takes 160 bytes and about 15 µs for a reply of 1 KB. A draw that was used whole is unlinked, and masked unless it is echoed, if another draw of its prompt is over 48 bytes longer and shares all but its last sixteenth.
+**Cost.** A sketch takes 164 bytes and about 15 µs for a reply of 1 KB. A draw that was used whole is unlinked, and masked unless it is echoed, if another draw of its prompt is over 48 bytes longer and shares all but its last sixteenth.
 A tester showed two further costs in the first fix, both now gone: draws that differed only in their closing words counted as cuts, and a step back after a repeated reply broke the chain of proofs.
 
 **Test.** `tests/core/test_links.py`, from `test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither` on, and `test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served`.

@@ -71,7 +71,7 @@ def test_any_message_can_be_stored(reason):
 
 
 def test_what_was_stored_without_them_has_nulls(run):
-    run.call("a")
+    run.call("a", retry=0)
     call = run.book.branch("r").calls["a"]
     for stored, first in (
         (call, "arrived_ms"),

@@ -368,11 +368,11 @@ def test_a_window_that_comes_to_equal_an_earlier_history_is_not_verified_to_it(r
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
 def test_a_step_back_after_a_repeated_reply_keeps_the_chain_of_proofs(run, kind):
-    said(run, kind, "first", ["q"], "look")
+    said(run, kind, "first", ["q"], "north")
     run.round_trip()
-    said(run, kind, "second", history := ["q", "look", "A road."], "north")
-    said(run, kind, "dropped", [*history, "north", "A wall."], "north")
-    said(run, kind, "last", [*history, "north", "A wall. Think again."], "east")
+    said(run, kind, "second", history := ["q", "north", "A road."], "north")
+    said(run, kind, "dropped", [*history, "north", "A road."], "north")
+    assert said(run, kind, "last", [*history, "north", "Think again."], "east").link == "unresolved"
     run.declare(ending="finished", ack="last")
     assert run.trained() == {"first", "second", "last"}
 
@@ -396,3 +396,11 @@ def test_a_history_that_was_rewritten_to_equal_another_draw_is_not_verified_to_i
     chat(run := Run("ledger"), "used", [user("q")], "I will look")
     chat(run, "other", [user("q")], "look")
     assert chat(run, "next", [user("q"), assistant("look"), user("A table.")]).id is None
+
+
+@pytest.mark.parametrize(("first", "result"), [("look", "A road."), ("north", "A wall.")])
+def test_a_fork_beside_a_repeated_reply_is_verified_if_no_window_gives_its_history(run, first, result):
+    said(run, "messages", "first", ["q"], first)
+    said(run, "messages", "second", history := ["q", first, "A road."], "north")
+    said(run, "messages", "third", [*history, "north", result], "north")
+    assert said(run, "messages", "fork", [*history, "north", "Think again."], "east").id == "second"

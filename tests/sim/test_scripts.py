@@ -648,11 +648,12 @@ async def a_request_that_was_given_up_comes_between_the_last_replys_permission_a
 
         return tell(shard, command, timeline, keep if type(command) is commands.Record else then, patience)
 
+    await (first := stage.send(worker)).over
     ledger.tell = keep_permission
-    last = stage.send(worker)
+    last = stage.send(worker, stage.fleet.first_prompt(rollout := first.exchange.prompt.rollout))
     await stage.until(lambda: permissions)
     ledger.tell = tell
-    late = stage.send(worker, stage.fleet.first_prompt(rollout := last.exchange.prompt.rollout))
+    late = stage.send(worker, stage.fleet.next_prompt(first.exchange))
     late.leave("hidden")
     await stage.until(lambda: late.exchange.call)
     loop.call_soon(*permissions)

@@ -8,6 +8,7 @@ are stored in the ledger: any change to what is fed needs a new `_VERSION`.
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 from typing import Any
+from zlib import crc32
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from rollbook.wire.parsing.bounds import too_complex
 from rollbook.wire.parsing.jsontext import Text, dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
-_TIE_BREAK_BYTES = 16
+_TIE_BREAK_BYTES, _CHECKED_BYTES = 16, 256
 _EMPTY_BYTES, _ENTRY_BYTES = 2000, 160
 ECHO_BYTES, _ECHOED_TURNS = 16, 8
 
@@ -133,6 +134,8 @@ class History:
         """The tool of each call in the last assistant turn, by id and by its result's turn number."""
         self._call_count = 0
         self._turn_count = 0
+        self._last_turn = 0
+        """A quick checksum of that turn alone."""
         self._open: list[Turn] = []
         self._quoted: tuple[bytes, bytes] | None = None
         """The chain's value after the last assistant turn, and the digest of its reasoning."""
@@ -189,7 +192,9 @@ class History:
         """A tool call is cut off whole, or not at all."""
         prefill = _content([part for turn in self._open for part in turn.parts])[1]
         calls = b"".join(sha256(utf8(call.name + call.arguments)).digest() for call in reply.calls)
-        return cuts.sketch(prefill + self._steps[-STEP_BYTES:], _content(reply.parts)[1] + calls)
+        return cuts.sketch(
+            prefill + self._steps[-STEP_BYTES:], _content(reply.parts)[1] + calls, self._last_turn
+        )
 
     def before_last_turn(self) -> Mark | None:
         """If that is an assistant's, what the history before it quotes."""
@@ -202,6 +207,7 @@ class History:
         copy._called, copy._grown, copy.quoted_bytes = self._called, self._grown, self.quoted_bytes
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
         copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
+        copy._last_turn = self._last_turn
         return copy
 
     def _ending_with(self, *turns: Turn) -> "History":
@@ -243,6 +249,7 @@ class History:
         fields, text = (b"", b"") if turn.calls and all(map(_is_blank, parts)) else _content(parts)
         chain.update(b"%b%bT%d:" % (head, fields, len(text)))
         chain.update(text)
+        self._last_turn = crc32(text[-_CHECKED_BYTES:], len(fields) + len(text))
         calls, ids = list[bytes](), list[bytes]()
         for call in turn.calls:
             calls += _field(b"C", utf8(call.name)), _arguments(call.arguments, self._defaults.get(call.name))

@@ -25,6 +25,7 @@ from rollbook.core.lineage import (
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.inference.divergence import explain, lacks_its_start
 from rollbook.core.shard.reads import queries
+from rollbook.core.shard.state import cuts
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
@@ -110,7 +111,22 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
     if not match.has_child:
         return longer
     again = _given_again(branch, fingerprint, match.mark)
-    return longer + [call for call in again if call.sending or call.delivery > match.delivery]
+    since = (call for call in again if call.sending or call.delivery > match.delivery)
+    return longer + [call for call in since if _ends_alike(branch, match, call)]
+
+
+def _ends_alike(branch: Branch, short: Call, long: Call) -> bool:
+    """Whether the turns from one history's first reply on can be the other's last, as far as links show."""
+    for _ in range(limits.PROOFS_FOLLOWED):
+        assert short.mark and long.mark
+        if set(short.mark.whole).isdisjoint(long.mark.whole):
+            return False
+        if short.parent.id and not cuts.may_answer_one_turn(short.mark.outline, long.mark.outline):
+            return False
+        if not (short.parent.id and long.parent.id):
+            break
+        short, long = branch.calls[short.parent.id], branch.calls[long.parent.id]
+    return True
 
 
 def _may_be_a_twins(book: Book, fingerprint: Fingerprint, call: Call, matches: list[Call]) -> bool:

@@ -443,6 +443,7 @@ class Branch:
                 read_in=call.read_in if own and call.read_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
                 only_old_quoted=False,
+                uncounted=False,
                 trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
                 unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
                 once_unconfirmed=call.once_unconfirmed_by(epoch) and state(call) is not OWED,
