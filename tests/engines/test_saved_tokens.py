@@ -10,25 +10,20 @@ from aiohttp import web
 from rollbook.config import Engine
 from rollbook.doctor.engine import tokens
 from rollbook.engines.upstream import Upstreams
-from rollbook.stub import LogNormal, Model, generate
-from rollbook.stub.answers import Engine as Stub
+from rollbook.stub import generate
 from rollbook.stub.ranks import Capacity, Ranks
-from rollbook.stub.server import make_app
 from rollbook.stub.streams import Stream
-from rollbook.wire.engine_answer import ASK_FOR
-from rollbook.wire.parsing.jsontext import dumps
 from tests.archives.support import client, listing, loaded, moved, save
 from tests.cluster.http_roll import Roll
 from tests.engines.reciter import KEPT, PROSE, STOPS, TOOLS, WORK, Reciter, ask, seen
 from tests.engines.saves import Saves
 from tests.engines.support import ENGINES, asking, cut, labels, publish, running_scene
+from tests.engines.timed_stub import HELLO, hello, stub
 from tests.support.cluster import running_cluster
 from tests.support.scene import RETRY, Scene
-from tests.support.threaded import serving
 from tests.support.waiting import until
 
 either_engine = pytest.mark.parametrize("name", ENGINES)
-HELLO = {"model": "stub", "messages": [{"role": "user", "content": "Hello"}]}
 
 
 @either_engine
@@ -55,17 +50,6 @@ async def test_a_call_that_is_lost_after_any_tokens_changes_nothing(name, route,
                 saves, lost = Saves(saves.chunks, lost_after=1), lost + 1
             assert (seen(made), saves.drawing.inherits) == (seen(whole), False), aborts
     assert lost >= len(places) / 2
-
-
-def stub(name, hindrance=None, ranks=None):
-    app = make_app(Model(latency_s=LogNormal(0, 0)), engine=Stub(name == "sglang"), ranks=ranks)
-    app.middlewares.extend([web.middleware(hindrance)] if hindrance else [])
-    return serving(app)
-
-
-def hello(upstreams, seconds, **fields):
-    steering = {"stub": {"latency_s": seconds, "tokens": 100}}
-    return upstreams.generate("r", dumps(HELLO | ASK_FOR | steering | fields))
 
 
 @either_engine

@@ -11,7 +11,7 @@ from tests.engines.hard_reciters import Splitting
 from tests.engines.reciter import PROSE, STOPS, TOOLS, WORK, ask, either_engine, no_back_off, seen  # noqa: F401
 from tests.engines.saves import Saves
 from tests.engines.support import asking
-from tests.engines.test_saved_tokens import hello, stub
+from tests.engines.timed_stub import hello, stub
 
 
 class Faulty(Splitting):
