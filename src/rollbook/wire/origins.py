@@ -3,6 +3,8 @@
 It is worked out when samples are read, so a call pays nothing for it and the oldest rows have it too.
 """
 
+from hashlib import sha256
+from itertools import islice
 from typing import Any
 
 from rollbook.core.worker.samples import Medium, Origin
@@ -31,6 +33,20 @@ _NOT_SAMPLING = {
     *OWN_KEYS,
 }
 """Every other field is shown, since each release of an engine brings new ways to sample."""
+_SHOWN_BYTES, _SHOWN_FIELDS, _NAME_CHARACTERS = 2**15, 128, 1024
+"""Each span of a sample repeats them."""
+_FIRST = (
+    *(
+        "temperature",
+        "top_p",
+        "top_k",
+        "min_p",
+        "repetition_penalty",
+        "presence_penalty",
+        "frequency_penalty",
+    ),
+    *("max_tokens", "max_completion_tokens", "min_tokens", "seed", "tool_grammar", "response_format"),
+)
 
 
 def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> Origin:
@@ -46,12 +62,25 @@ def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> 
     return Origin(
         _name(finish_reason),
         _name(asked.get("model")) or _name(answered.get("model")),
-        dumps_for_tokenizer(sampling)[1],
+        _bounded(sampling),
         media,
         restarts,
         turns,
         asked.get(AFTER_TURN) if is_chat(asked) else None,
     )
+
+
+def _bounded(sampling: dict[str, Any]) -> bytes:
+    """Its JSON, with a size and a digest in place of the fields that there is no room for."""
+    if len(whole := dumps_for_tokenizer(sampling)[1]) <= _SHOWN_BYTES:
+        return whole
+    shown, room = dict[str, Any](), _SHOWN_BYTES
+    for key in [*_FIRST, *islice(sampling, _SHOWN_FIELDS)]:
+        if key in sampling and (size := len(dumps_for_tokenizer({key: sampling[key]})[1])) <= room:
+            shown[key], room = sampling.pop(key), room - size
+    rest, names = dumps_for_tokenizer(sampling)[1], [key[:64] for key in islice(sampling, 16)]
+    shown["rollbook_omitted"] = {"fields": names, "bytes": len(rest), "sha256": sha256(rest).hexdigest()}
+    return dumps_for_tokenizer(shown)[1]
 
 
 def is_chat(request: dict[str, Any]) -> bool:
@@ -87,4 +116,4 @@ def text_of(part: Any) -> str | None:
 
 
 def _name(value: Any) -> str | None:
-    return loads(dumps_for_tokenizer(value)[1]) if isinstance(value, str) else None
+    return loads(dumps_for_tokenizer(value[:_NAME_CHARACTERS])[1]) if isinstance(value, str) else None
