@@ -150,3 +150,11 @@ def test_a_load_that_meets_damage_leaves_nothing_behind(new_scene, tmp_path):
     with pytest.raises(RequestRejected, match="damaged"):
         (book := client(new_scene())).resume(archive)
     assert book.delete_checkpoints(["rotten"], dry_run=True)[0].state == "absent"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A new run's archive is an empty directory too."
+)
+def test_a_bare_mount_point_is_not_taken_for_a_new_run_s_archive(new_scene, tmp_path):
+    (mount := tmp_path / "mount").mkdir()
+    assert client(new_scene(options=["--archive", mount])).resume().source != "fresh"
