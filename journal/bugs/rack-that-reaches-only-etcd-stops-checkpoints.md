@@ -7,6 +7,8 @@
 **Cause.** A host of the same rack counted as a witness that a process was not cut off.
 
 **Fix.** With three racks, witnesses are in the others, and a keeper that reaches none evicts only its own workers.
+A first version also made a rack stand aside when the others were killed, which a test caught. So refusals count only once a worker of another rack has joined since.
+If all other racks go silent, the last still stands aside. It could serve no shard then.
 
 Hosts that name no rack can still be cut off in pairs. Asking for a majority was argued: a cluster that has lost half its hosts would then serve nothing.
 

@@ -79,6 +79,8 @@ class Reach:
         self._outward, self._inward = _Direction(_OUTWARD), _Direction(_INWARD)
         self._witnesses: list[str] = []
         self._chosen_among: object = None
+        self._refused_since = 0
+        """The run's serial when the other racks began to refuse its knocks, if they do."""
         self._streaks: Counter[str] = Counter()
         self._reports: dict[str, tuple[float, str]] = {}
 
@@ -112,17 +114,24 @@ class Reach:
     def _choose_witnesses(self) -> list[str]:
         """At first, the hosts before this one, whose keepers would evict its workers.
 
-        A rack that can serve no shard by itself may be cut off as one, so its hosts are no witnesses for it.
+        A rack that can serve no shard by itself may be cut off as one. So its hosts are witnesses for it only
+        while the other racks seem to be down: they refuse connections, and no worker of theirs joins.
         """
         run, here = self._view.run, host_of(self._name)
-        if (run.hosts, run.racks, run.draining) != self._chosen_among:
-            self._chosen_among = run.hosts, run.racks, run.draining
+        since = self._refused_since
+        alone = since and not any(n > since and self._is_abroad(each) for each, n in run.roster.items())
+        if (among := (run.hosts, run.racks, run.draining, bool(alone))) != self._chosen_among:
+            self._chosen_among = among
             racks = Racks(run.hosts, run.racks)
             ring = racks.mixed(reversed(racks.after(here) or run.hosts))
-            if len(hosts.racks(run).groups) >= ENOUGH:
-                ring = [host for host in ring if racks.of(host) != racks.of(here)]
+            if len(hosts.racks(run).groups) >= ENOUGH and not alone:
+                ring = list(filter(self._is_abroad, ring))
             self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
+
+    def _is_abroad(self, process: str) -> bool:
+        racks = self._view.run.racks
+        return not (own := racks.get(host_of(self._name))) or racks.get(host_of(process)) != own
 
     async def _round(self, witness: str) -> None:
         failures, knock = self._inward.failures, self._crew.spawn(self._knock(witness))
@@ -150,6 +159,11 @@ class Reach:
             obstacle = await self._network.knock(witness)
         except Unreachable:
             return False
+        if self._view.run.racks and self._is_abroad(witness):
+            if not obstacle:
+                self._refused_since = 0
+            elif obstacle == "refused" and self._outward.ticks > _USUAL_TICKS + 1:
+                self._refused_since = self._refused_since or self._view.run.serial
         # With no second keeper to try, a refusal is most likely a restart, and calls should wait for it.
         if obstacle != "refused" or len(self._witnesses) >= _WITNESSES:
             self._note(self._outward, failures, witness, obstacle)
