@@ -14,13 +14,13 @@ _TRANSFER_S = 0.2
 
 
 class Adoption:
-    def __init__(self, process: Process, orphan: Orphan, call: str, gave_up_before: int) -> None:
+    def __init__(self, process: Process, orphan: Orphan, call: str) -> None:
         self._process, self._orphan, self._named = process, orphan, orphan
         self._answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._granted = False
         self.heard_at = now()
         """When that worker last said that it had the generation."""
-        self.draft = process.crew.spawn(self._find(call, gave_up_before))
+        self.draft = process.crew.spawn(self._find(call))
         """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
         self.draft.add_done_callback(self._end)
 
@@ -29,22 +29,22 @@ class Adoption:
         await self._answered
         return self._granted
 
-    async def _find(self, call: str, gave_up_before: int) -> Draft | None:
-        draft = await self._collect(call, gave_up_before)
+    async def _find(self, call: str) -> Draft | None:
+        draft = await self._collect(call)
         if self._granted or not self._orphan.behind:
             return draft
         self._evict()
         self._orphan = self._orphan.behind
-        return await self._collect(call, gave_up_before)
+        return await self._collect(call)
 
-    async def _collect(self, call: str, gave_up_before: int) -> Draft | None:
+    async def _collect(self, call: str) -> Draft | None:
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
         transfer_s = _TRANSFER_S
         # The news that it has joined may be on its way.
         await process.view.changed.until(lambda: worker in process.view.run.roster, 2 * timing.PING)
         while worker in process.view.run.roster and now() - self.heard_at < timing.ADOPTION_SILENCE:
             wait_s = timing.ADOPTION_POLL if self._granted else 0
-            asked = Adopt(source, call, gave_up_before, wait_s, transfer_s)
+            asked = Adopt(source, call, 0, wait_s, transfer_s)
             reply = await process.routes.ask(worker, asked, timing.PEER + wait_s + transfer_s)
             if reply is None:
                 await asyncio.sleep(timing.HEARTBEAT)

@@ -111,8 +111,8 @@ class Orphans:
                     continue
             return
 
-    def adopt(self, orphan: commands.Orphan, call: str, gave_up_before: int) -> Adoption:
-        return Adoption(self._process, orphan, call, gave_up_before)
+    def adopt(self, orphan: commands.Orphan, call: str) -> Adoption:
+        return Adoption(self._process, orphan, call)
 
     def drop(self, call: str) -> None:
         if orphan := self._kept.pop(call, None):
