@@ -26,9 +26,13 @@ A send that is given up must end in a reset, or its bytes could arrive in a late
 | **Connect between the same two ports each second** | The client's kernel answers with an acknowledgement, and ours answers that with a reset. An address translator may have forgotten the connection by then |
 | **For 30 s after a failed checkpoint, send one byte, and the rest once that is acknowledged** | One byte may arrive at any time, so it needs no reset. The call is `abandoned` and not `in_doubt`. Always doing so would add a delayed acknowledgement to every call |
 
+## What we had wrong
+
+We left the cap of a second on a connection after its call. The kernel then gave up on a later answer in 14 s, and a model testing from outside hung a count of tokens so. The cap now ends with the call, and counts are watched like calls.
+
 ## What it costs
 
-- Two system calls for each call, and one each second while it is open.
+- Three system calls for each call, and one each second while it is open.
 - A client that has vanished for good is sent a packet each second for 16 minutes. In a checkpoint, its call goes on until the reply is ready.
 - For 30 s after a failed checkpoint, or until the next begins, a reply takes one more round trip, and up to the 40 ms for which Linux delays an acknowledgement.
 

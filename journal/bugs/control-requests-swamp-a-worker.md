@@ -13,7 +13,7 @@
 **Cause.** Each request paced itself, and nothing bounded their number. A repartition unpacked all its cursors in one step, into sets.
 
 **Fix.** Forks, listings, large bodies and large metadata each wait for room of their own, so none holds up a checkpoint. All listings together take about 30 ms of each turn of the loop.
-A repartition reads one cursor in each step, and packs its places.
+A repartition reads one cursor in each step, and packs its places. A worker's waiting readers of endings ask its shards at most 2,500 times a second: 1,000 of them had kept calls waiting for 11 s.
 
 **Cost.** A request that finds no room within 20 s gets a 503. Readers that stop reading keep their room, so 64 such listings, or two of large metadata, send later ones to another worker.
 

@@ -8,6 +8,8 @@
 
 **Fix.** An error loses its traceback once it is answered. For errors that never get that far, a collection follows each 64 MiB of large calls that failed. The same run now peaks at 272 MiB.
 
+**What failed.** A model testing this from outside dropped 1,000 large calls at once. Some 17 collections then ran in a row, and the worker was fenced. Now one is planned at a time, and a rest ten times as long follows it.
+
 **Cost.** Those collections, which calls under 1 MiB never cause.
 
-**Test.** `tests/limits/test_crowds.py`, `test_refused_calls_leave_no_bodies_behind`.
+**Test.** `tests/limits/test_crowds.py`, `test_refused_calls_leave_no_bodies_behind`, and `tests/limits/test_bulk.py`.

@@ -118,6 +118,19 @@ async def test_the_next_call_neither_lengthens_a_lease_nor_loses_its_patience_to
     assert timeout_s(transport) == client_socket.OWED_S
 
 
+@connected
+async def test_a_call_leaves_its_connections_retransmissions_as_it_found_them(client, transport):
+    if not client_socket._prefer(client, client_socket._TCP_RTO_MAX_MS, 1000):
+        pytest.skip("It needs Linux 6.15.")
+    sock, option = transport.get_extra_info("socket"), (socket.IPPROTO_TCP, client_socket._TCP_RTO_MAX_MS)
+    before = sock.getsockopt(*option)
+    with PausedClients().watching(reply := ClientSocket(transport)):
+        assert reply.write(b"reply", lease())
+    await settled(reply)
+    reply.release(reset=False)
+    assert (sock.getsockopt(*option), timeout_s(transport)) == (before, 0)
+
+
 def test_a_second_worker_is_still_refused_the_port():
     with listen("127.0.0.1", 0) as first, pytest.raises(OSError, match="Cannot listen"):
         listen(*first.getsockname())

@@ -1,6 +1,8 @@
 """Costly control requests take bounded room, and a bounded part of each turn of the loop."""
 
 import asyncio
+import gc
+import time
 from itertools import pairwise
 
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.bulk import Lane, Turns
 from rollbook.protocol.workers.scheduler import TURN_S
+from rollbook.server.http.leftovers import Leftovers
 
 
 async def test_a_lane_keeps_order_and_frees_room_however_a_request_ends():
@@ -69,3 +72,14 @@ async def test_shared_work_keeps_its_own_time_limits_and_errors():
 
     with pytest.raises(KeyError):
         await Turns(float).share(work())
+
+
+async def test_a_crowd_of_large_calls_that_fail_together_costs_one_collection(monkeypatch):
+    collections, leftovers = [], Leftovers()
+    monkeypatch.setattr(gc, "collect", lambda: collections.append(1))
+    monkeypatch.setattr(time, "thread_time", lambda: 60 * len(collections))
+    for _ in range(1000):
+        leftovers.add(2**21)
+        await asyncio.sleep(0)
+    await asyncio.sleep(0.01)
+    assert collections == [1]

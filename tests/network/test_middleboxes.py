@@ -13,7 +13,7 @@ from rollbook.adapters.net.client_socket import ClientSocket
 from rollbook.drill.settings import Proxy
 from tests.front.socket_pairs import SO_DETACH_FILTER, deafen, lease, with_both_ends
 from tests.network.rig import _shell, private_network, running_rig
-from tests.races.test_proxies import in_front
+from tests.support.proxies import in_front
 from tests.support.waiting import until
 
 pytestmark = pytest.mark.usefixtures("namespaces")

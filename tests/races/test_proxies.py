@@ -1,20 +1,19 @@
 """The example configurations, and the same with disconnects hidden."""
 
-import asyncio
 import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, closing, contextmanager, suppress
+from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlsplit
 
 import pytest
 
-from rollbook.drill.races.proxies import running_proxy
 from rollbook.drill.settings import Proxy
 from tests.support.cluster import health, running_cluster
 from tests.support.http import bearer
+from tests.support.proxies import in_front
 from tests.support.scene import RETRY, Scene
 from tests.support.waiting import PATIENCE_S, until
 
@@ -24,15 +23,6 @@ pytestmark = pytest.mark.parametrize("program", ["nginx", "haproxy"])
 @pytest.fixture
 def hides():
     return False
-
-
-@contextmanager
-def in_front(proxy, tmp_path, cluster):
-    running = running_proxy(proxy, tmp_path / "proxy", cluster.workers)
-    with asyncio.Runner() as loop:
-        stack = AsyncExitStack()
-        yield loop.run(stack.enter_async_context(running))
-        loop.run(stack.aclose())
 
 
 @pytest.fixture

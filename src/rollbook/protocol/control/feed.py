@@ -17,6 +17,8 @@ from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import Signal, beside, every, now
 from rollbook.protocol.workers.shard_client import CutOff, LedgerUnavailable
 
+_QUESTIONS_PER_S = 2500
+"""From all of a worker's waiting readers together."""
 _CURSOR_BYTES = 2**22
 """Each ending has its own cursor. An answer takes about as many as fit in this."""
 
@@ -65,6 +67,8 @@ class _Reading:
         with ExitStack() as stack:
             tasks = [stack.enter_context(beside(self._follow(shard))) for shard in self._shards.numbers]
             for task in tasks:
+                self._shards.session.followed.add(task)
+                task.add_done_callback(self._shards.session.followed.discard)
                 task.add_done_callback(lambda _: changed.fire())
 
             def failures() -> list[BaseException]:
@@ -106,7 +110,8 @@ class _Reading:
                 self._changed.fire()
             if not self._wait_s or (isinstance(page, commands.EndingPage) and page.more):
                 return
-            await asyncio.sleep(timing.FOLLOW - (now() - began) % timing.FOLLOW)
+            period_s = max(timing.FOLLOW, len(self._shards.session.followed) / _QUESTIONS_PER_S)
+            await asyncio.sleep(period_s - (now() - began) % period_s)
 
     def _answer(self) -> Endings:
         """In the order of the shards, so that asking again from any of its cursors gives the same order."""

@@ -6,8 +6,12 @@ cycle collector frees that, and it goes by the count of objects, however large e
 
 import asyncio
 import gc
+import time
 
 from rollbook.core.limits import BODY_BYTES, MIB
+
+_REST = 10
+"""After a collection, the loop is left to calls for this many times as long."""
 
 
 def unlink(error: BaseException | None) -> None:
@@ -22,11 +26,17 @@ class Leftovers:
     """For the errors that never get that far, such as those of earlier tries and of clients that left."""
 
     def __init__(self) -> None:
-        self._bytes = 0
+        self._bytes, self._planned, self._rests_until = 0, False, 0.0
 
     def add(self, size: int) -> None:
         """Small calls make enough objects to bring on a collection themselves."""
         self._bytes += size * (size > MIB)
-        if self._bytes >= BODY_BYTES:
-            self._bytes = 0
-            asyncio.get_running_loop().call_soon(gc.collect)
+        if self._bytes >= BODY_BYTES and not self._planned:
+            self._planned = True
+            asyncio.get_running_loop().call_later(max(0, self._rests_until - time.monotonic()), self._collect)
+
+    def _collect(self) -> None:
+        began = time.thread_time()
+        gc.collect()
+        self._bytes, self._planned = 0, False
+        self._rests_until = time.monotonic() + _REST * (time.thread_time() - began)
