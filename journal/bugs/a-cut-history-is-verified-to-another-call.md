@@ -19,6 +19,7 @@ It is also `ambiguous` if the agent had already gone on from that call, and has 
 An edit other than a cut can still make one history equal another's, if the reply has no tool call. Nothing in the request shows it.
 
 **Cost.** A sketch takes 164 bytes and about 15 µs for a reply of 1 KB. A draw that was used whole is unlinked, and masked unless it is echoed, if another draw of its prompt is over 48 bytes longer and shares all but its last sixteenth.
-A tester showed two further costs in the first fix, both now gone: draws that differed only in their closing words counted as cuts, and a step back after a repeated reply broke the chain of proofs.
+Testers showed four further costs in the first fix, all now gone. Draws that differed only in their closing words counted as cuts, and an owed reply as a window.
+A step back after a repeated reply broke the chain of proofs, and so did two ambiguous turns in a row. An ambiguous link now proves whatever the requests of all its candidates do.
 
 **Test.** `tests/core/test_links.py`, from `test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither` on, and `test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served`.

@@ -404,3 +404,26 @@ def test_a_fork_beside_a_repeated_reply_is_verified_if_no_window_gives_its_histo
     said(run, "messages", "second", history := ["q", first, "A road."], "north")
     said(run, "messages", "third", [*history, "north", result], "north")
     assert said(run, "messages", "fork", [*history, "north", "Think again."], "east").id == "second"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_an_owed_reply_that_repeats_the_one_before_costs_no_link(run, kind):
+    said(run, kind, "first", ["q"], "north")
+    said(run, kind, "held", ["q", "north", "A road."], "north", held=True)
+    run.round_trip()
+    assert said(run, kind, "next", ["q", "north", "A wall."], "east").id == "first"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("other", ["go {}", "go {} and on"])
+def test_ambiguous_turns_in_a_row_keep_the_chain_to_the_replies_before_them(run, kind, other):
+    said(run, kind, "first", history := ["q"], "look")
+    run.round_trip()
+    history += "look", "A road."
+    for turn in range(3):
+        for n, reply in enumerate(("go {}", other)):
+            said(run, kind, f"{turn}/{n}", history, reply.format(turn))
+        history += f"go {turn}", "More road."
+    said(run, kind, "last", history, "stop")
+    run.declare(ending="finished", ack="last")
+    assert run.trained() == {"first", "last"}

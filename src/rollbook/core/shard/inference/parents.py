@@ -112,7 +112,9 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
         return longer
     again = _given_again(branch, fingerprint, match.mark)
     since = (call for call in again if call.sending or call.delivery > match.delivery)
-    return longer + [call for call in since if _ends_alike(branch, match, call)]
+    return longer + [
+        call for call in since if not call.beyond_restored_client and _ends_alike(branch, match, call)
+    ]
 
 
 def _ends_alike(branch: Branch, short: Call, long: Call) -> bool:

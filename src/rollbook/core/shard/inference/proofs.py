@@ -20,11 +20,18 @@ class Shown(NamedTuple):
     echoed: tuple[str, ...] = ()
     matched: tuple[str, ...] = ()
     twinned: tuple[str, ...] = ()
-    """Those of `echoed` that an old agent may have from an equal call. These two settle no fate."""
+    """Those of `echoed` that its sender may have from an equal call. These two settle no fate."""
 
 
 def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown | Refused:
     """Beyond its verified parent. It is refused if only an agent of an earlier life can have one of them."""
+    if isinstance(own := _own(book, request, link, sole), Refused) or not link.candidates:
+        return own
+    shared = _shared_history(book.branch(request.rollout), link.candidates)
+    return Shown(*(tuple(dict.fromkeys(ids + more)) for ids, more in zip(own, shared, strict=True)))
+
+
+def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Refused:
     rollout, branch = request.rollout, book.branch(request.rollout)
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
@@ -78,8 +85,6 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
     followed = calls.get(request.fingerprint.follows or "")
     if followed and followed.maybe_received and not link.candidates:
         found.append(followed.id)
-    if link.candidates:
-        found.append(_shared_parent(branch, link.candidates))
     if named := request.parent:
         if (call := calls.get(named)) and call.maybe_received:
             if call.beyond_restored_client:
@@ -90,16 +95,21 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
     return tuple({id: None for id in found if id and id != link.id}) if found else ()
 
 
-def _shared_parent(branch: Branch, candidates: tuple[str, ...]) -> str | None:
-    """A client with any one of these twins has it. A full list may lack some of them."""
+def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
+    """A client with any one of these calls has it. A full list may lack some of their twins."""
     if not all(id in branch.calls for id in candidates):
-        return None
+        return Shown()
     twins = [branch.calls[id] for id in candidates]
     if len(twins) == limits.CANDIDATES_SHOWN:
         for chain in {call.mark.chain for call in twins if call.mark}:
             twins += (c for c in branch.candidates(chain) if c.mark and c.mark.ends_in(chain))
-    parent, *others = {call.parent.id for call in twins}
-    return None if others else parent
+    if (parent := twins[0].parent.id) and all(call.parent.id == parent for call in twins):
+        return Shown((parent,))
+    if not all(call.asked for call in twins):
+        return Shown()
+    first, *others = (asked.with_parent(call.parent.id) for call in twins for asked in call.asked)
+    kinds = first.quoted, first.marked, first.echoed, first.matched, first.echoed
+    return Shown(*(tuple(id for id in ids if all(each.proves(id) for each in others)) for ids in kinds))
 
 
 def _echoed(branch: Branch, request: CallRequest, digest: bytes) -> Call | None:
