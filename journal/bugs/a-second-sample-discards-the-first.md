@@ -6,7 +6,7 @@
 
 **Cause.** The repeat was taken to show that the agent lacked the reply.
 
-**Fix.** A request that goes on from such a reply is served as `unresolved`. The reply stays out of every list and sample.
+**Fix.** A request that goes on from such a reply is served as `unresolved`. The reply stays out of every list and sample. Its mark is let through in later lives too, which a tester found missing.
 
 **Cost.** An old agent that has that reply, and whose key is still served, is served too.
 

@@ -16,10 +16,11 @@ reply was then verified to the new call, and made it a row even if it was lost. 
 | Answer | For a request that an old agent may have sent | Why that is right in both runs |
 | --- | --- | --- |
 | The link | `ambiguous` | It names nothing |
-| The fate | Unchanged, so a reply in doubt stays unconfirmed | Nobody knows who has it |
+| The fate | Unchanged, so a reply in doubt stays unconfirmed, until an ending says `one_agent` | Nobody knows who has it |
 | The proof | It counts | Whoever sent the request had this very prompt and reply |
 
 A new key, a URL with the timeline, a mark or `Rollbook-Parent` still gives `verified`.
+A tester found that `"latest"` knew siblings, and a restore knew quoted replies, only by verified links. Both now go by these too.
 
 **Still open.** A restored agent's first quote is verified to its checkpoint's call, even if some older timeline had a twin of that call. The third promise needs that link.
 

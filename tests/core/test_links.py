@@ -7,6 +7,7 @@ import pytest
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.request import CallRequest, Sender
+from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import rollout, tombstones
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
@@ -427,3 +428,30 @@ def test_ambiguous_turns_in_a_row_keep_the_chain_to_the_replies_before_them(run,
     said(run, kind, "last", history, "stop")
     run.declare(ending="finished", ack="last")
     assert run.trained() == {"first", "last"}
+
+
+def test_a_draw_that_comes_back_with_its_own_reasoning_is_no_cut_of_another(run):
+    draws = {text: assistant(text) | {"reasoning": f"It must be {text}."} for text in ("42", "4")}
+    for id, reply in draws.items():
+        chat(run, id, [user("q")], reply)
+    assert chat(run, "next", [user("q"), draws["4"], user("Why?")]).id == "4"
+
+
+def test_an_old_agent_is_refused_a_reply_that_only_a_new_key_could_have_cut():
+    scope = (run := Run("ledger")).seal()
+    chat(run, "discarded", [user("q")], "Done")
+    run.restore(scope)
+    chat(run, "redone", [user("q")], "Done.", sender=Sender(2, 1, "new"))
+    with pytest.raises(TurnedAway):
+        chat(run, "old", [user("q"), assistant("Done"), user("More.")])
+
+
+def test_only_a_few_of_many_equal_replies_are_tried_as_windows(monkeypatch):
+    said(run := Run("ledger"), "messages", "first", ["q"], "yes")
+    for n in range(100):
+        said(run, "messages", f"aside {n}", [f"aside {n}"], "yes")
+    said(run, "messages", "second", ["q", "yes", "So?"], "no")
+    walked = []
+    monkeypatch.setattr(parents, "_is_longer", lambda *each: walked.append(each))
+    said(run, "messages", "fork", ["q", "yes", "Sure?"], "no")
+    assert len(walked) == limits.CANDIDATES_SHOWN

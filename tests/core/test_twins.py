@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
 from rollbook.core.request import Receipt, Sender, ToolMark
 
@@ -73,7 +74,7 @@ class TestATurnThatIsDoneAgain:
         assert run.rows()[-1].parent.id is None
         assert run.unconfirmed(run.seal()) == ([] if outcome is TAKEN else ["again"])
         run.declare(ending="finished", ack="next", one_agent=True)
-        assert run.trained() == {"first", "next", *["again"] * (outcome is TAKEN)}
+        assert run.trained() == {"first", "again", "next"}
 
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
@@ -83,3 +84,38 @@ def test_a_first_link_after_a_second_restore_names_the_twin_that_its_agent_had(r
     run.round_trip()
     run.call("next", after="x")
     assert run.rows()[-1].parent.id == (had if had == "again" else None)
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_latest_is_refused_if_a_late_request_and_its_sibling_follow_a_redone_turn(run):
+    do_a_turn_again(run, TAKEN, None)
+    for id in "read", "given up":
+        run.call(id, after="x")
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_a_redone_turn_that_was_quoted_is_not_replayed_after_the_next_restore(run):
+    do_a_turn_again(run, TAKEN, None)
+    run.call("next", after="x")
+    run.round_trip()
+    assert isinstance(run.arrive("sample", "q", after="first"), commands.Generate)
+
+
+def test_the_mark_of_a_reply_that_was_asked_again_is_served_in_later_lives(run):
+    run.call("x", "q", outcome=CUT)
+    run.round_trip()
+    run.call("again", "q")
+    run.call("0", marks=(ToolMark("x"),))
+    for life in range(2):
+        run.round_trip()
+        run.call(f"{life + 1}", after=f"{life}", marks=(ToolMark("x"),))
+    assert list(run.fates()) == ["again", "0", "1", "2"]
+
+
+@SAME
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_a_redone_turn_that_a_memory_image_quotes_is_a_row_though_its_send_was_in_doubt(run):
+    do_a_turn_again(run, UNKNOWN, image := Sender(1, 1, "old"))
+    run.call("next", after="x", sender=image)
+    assert run.unconfirmed(run.seal()) == []

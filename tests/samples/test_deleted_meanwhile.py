@@ -5,7 +5,7 @@ import pytest
 from rollbook.core.commands import DELETED
 from rollbook.core.errors import ApiError
 from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
-from tests.samples.test_unreadable import SOUND, Source, listed
+from tests.samples.sources import SOUND, Source, listed
 
 
 class Deleting(Source):

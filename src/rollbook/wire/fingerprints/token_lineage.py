@@ -40,6 +40,7 @@ def mark(generation: Generation) -> Mark:
     reply = b"," + rows.ids_text(generation.token_ids)
     cut = any(choice.get("finish_reason") == "length" for choice in generation.completion.get("choices", ()))
     telling = not cut and echoes.is_telling(generation.logprobs) and reply not in generation.prompt
+    said = reply if cut else reply[: reply.rfind(b",", 0, -1) + 1]  # Less its end token.
     return Mark(
         rows.tokens_digest(generation),
         b"",
@@ -48,7 +49,7 @@ def mark(generation: Generation) -> Mark:
         last_ids=echoes.last_ids(generation.token_ids) if telling else b"",
         whole=(echoes.digest_of_ids(reply),),
         telling=telling,
-        outline=cuts.sketch(generation.prompt, reply[: reply.rfind(b",", 0, -1) + 1]),  # Less its end token.
+        outline=cuts.sketch(generation.prompt, said),
     )
 
 

@@ -6,6 +6,7 @@ the call that the history before it quotes.
 """
 
 from collections.abc import Iterator
+from itertools import islice
 
 from rollbook.core import limits
 from rollbook.core.call import Call
@@ -34,7 +35,11 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
     fingerprint, branch = request.fingerprint, book.branch(request.rollout)
     # A prompt of token ids has no steps, and `follows` is then its worker's match and not its client's word.
     matched = fingerprint.quote if fingerprint.follows and not fingerprint.steps else None
-    if matched and fingerprint.follows not in branch.calls and _may_be_own(branch, fingerprint, matched):
+    if (
+        matched
+        and fingerprint.follows not in branch.calls
+        and _may_be_own(branch, fingerprint, matched, sole)
+    ):
         return Link("unresolved", reason="no_match")
     link = _link(book, request, sole)
     if isinstance(link, Link) and (id := link.id or request.fingerprint.follows):
@@ -88,8 +93,9 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
     present = [call for call in matches if calls.get(call.id) is call and call.maybe_received]
     if not present:
         assert matches[0].mark
-        own = _may_be_own(branch, fingerprint, matches[0].mark)
-        served = own or any(branch.was_asked_again(call.id) for call in matches)
+        if any(branch.was_asked_again(call.id) for call in matches):
+            return Link("unresolved", reason="no_match")
+        served = _may_be_own(branch, fingerprint, matches[0].mark, sole)
         return explain(fingerprint, branch) if served else DISCARDED_HISTORY
     if sole and len(present) > 1:
         present = [call for call in present if not call.beyond_restored_client] or present
@@ -107,14 +113,17 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
     A window comes to equal only a history that its agent has already gone on from.
     """
     assert match.mark
-    longer = branch.longer_than(match.mark)
-    if not match.has_child:
-        return longer
-    again = _given_again(branch, fingerprint, match.mark)
-    since = (call for call in again if call.sending or call.delivery > match.delivery)
-    return longer + [
-        call for call in since if not call.beyond_restored_client and _ends_alike(branch, match, call)
-    ]
+    found = branch.longer_than(match.mark)
+    if match.has_child:
+        since = (c for c in _given_again(branch, match.mark) if c.sending or c.delivery > match.delivery)
+        alike = (c for c in since if not c.beyond_restored_client and _ends_alike(branch, match, c))
+        found += islice((c for c in alike if _is_longer(branch, fingerprint, match.mark, c)), 1)
+    return found and [call for call in found if _has_reasoning(fingerprint, call)]
+
+
+def _has_reasoning(fingerprint: Fingerprint, call: Call) -> bool:
+    """A harness may leave it out, but makes up no other."""
+    return bool(fingerprint.quote and call.mark and fingerprint.quote.reasoning in (b"", call.mark.reasoning))
 
 
 def _ends_alike(branch: Branch, short: Call, long: Call) -> bool:
@@ -190,30 +199,36 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
     return False
 
 
-def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark) -> bool:
+def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark, sole: bool) -> bool:
     """This life's agent can have cut a history of its own to equal the discarded one.
 
     Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
     """
-    again = (call for call in _given_again(branch, fingerprint, discarded) if not call.went_back)
-    return bool(branch.longer_than(discarded)) or any(again) or _may_be_in_prefix(branch, fingerprint)
-
-
-def _given_again(branch: Branch, fingerprint: Fingerprint, quoted: Mark) -> Iterator[Call]:
-    """The calls that nobody has gone on from, and that gave the same reply to a longer history."""
-
-    def is_longer(call: Call) -> bool:
-        if not fingerprint.steps and call.mark:
-            return call.mark.size > quoted.size or call.parent.link == "unresolved"
-        left = assistant_turns(fingerprint.steps)
-        while (left := left - 1 - assistant_turns(call.steps)) >= 0 and call.parent.id:
-            call = branch.calls[call.parent.id]
-        return left < 0 or call.parent.link == "unresolved"
-
-    givers = {call.id: call for reply in quoted.whole for call in branch.replying(reply)}
+    longer = (call for call in branch.longer_than(discarded) if _has_reasoning(fingerprint, call))
+    again = (call for call in _given_again(branch, discarded) if not call.went_back)
     return (
-        call for call in givers.values() if call.maybe_received and not call.has_child and is_longer(call)
+        any(sole or call.went_back or not all(each.sole for each in call.asked) for call in longer)
+        or any(_is_longer(branch, fingerprint, discarded, call) for call in again)
+        or _may_be_in_prefix(branch, fingerprint)
     )
+
+
+def _given_again(branch: Branch, quoted: Mark) -> Iterator[Call]:
+    """The last few calls that gave the same reply, and that nobody has gone on from. The latest is first."""
+    givers = (call for reply in quoted.whole for call in reversed(branch.replying(reply)))
+    return islice(
+        (call for call in givers if call.maybe_received and not call.has_child), limits.CANDIDATES_SHOWN
+    )
+
+
+def _is_longer(branch: Branch, fingerprint: Fingerprint, quoted: Mark, call: Call) -> bool:
+    """Whether its history may be longer than the quoted one."""
+    if not fingerprint.steps and call.mark:
+        return call.mark.size > quoted.size or call.parent.link == "unresolved"
+    left = assistant_turns(fingerprint.steps)
+    while (left := left - 1 - assistant_turns(call.steps)) >= 0 and call.parent.id:
+        call = branch.calls[call.parent.id]
+    return left < 0 or call.parent.link == "unresolved"
 
 
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:

@@ -47,7 +47,7 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
         name, last = left.marks.popitem()
         present = [call for call in branch.marked(name) if call.maybe_received]
         discarded = book.discarded(rollout, mark=name)
-        unknown = any(branch.was_asked_again(call.id) for call in discarded)
+        unknown = any(book.was_asked_again(rollout, call.id) for call in discarded)
         if not (present or unknown) and (discarded or book.echoes(rollout, name.encode())):
             return DISCARDED_HISTORY
         if len(present) == 1 and not discarded:  # Among many thousands of calls, two may share a name.

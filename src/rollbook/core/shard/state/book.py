@@ -604,6 +604,8 @@ class Book(Lookup):
             hold.asked.append((call, at))
         for id in asked.certain if call else ():
             self._note_quote(branch.calls[id], asked.epoch, asked)
+        for id in asked.matched if call else ():
+            branch.calls[id].has_child |= branch.calls[id].state is DELIVERED
 
     def _note_quote(self, quoted: Call, epoch: int, by: Asked | None) -> None:
         quoted.only_old_quoted = bool(by and not by.sole) and (quoted.only_old_quoted or not quoted.has_child)

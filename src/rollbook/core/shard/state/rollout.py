@@ -412,7 +412,8 @@ class Branch:
         parents = {call.parent.id for call in rows}
         parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
         requests = [asked for call in rows for asked in call.asked_by(epoch)]
-        parents |= {id for asked in requests for id in asked.certain}
+        parents |= {id for asked in requests for id in (*asked.certain, *asked.matched)}
+        parents -= {call.id for call in kept if call.unconfirmed_in(epoch)}
         beaten = {} if requests else legacy_verdicts.superseded(rows, epoch)
 
         def state(call: Call) -> State:
