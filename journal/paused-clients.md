@@ -23,8 +23,8 @@ A send that is given up must end in a reset, or its bytes could arrive in a late
 | --- | --- |
 | Keep held replies after a refusal until the trainer's `commit` (argued) | Every call would stall for it, and a limit or a lapse still lets replies go |
 | A raw socket (argued) | It needs a privilege that workers lack |
-| **Connect between the same two ports each second** | The client's kernel answers with an acknowledgement, and ours answers that with a reset. An address translator may have forgotten the connection by then |
-| **For 30 s after a failed checkpoint, send one byte, and the rest once that is acknowledged** | One byte may arrive at any time, so it needs no reset. The call is `abandoned` and not `in_doubt`. Always doing so would add a delayed acknowledgement to every call |
+| **Connect between the same two ports each second** | The client's kernel answers with an acknowledgement, and ours answers that with a reset. A stateful firewall or an address translator does not let that in |
+| **For 30 s after a failed checkpoint, and 2 s after a lapse, send one byte, and the rest once that is acknowledged** | One byte may arrive at any time, so it needs no reset. The call is `abandoned` and not `in_doubt`. Always doing so would add a delayed acknowledgement to every call |
 
 ## What we had wrong
 
@@ -41,7 +41,7 @@ We left the cap of a second on a connection after its call. The kernel then gave
 - Before Linux 6.15 the gaps between retransmissions cannot be capped, and double up to 120 s. A client that was sent a keep-alive event or a FIN while paused may wait as long again as it was paused.
 - A worker that is killed within 3 s of sending to a paused client resets once.
 - A proxy that ends the connection drops a paused client with one reset. If it bore the silence, the worker would take a vanished client to have stayed.
-- An address translator passes on no repeated reset. Behind one, a client that is cut off during a send, with no failed checkpoint, still waits.
+- A stateful firewall or an address translator passes on no repeated reset. Behind one, a client that is cut off during a send, with no failed checkpoint or lapse, still waits.
 
 ## Measured
 

@@ -10,6 +10,7 @@
 
 **What failed.** A model testing the first fix from outside found two faults. An error became a 503 after 29.5 s, so a long hold spent an SDK's retries. It now waits for `hold_limit_s`, and then ends the hold.
 And it waited for a hold that was itself waiting for the agent's next call. No snapshot has begun then, so it now passes.
+Another model found that it outlived a restore. It now becomes a 410.
 
 **Cost.** Such errors come later. While a roll is open, each takes a question to its shard.
 

@@ -58,3 +58,12 @@ def test_a_wait_for_a_safe_point_keeps_no_refusal(scene):
         assert agent.ask(max_tokens=-1).status == 400
         agent.send()
         assert holding.result() == ["held"]
+
+
+def test_a_refusal_that_a_restore_overtakes_becomes_a_410(scene):
+    agent, earlier = spent(scene), scene.checkpoint().take()
+    scene.checkpoint().prepare().ok()
+    exchange = agent.send(prefix=f"/t/{scene.cluster.status()['timeline']}")
+    assert not exchange.has_bytes(PROMPT_S)
+    earlier.restore().ok()
+    assert exchange.answer().error == (410, "timeline_ended")

@@ -50,3 +50,14 @@ def test_sandboxes_that_are_paused_across_an_abort_are_told_and_leave_no_doubt(s
     for exchange in exchanges:
         with pytest.raises(HTTPException):
             exchange.answer()
+
+
+def test_a_hold_that_lapses_as_its_sandbox_is_paused_leaves_no_doubt(scene):
+    agents = scene.agents(4)
+    exchanges = [agent.generating() for agent in agents]
+    assert set(Roll(scene, hold_limit_s=0.1).hold(*agents)) == {"held"}
+    for agent, exchange in zip(agents, exchanges, strict=True):
+        pause_one_by_one([exchange], PROBE_S / len(agents))
+        agent.let_generate()
+    for agent in agents:
+        agent.wait_for_fates("abandoned")

@@ -62,3 +62,25 @@ def test_a_repartition_of_the_longest_cursors_takes_little_memory(scene):
     with growing_by_less_than(150, scene):
         answer = send(scene, "POST", "/v1/endings/repartition", {"cursors": cursors, "world": 8}).answer()
     assert answer.error == (400, "invalid_cursor")
+
+
+def test_answers_to_changes_keep_their_room_until_they_are_read(scene):
+    checkpoint = scene.checkpoint()
+    checkpoint.prepare().ok()
+    checkpoint.commit(metadata="x" * 16 * MIB).ok()
+    with growing_by_less_than(300, scene), ThreadPoolExecutor(32) as pool:
+        late = [send(scene, "POST", f"{checkpoint.path}/abort", {}) for _ in range(32)]
+        time.sleep(3)  # For the worker to take on all that it will.
+        assert {*pool.map(lambda each: each.answer().status, late)} == {409}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader that may wait takes no room.")
+def test_readers_of_large_endings_take_turns(start_scene):
+    with start_scene(hosts=1, workers=1) as scene:
+        for agent in scene.agents(8):
+            agent.turn()
+            agent.tell("finish", metadata={"log": "x" * 1_000_000}).ok()
+        with growing_by_less_than(100, scene), ThreadPoolExecutor(100) as pool:
+            readers = [send(scene, "GET", "/v1/endings") for _ in range(100)]
+            time.sleep(2)
+            list(pool.map(lambda each: each.answer().status, readers))

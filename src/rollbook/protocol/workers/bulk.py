@@ -18,16 +18,16 @@ T = TypeVar("T")
 class Lane:
     """Requests of one kind take room in it, in the order in which they came."""
 
-    def __init__(self, room: int, what: str, patience_s: float | None = timing.OVERLOADED) -> None:
+    def __init__(self, room: int, what: str, patience_s: float = timing.OVERLOADED) -> None:
         self._room = self._free = room
         self._what, self._patience_s = what, patience_s
-        self._line: deque[tuple[int, asyncio.Task[Any], asyncio.Future[None]]] = deque()
+        self._line: deque[tuple[int, set[asyncio.Task[Any]], asyncio.Future[None]]] = deque()
 
-    async def take(self, size: int = 1) -> None:
-        """Until the present task ends. None takes over half, so one that is stuck keeps out no other."""
+    async def take(self, size: int = 1, also: asyncio.Task[Any] | None = None) -> None:
+        """Until this task and `also` end. None takes over half, so one that is stuck keeps out no other."""
         task, turn = asyncio.current_task(), running_loop().create_future()
         assert task
-        self._line.append((min(size, self._room // 2), task, turn))
+        self._line.append((min(size, self._room // 2), {task, also or task}, turn))
         self._admit(0)
         try:
             async with asyncio.timeout(self._patience_s):
@@ -43,10 +43,15 @@ class Lane:
         while self._line and (self._line[0][0] <= self._free or self._line[0][2].done()):
             self._grant(*self._line.popleft())
 
-    def _grant(self, size: int, task: asyncio.Task[Any], turn: asyncio.Future[None]) -> None:
+    def _grant(self, size: int, tasks: set[asyncio.Task[Any]], turn: asyncio.Future[None]) -> None:
+        def note_end(task: asyncio.Task[Any]) -> None:
+            tasks.remove(task)
+            self._admit(0 if tasks else size)
+
         if not turn.done():
             self._free -= size
-            task.add_done_callback(lambda _: self._admit(size))
+            for task in tasks:
+                task.add_done_callback(note_end)
             turn.set_result(None)
 
 
@@ -110,5 +115,4 @@ class Bulk:
         self.bodies = Lane(limits.WORKER_CONTROL_BYTES, "large control requests")
         self.commits = Lane(limits.WORKER_CONTROL_BYTES, "large commits")
         self.readings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large metadata")
-        self.changes = Lane(limits.WORKER_CONTROL_BYTES, "", None)
-        """For the metadata in their answers. Those are never refused, since the change has been made."""
+        self.changes = Lane(limits.WORKER_CONTROL_BYTES, "answers with large metadata")

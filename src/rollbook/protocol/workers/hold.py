@@ -31,6 +31,7 @@ class Hold:
         self._patience_s = timing.HELD_REPLY
         """How long the reply may wait in all, be it for holds or for a ledger that does not answer."""
         self._crowd: Sized = ()
+        self._gate: Gate | None = None
         self._token: int | None = None
         self._since = 0.0
         """Since when the hold with that token has kept replies."""
@@ -41,6 +42,8 @@ class Hold:
 
     async def is_on(self, *, lapse: bool = False) -> bool:
         waited = self._waited(0.0) if self._attempt else None  # An orphan keeps no client waiting.
+        if lapse and self._gate:
+            self._gate.lapsed_at = now()
         answer = await self._ask(commands.FindHold(self._rollout, self._attempt, lapse, waited))
         if not isinstance(answer, commands.Withheld):
             return False
@@ -95,6 +98,7 @@ class Hold:
     def keeping(self, gate: Gate, ready_at: float, give_up: Callable[[ApiError], None]) -> Iterator[None]:
         """Goes around the whole wait, which may last through several holds."""
         self._kept_from, self._crowd, loop = ready_at, gate.withheld, asyncio.get_running_loop()
+        self._gate = gate
         timer: asyncio.TimerHandle
 
         def expire(after_s: float) -> None:

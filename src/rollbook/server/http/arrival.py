@@ -37,6 +37,8 @@ _received = memoryview(bytearray(2**18))
 """Shared, since what is read into it is copied at once."""
 _head = _received[:HEAD_BYTES]
 _DISCARD = int(socket.MSG_TRUNC | socket.MSG_DONTWAIT)
+handler: ContextVar[asyncio.Task[Any] | None] = ContextVar("handler", default=None)
+"""The task that will write a request's answer."""
 Newcomers = asyncio.Future[None] | None
 _current: ContextVar["Arrival"] = ContextVar("arrival")
 
@@ -187,6 +189,7 @@ def note_arrivals(server: web.Server, newcomers: Callable[[], Newcomers]) -> Non
         return request
 
     async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
+        handler.set(asyncio.current_task())
         with current().served() if request.transport else nullcontext():
             return await handle(request)
 
