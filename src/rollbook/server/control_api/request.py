@@ -52,7 +52,7 @@ class Request:
         """Only once, or two requests could wait for each other's."""
         if size > limits.LARGE_CONTROL_BYTES and lane not in self._lanes:
             self._lanes.add(lane)
-            await lane.take(size, arrival.handler.get())
+            await lane.take(size, arrival.handler.get()())
 
     async def read(self, most_bytes: int) -> bytes:
         """A checkpoint's steps wait behind no other kind of request."""

@@ -11,6 +11,7 @@ import fcntl
 import math
 import socket
 import termios
+import weakref
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
@@ -37,8 +38,8 @@ _received = memoryview(bytearray(2**18))
 """Shared, since what is read into it is copied at once."""
 _head = _received[:HEAD_BYTES]
 _DISCARD = int(socket.MSG_TRUNC | socket.MSG_DONTWAIT)
-handler: ContextVar[asyncio.Task[Any] | None] = ContextVar("handler", default=None)
-"""The task that will write a request's answer."""
+handler: ContextVar[weakref.ref[asyncio.Task[Any]]] = ContextVar("handler")
+"""The task that will write a request's answer. A cycle would keep that answer in memory."""
 Newcomers = asyncio.Future[None] | None
 _current: ContextVar["Arrival"] = ContextVar("arrival")
 
@@ -189,7 +190,7 @@ def note_arrivals(server: web.Server, newcomers: Callable[[], Newcomers]) -> Non
         return request
 
     async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
-        handler.set(asyncio.current_task())
+        handler.set(weakref.ref(cast(asyncio.Task[Any], asyncio.current_task())))
         with current().served() if request.transport else nullcontext():
             return await handle(request)
 
