@@ -8,4 +8,6 @@
 
 **Fix.** The runner remembers the engines' step, and each cut notes it. A folder gets no cut of later weights than its own.
 
+A second tester broke the first fix. It kept the highest step for the whole runner, so a second `train` saved nothing. Only the tasks of that time now keep it.
+
 **Test.** `tests/trainers/test_resumes.py`, `test_a_late_save_has_no_rollout_of_later_weights`.

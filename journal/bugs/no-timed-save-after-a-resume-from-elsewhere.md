@@ -6,6 +6,8 @@
 
 **Cause.** Only a folder of the job's own directory became the target of timed saves.
 
-**Fix.** A link in that directory counts as its own. Any other folder gets a stand-in there, named for its path, step and checkpoint.
+**Fix.** A link in that directory counts as its own if this job wrote its file. Any other folder gets a stand-in there, named for its path, step and checkpoint.
+
+A second tester broke the first fix. It took every link for its own, and so overwrote another job's file.
 
 **Test.** `tests/trainers/test_resumes.py`, `test_timed_saves_go_on_after_a_resume_from_elsewhere`.

@@ -8,4 +8,6 @@
 
 **Fix.** With that teacher, each sample is scored by itself. The agent's reward is in its metadata.
 
+A second tester broke the first fix. It also dropped the agent's reward in an evaluation.
+
 **Test.** `tests/trainers/test_slime.py`, `test_a_teacher_scores_each_sample_on_its_own_tokens`.

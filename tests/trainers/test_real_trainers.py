@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from contextlib import ExitStack
 
@@ -205,18 +206,48 @@ def test_trl_keeps_the_first_steps_rollouts_and_those_of_a_step_that_a_signal_en
     assert job.first_folder() == "none"
 
 
-def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model):
+def test_trl_scores_a_rollout_afresh_if_it_went_on_from_an_earlier_save(new_job, model):
     job = new_job("trl", 4)
-    settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2}
+    command = trl(job, model, {"per_device_train_batch_size": 4, "steps_per_generation": 2})
+
+    job.start(*command, stuck=range(4))
+    job.wait_for(lambda: len(job.stuck_in(job.first_folder())) == 4 * GROUP)
+    job.kill()
+    early = shutil.copytree(job.checkpoints / job.first_folder(), job.checkpoints / "early")
+    job.start(*command, HANG_IN_STEP="2")
+    job.wait_for(lambda: job.notes(1, "hung"))
+    job.kill()
+    shutil.copy(early / "rollbook.json", job.checkpoints / "checkpoint-1")
+    job.start(*command)
+    job.wait()
+
+    trained = job.notes(2, "trained")
+    assert trained and all(each["old"] == pytest.approx(each["new"], abs=1e-2) for each in trained)
+
+
+@pytest.mark.parametrize(
+    ("strategy", "signal"), [("steps", "SIGNAL_IN_STEP"), ("epoch", "SIGNAL_AFTER_STEP")]
+)
+def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model, strategy, signal):
+    job = new_job("trl", 4)
+    settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2, "save_strategy": strategy}
     (job.checkpoints / "checkpoint-1").mkdir(parents=True)
     (job.checkpoints / "checkpoint-1" / "trainer_state.json").touch()
 
     job.start(
-        *trl(job, model, settings | {"enable_jit_checkpoint": True, "max_steps": 3}), SIGNAL_IN_STEP="2"
+        *trl(job, model, settings | {"enable_jit_checkpoint": True, "max_steps": 3}),
+        **{signal: "2" if strategy == "steps" else "1"},
     )
     job.wait()
-    assert job.saved("checkpoint-1")
+    assert job.saved("checkpoint-1") or strategy == "epoch"
     assert [each["whole"] for each in job.notes(0, "written") if each["folder"] == "checkpoint-1"] == [False]
+
+
+def test_trl_that_another_job_has_replaced_leaves_that_ones_checkpoint_whole(new_job, model):
+    job = new_job("trl", 2)
+    job.start(*trl(job, model, {"per_device_train_batch_size": 2}), REPLACED_IN_STEP="2")
+    job.wait(status=1)
+    assert (job.checkpoints / "checkpoint-2" / "trainer_state.json").exists()
 
 
 def test_trl_evaluates_before_it_trains_in_a_cluster_that_has_yet_to_resume(new_job, model, tmp_path):

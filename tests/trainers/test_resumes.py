@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import time
 from dataclasses import replace
 
 import pytest
@@ -10,7 +11,7 @@ import pytest
 from rollbook.client import AsyncRollbook, Unavailable
 from rollbook.trainers import Outcome, Runner
 from tests.support.waiting import PATIENCE_S, until
-from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, run, saved, start
+from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, known, run, saved, start
 
 HELLO = [{"role": "user", "content": "Hello"}]
 
@@ -96,7 +97,7 @@ def test_timed_saves_go_on_after_a_resume_from_elsewhere(small_cluster, tmp_path
     with Runner(small_cluster.dir, Chatter(), own) as runner:
         runner.restore(folder, 1)
         assert calls_of(run(runner, "a"))[0] == call
-    assert linked or saved(folder) == before
+    assert saved(folder) == before
 
 
 def test_a_task_that_an_outage_failed_goes_on_when_it_is_started_again(launch, monkeypatch):
@@ -119,4 +120,52 @@ def test_a_save_spares_an_agents_forks(either, book, tmp_path):
     assert child not in {each.rollout for each in book().endings()}
     runner.release(["a"])
     runner.save(tmp_path / "1", 1)
-    assert child in {each.rollout for each in book().endings()}
+    assert not known(book, child)
+
+
+def test_a_fork_gets_no_reply_during_its_agents_snapshot(launch, book, tmp_path):
+    async def agent(episode):
+        call, reply = await ask(episode, HELLO)
+        client, name = book(), f"{episode.rollout}.a"
+        await asyncio.to_thread(client.fork, episode.rollout, at=call, into=[name])
+        child = replace(episode, base_url=client.base_url(name), key=client.key(name))
+
+        async def snapshot(_):
+            await asyncio.sleep(0.3)  # For a reply that has already arrived.
+            known = list(calls)
+            await asyncio.sleep(0.3)
+            return known
+
+        episode.snapshot = snapshot
+        while True:
+            messages = [*HELLO, reply, {"role": "user", "content": str(len(calls))}]
+            calls.append((await ask(child, messages))[0])
+
+    calls = []
+    start(runner := launch(agent, snapshots_at_once=1), "a")
+    until(lambda: calls, "a call of the fork's")
+    runner.save(tmp_path / "1", 1)
+    file = saved(tmp_path / "1")
+    rows = {row.id for row in book().checkpoint_calls(file["checkpoint"]) if row.kind == "delivered"}
+    assert rows.intersection(calls) == set(file["tasks"]["a"]["snapshot"])
+
+
+def test_saves_go_on_when_the_steps_begin_again(launch, tmp_path):
+    (runner := launch(Chatter())).set_weights(5)
+    run(runner, "old")
+    runner.set_weights(0)
+    runner.save(tmp_path / "0", 0)
+    assert not (tmp_path / "0" / "rollbook.json").exists()
+    runner.release(["old"])
+    run(runner, "new")
+    runner.save(tmp_path / "1", 1)
+    assert saved(tmp_path / "1")["tasks"].keys() == {"new"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells which weights that folder has.")
+def test_timed_saves_go_on_after_a_resume_from_another_directorys_folder_with_no_file(launch, tmp_path):
+    (folder := tmp_path / "other" / "1").mkdir(parents=True)
+    (runner := launch(Chatter(), save_every_s=0.1)).restore(folder, 1)
+    run(runner, "a")
+    time.sleep(2)
+    assert list(tmp_path.glob("*/rollbook.json"))

@@ -144,6 +144,7 @@ async def test_a_teacher_scores_each_sample_on_its_own_tokens(slime, label):
     made = await adapter.generate(args, prompt(label=label), {})
     unrewarded = [sample for sample in made if sample.reward is None]
     assert await adapter.reward(args, unrewarded) == [made[0].tokens, made[1].tokens]
+    assert (await adapter.generate(args, prompt(), {}, evaluation=True))[0].reward == 2
 
 
 async def test_an_agents_reward_goes_under_the_jobs_key(slime):

@@ -3,15 +3,18 @@
 import asyncio
 import heapq
 import statistics
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import get_args
 
 from rollbook.client import AsyncRollbook, TimelineEnded
 from rollbook.client.records import Checkpoint
+from rollbook.client.rolling import Roll
 from rollbook.client.steps import When
 from rollbook.trainers.saved import Progress
-from rollbook.trainers.tasks import SharedPause, Task
+from rollbook.trainers.tasks import SharedPause, Task, forks_of
 
 SNAPSHOT_LIMIT_S = 20.0
 """A slower snapshot is given up by default, so that it cannot take a pause or a hold to its limit."""
@@ -121,7 +124,7 @@ async def rolling(
 
     async def snapshot(rollout: str) -> None:
         if task := by_rollout.get(rollout):
-            cuts[rollout] = await task.cut(name, how.limit_s, pause)
+            cuts[rollout] = await _holding(roll, forks[rollout], partial(task.cut, name, how.limit_s, pause))
 
     def when(rollout: str) -> When:
         """One with no snapshot to take may make no call either, as when it is restored but not started."""
@@ -133,11 +136,16 @@ async def rolling(
         _check(roll.opened, timeline)
         inside.update(await roll.uncut())  # One that begins later is in no part of this checkpoint.
         by_rollout = {task.progress.rollout: task for task in tasks.values()}
+        sources, forks = forks_of(by_rollout, inside), defaultdict(list)
+        for fork, source in sources.items():
+            forks[source].append(fork)
         each = partial(roll.each, snapshot, when=when, wait_s=how.wait_s)
         if in_turn:
             together = {rollout for rollout, task in by_rollout.items() if task.snapshot_is_async}
             await each(at_once=at_once, only=together.__contains__)
-        await each(at_once=1 if in_turn else at_once)
+        await each(at_once=1 if in_turn else at_once, only=lambda rollout: rollout not in sources)
+        if sources:  # Those whose source had no turn.
+            await each()
         if pause and pause.left_s < 0:
             raise TooManyForAPause
 
@@ -150,6 +158,18 @@ async def rolling(
 
     inside.difference_update(roll.without)
     return {key: progress for key, task in tasks.items() if (progress := progress_of(task))}
+
+
+async def _holding(
+    roll: Roll, forks: list[str], cut: Callable[[], Awaitable[Progress | None]]
+) -> Progress | None:
+    """An agent's one snapshot covers its forks too, so it counts only if they are all cut with it."""
+    if not forks:
+        return await cut()
+    holds = await roll.hold(forks)
+    progress = await cut() if {each.state for each in holds} <= {"held", "ended"} else None
+    released = await roll.release(each for each in holds if each.state == "held")
+    return progress if {each.state for each in released} <= {"cut", "ended"} else None
 
 
 def _check(begun: Checkpoint, timeline: int) -> None:

@@ -146,7 +146,7 @@ def _asks_teacher(args: Any) -> bool:
 
 
 def _agents_reward(args: Any, result: Result, evaluation: bool) -> Any:
-    if result.reward is None or _asks_teacher(args):
+    if result.reward is None or (_asks_teacher(args) and not evaluation):
         return None
     key = (evaluation and args.eval_reward_key) or args.reward_key
     return {key: result.reward} if key else result.reward

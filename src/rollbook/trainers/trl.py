@@ -130,20 +130,24 @@ class RollbookGRPOTrainer(GRPOTrainer):
         under_way = self._old_logprobs.get(passes // self._every, {}) if passes % self._every else {}
         old = dict(gather_object(list(under_way.items())))
         folder = directory / f"{PREFIX_CHECKPOINT_DIR}-{step}"
-        # A signal's save would write the same weights over these, just as the job is about to be killed.
-        has_weights = folder.resolve() == self._whole and not self.control.should_save
+        # A signal brings two saves of one step, just as the job is about to be killed.
+        has_weights = folder.resolve() == self._whole
         if self._runner:  # First, so that every whole checkpoint has them.
+            self._release()
+            self._runner.save(folder, step)  # It raises if another job has taken over the directory.
             if not has_weights:
                 trl_resume.mark_unfinished(folder)
-            self._release()
-            self._runner.save(folder, step)
             epoch, began = self._epoch_began
-            old = old or (self._resumed.old_logprobs if self._buffered_inputs is None else {})
-            trl_resume.write(folder, trl_resume.Extra(passes, (epoch, passes - began), old))
+            extra = trl_resume.Extra(passes, (epoch, passes - began), old, format=2)
+            if not old and self._buffered_inputs is None:
+                extra.old_logprobs, extra.format = self._resumed.old_logprobs, self._resumed.format
+            trl_resume.write(folder, extra)
         self.accelerator.wait_for_everyone()
         if not has_weights:
             super()._save_checkpoint(model, trial)
             self._whole = folder.resolve()
+        elif self.args.should_save:
+            trl_resume.replace_state(folder, self.state)
         if self._runner:
             saved.forget_starts(directory)
 
@@ -171,10 +175,12 @@ class RollbookGRPOTrainer(GRPOTrainer):
     def _keep_old_logprobs(self, scores: Any) -> None:
         """TRL scores a batch with the present weights, but one that was restored may be from older ones."""
         kept = self._old_logprobs[self._batch()] = {}
-        for row, (rollout, length) in zip(scores, self._lengths, strict=True):
-            if old := self._resumed.old_logprobs.get(rollout):
+        for row, (rollout, ids) in zip(scores, self._completions, strict=True):
+            # A rollout that went on from an earlier save has other tokens than were scored.
+            name, length = f"{rollout} {saved.digest(saved.as_json(ids))}", len(ids)
+            if old := self._resumed.old_logprobs.get(name if self._resumed.format > 1 else rollout):
                 row[:length] = torch.frombuffer(bytearray(old), dtype=torch.float32)
-            kept[rollout] = row[:length].float().cpu().numpy().tobytes()
+            kept[name] = row[:length].float().cpu().numpy().tobytes()
         first = self._learned() // self._every
         self._old_logprobs = {batch: each for batch, each in self._old_logprobs.items() if batch >= first}
 
@@ -198,8 +204,8 @@ class RollbookGRPOTrainer(GRPOTrainer):
         mine: list[Result] = results[self.accelerator.process_index * count :][:count]
         end = self._tokenizer.eos_token_id
         joined = [trl_rows.joined(sequences(result), end) for result in mine]
-        self._lengths = [
-            (result.rollout, len(row["completion_ids"])) for result, row in zip(mine, joined, strict=True)
+        self._completions = [
+            (result.rollout, row["completion_ids"]) for result, row in zip(mine, joined, strict=True)
         ]
         return {name: [row[name] for row in joined] for name in joined[0]} | {
             "agent_reward": [result.reward for result in mine],

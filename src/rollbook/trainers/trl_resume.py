@@ -2,7 +2,9 @@
 
 import json
 from contextlib import suppress
+from dataclasses import asdict
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from transformers.trainer import TRAINER_STATE_NAME
@@ -19,6 +21,8 @@ class Extra(msgspec.Struct):
     """The epoch, and its passes so far."""
     old_logprobs: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Of each rollout of a batch that is partly learned, under the weights that generated it, as float32."""
+    format: int = 1
+    """From 2, those are under its id and the digest of its tokens."""
 
 
 def write(folder: Path, extra: Extra) -> None:
@@ -37,6 +41,13 @@ def step_of(folder: Path) -> int:
 
 def mark_unfinished(folder: Path) -> None:
     (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
+
+
+def replace_state(folder: Path, state: Any) -> None:
+    """An evaluation since the folder was written may have found it the best."""
+    if state.best_global_step == state.global_step:
+        state.best_model_checkpoint = str(folder)
+    durable.write_private(folder / TRAINER_STATE_NAME, json.dumps(asdict(state), indent=2).encode())
 
 
 def last_whole(directory: Path) -> Path | None:

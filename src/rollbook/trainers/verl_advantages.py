@@ -5,10 +5,10 @@ from typing import Any
 from verl.trainer.ppo.v1 import utils
 
 BY_GROUP = (
-    *("grpo", "grpo_vectorized", "grpo_passk", "gpg", "opo"),
+    *("grpo", "grpo_vectorized", "grpo_passk", "gpg"),
     *("rloo", "rloo_vectorized", "reinforce_plus_plus_baseline"),
 )
-"""The estimators that compare a group's rewards, and give all of a sample's tokens one advantage."""
+"""The estimators that compare only a group's rewards, and give all of a sample's tokens one advantage."""
 BY_SAMPLE = "gae", "reinforce_plus_plus", "remax"
 """Those in which no sample's reward is its group's baseline."""
 

@@ -1,5 +1,6 @@
 """verl's trainers, with hooks that tell the runner of their engines, weights, checkpoints and prompts."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -107,9 +108,10 @@ class _WithRunner(PPOTrainer):
         def save_queue_and_endings(*arguments: Any, **options: Any) -> None:
             """A resumed job never asks again for a prompt that ended while the weights were written."""
             save_queue(*arguments, **options)
-            ray.get(self._runner.__ray_ready__.remote())  # If it has died, this checkpoint must not count.
             if self.config.rollbook.get("keep_rollouts"):
-                self._tell("save", self._folder(), self.global_steps)
+                # verl may have deleted the older weights by now. The next check of the actor stops the job.
+                with suppress(ray.exceptions.RayActorError):
+                    self._tell("save", self._folder(), self.global_steps)
 
         transfer_queue.save_checkpoint = save_queue_and_endings  # Before verl marks its checkpoint as whole.
         try:
