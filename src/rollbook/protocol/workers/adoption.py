@@ -44,7 +44,7 @@ class Adoption:
         await process.view.changed.until(lambda: worker in process.view.run.roster, 2 * timing.PING)
         while worker in process.view.run.roster and now() - self.heard_at < timing.ADOPTION_SILENCE:
             wait_s = timing.ADOPTION_POLL if self._granted else 0
-            asked = Adopt(source, call, 0, wait_s, transfer_s)
+            asked = Adopt(source, call, wait_s, transfer_s)
             reply = await process.routes.ask(worker, asked, timing.PEER + wait_s + transfer_s)
             if reply is None:
                 await asyncio.sleep(timing.HEARTBEAT)
