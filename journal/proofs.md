@@ -89,7 +89,7 @@ nine faults that were planted in the rule. Entries under `bugs/` may name tests 
 **Two links of 8,346 were `unresolved`.** The record was not kept, so the cause is inferred. A core test gives that link: a restored agent's tool prints something else, beside an unconfirmed call from the same parent.
 An agent that has that reply and prunes the turn before it can send the same ids, so the link is right. The checker looked for such a sibling only among listed calls.
 
-**`"latest"` after a late request stays an assumption,** unless that is [a fresh prompt](bugs/latest-is-a-late-fresh-prompt.md). It could be refused unless the last request shows a reply that was delivered after every unproven call arrived.
+**`"latest"` after a late request stays an assumption.** It could be refused unless the last request shows a reply that was delivered after every unproven call arrived.
 But any side call or sub-agent just before an agent's last turn would then cost it that turn, which is the one that earned the reward.
 
 ## Verdicts read only what lasts

@@ -6,7 +6,7 @@
 
 Such pairs had been listed as assumptions. But an unresolved link, an unconfirmed call, a masked reply or a refusal is often right in both runs. So each was tried again.
 These now have such an answer: [a redone turn](bugs/verified-to-an-equal-call.md), [a cut history](bugs/a-cut-history-is-verified-to-another-call.md), [a second sample](bugs/a-second-sample-discards-the-first.md),
-[an owed reply](bugs/an-old-agents-quote-takes-an-owed-reply.md), [a late fresh prompt](bugs/latest-is-a-late-fresh-prompt.md), [`unproven=train`](bugs/unproven-replies-of-an-old-agent.md) and [parallel samples](bugs/parallel-samples-share-a-reply.md).
+[an owed reply](bugs/an-old-agents-quote-takes-an-owed-reply.md), [`unproven=train`](bugs/unproven-replies-of-an-old-agent.md) and [parallel samples](bugs/parallel-samples-share-a-reply.md).
 
 The ten sessions of four real agents in `tests/clients/test_agents.py` pass before and after. They assert the exact replies that are trained on, and the places where samples split, so neither changed.
 
@@ -36,7 +36,8 @@ Not tried: answer a doubtful try with a redirect to its own URL. A client that f
 | A given-up try with no key and no count comes late | The same, for equal requests | A plain client's second sample is that very request |
 | A late retry comes just as a sample that was turned away is due back | Turn it away too | The sample then has no retry left, for as long as its prompt is asked |
 | A reply is sent before a pause and at its end, and no socket shows which arrived | Name it unconfirmed | It is a row in both runs, and only its `kind` may be wrong. Unconfirmed, it would not be replayed to the agent that lacks it |
-| `"latest"` follows a side call, and goes on from an earlier reply | Refuse | Every agent whose last turn follows a sub-agent, a title or a simulated user would lose that turn. In 400 seeds, refusals went from 14 to 17 |
+| `"latest"` is a given-up request that came after an unrelated call | Refuse whenever the reply before the last is unproven | Every agent whose last turn follows a sub-agent, a title or a simulated user would lose that turn. In 400 seeds, refusals went from 14 to 17, against the next row |
+| The same | Refuse only if the last request shows no reply | Built, and undone. A tester's agent waited for a title and then asked for its one answer. That was masked, which stopped its job. Another's 50 sliding-window agents, of 800, were refused too |
 | An agent starts afresh after a restore, and its earlier reply was acked | Mask an ack from before the restore, unless the new agent shows some reply of its snapshot | Built. It masked true acks in 53 tests, among them 14 of the property that every reply with a proof is trained on. An agent that compacts or makes each step a fresh prompt shows none |
 | With no `last_call`, an old agent earns the reward | Mask the new agent | That is every restored rollout that is cancelled, or whose agent keeps no ids |
 | A clone shares a key, or an agent goes back by itself | Mask all but the branch of `last_call` | That masks tree searches, sub-agents and all before a compaction. A false word of the trainer's shows in no request |

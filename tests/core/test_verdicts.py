@@ -10,7 +10,7 @@ from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
-from tests.core.shard import mark, proofs, read
+from tests.core.shard import mark, proofs
 
 in_one_cluster = pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
 SHOWING_X = {"quoted": {"parent": "x"}, "marked": {"marks": (ToolMark("x"),)}, "echoed": {"echoes": (b"x",)}}
@@ -689,24 +689,21 @@ LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B
 
 
 @pytest.mark.parametrize("read", ["second", pytest.param("first", marks=LOOKS_THE_SAME)])
-def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read):
+@pytest.mark.parametrize("after", [None, "a"])
+def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after):
     """The agent made them in turn. Or it gave up the one that came second, and then made the other."""
     run.call("a")
     run.call("first")
-    run.call("second", after="a")
+    run.call("second", after=after)
     run.declare(ending="finished", latest=True)
     assert run.trained() - {"a"} == {read}
 
 
-@pytest.mark.parametrize("word", ["none", "the first was used", "the second was used", "a receipt"])
-def test_latest_is_refused_if_only_its_arrival_puts_a_fresh_prompt_last(run, word):
-    run.call("first")
-    run.call("second")
-    if word == "a receipt":
-        read(run, "second")
-    answer = run.declare(ending="finished", latest=True, used=tuple({"first", "second"} & {*word.split()}))
-    known = word in ("the second was used", "a receipt")
-    assert (isinstance(answer, commands.Declared), "second" in run.trained()) == (known, known)
+def test_latest_is_the_one_answer_of_an_agent_that_first_waited_for_a_title(run):
+    run.call("title")
+    run.call("answer")
+    run.declare(ending="finished", latest=True)
+    assert run.trained() == {"answer"}
 
 
 def test_one_unknown_call_in_used_changes_nothing(run):
