@@ -8,4 +8,4 @@
 
 **Fix.** It then asks quarantined workers. A save that is put off for 10 s is a failure in the status, whatever the reason.
 
-**Test.** `tests/archives/test_newest.py`, of a quarantined host.
+**Test.** `tests/archives/test_newest.py`, of a quarantined host, and `tests/sim/test_put_off_saves.py`.

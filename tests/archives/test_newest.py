@@ -80,6 +80,15 @@ def test_a_prune_spares_a_checkpoint_until_it_is_loaded_whole(new_scene, tmp_pat
     assert saved(archive) == {"second"}
 
 
+def test_a_load_that_cannot_leave_its_mark_is_whole(new_scene, tmp_path):
+    archive, book = tmp_path / "archive", client(new_scene())
+    checkpoint(book, "first")
+    book.save("first", archive)
+    book = client(new_scene())
+    (archive / f"checkpoints/{book.status().cluster}_first.loading").mkdir()  # Modes would not stop root.
+    assert not book.load("first", archive, whole=False).loading
+
+
 def test_a_missing_directory_is_never_taken_for_an_empty_archive_or_made(new_scene, tmp_path):
     (mount := tmp_path / "mount").mkdir()
     book = client(scene := new_scene(options=["--archive", archive := mount / "run"]))
