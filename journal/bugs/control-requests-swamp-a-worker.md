@@ -16,6 +16,7 @@
 A repartition reads one cursor in each step, and packs its places. A worker's waiting readers of endings ask its shards at most 2,500 times a second: 1,000 of them had kept calls waiting for 11 s.
 
 **What failed.** The answer to a change gave back its room before it was sent, and a model testing from outside took a worker to 4,800 MiB so. It now peaks at 321.
+A count alone let 64 readers of a million tokens each take 2.6 GiB, and delay calls by 8 s. Named rollouts' samples now take room by their size, and a long step is followed by a rest.
 Readers of endings still take no room, since each may wait for 25 s. 160 that read the same 60 MB took a worker to 1.6 GiB.
 
 **Cost.** A request that finds no room within 20 s gets a 503. Readers that stop reading keep their room, so 64 such listings, or two of large metadata, send later ones to another worker.

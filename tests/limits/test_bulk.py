@@ -4,12 +4,16 @@ import asyncio
 import gc
 import time
 from itertools import pairwise
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.protocol.workers.bulk import Lane, Turns
+from rollbook.protocol.workers.bulk import Bulk, Lane, Turns
 from rollbook.protocol.workers.scheduler import TURN_S
+from rollbook.server.control_api import listings
 from rollbook.server.http.leftovers import Leftovers
 
 
@@ -83,3 +87,35 @@ async def test_a_crowd_of_large_calls_that_fail_together_costs_one_collection(mo
         await asyncio.sleep(0)
     await asyncio.sleep(0.01)
     assert collections == [1]
+
+
+async def test_calls_have_the_loop_for_a_while_after_one_long_step():
+    began = []
+
+    async def listing():
+        for _ in range(2):
+            began.append(time.monotonic())
+            await asyncio.sleep(0)
+
+    await Turns(lambda: 0.2 * len(began)).share(listing())
+    assert began[1] - began[0] > 0.15
+
+
+async def test_readers_of_large_samples_take_room_by_their_size(monkeypatch):
+    building, counts = set(), []
+
+    async def outlines_of(_):
+        yield [SimpleNamespace(steps=[SimpleNamespace(size=limits.WORKER_CONTROL_BYTES // 8)] * 2)]
+
+    async def build(request, harvest, outlines, *_):
+        async for _ in outlines:
+            building.add(task := asyncio.current_task())
+            await asyncio.sleep(0.001)
+            counts.append(len(building))
+            building.remove(task)
+
+    monkeypatch.setattr(listings, "SampleReader", lambda *_, **__: SimpleNamespace(outlines_of=outlines_of))
+    monkeypatch.setattr(listings, "_samples", build)
+    request = AsyncMock(worker=SimpleNamespace(bulk=Bulk()), query=Mock(), take_room=Lane.take)
+    await asyncio.gather(*(listings.rollout_samples(request) for _ in range(20)))
+    assert len(counts) == 20 and max(counts) <= 4

@@ -76,7 +76,7 @@ WORKER_BYTES = 2048 * MIB
 WORKER_LISTINGS = 64
 WORKER_FORKS = 4
 WORKER_CONTROL_BYTES = 32 * MIB
-"""Of control requests' bodies, and as much again of commits', and of the metadata that is being read."""
+"""Of control requests' bodies, and as much again of commits', and of the metadata or rollouts being read."""
 LARGE_CONTROL_BYTES = 2**16
 """Smaller bodies and metadata wait for no room."""
 ROLLOUT_SHARE = 4

@@ -12,6 +12,8 @@ from rollbook.protocol import timing
 from rollbook.protocol.waiting import now, resolve, running_loop
 from rollbook.protocol.workers.scheduler import MOST_PER_TURN, TURN_S
 
+_LONGEST_REST_S = 0.5
+
 T = TypeVar("T")
 
 
@@ -100,6 +102,13 @@ class Turns:
             running_loop().call_soon(self._next)
 
     def _next(self) -> None:
+        """A call takes dozens of turns, so after one long step the loop is left to calls for as long."""
+        if self._spent_s > 2 * TURN_S:
+            running_loop().call_later(min(self._spent_s, _LONGEST_REST_S), self._wake)
+        else:
+            self._wake()
+
+    def _wake(self) -> None:
         self._spent_s, self._planned = 0.0, False
         for _ in range(min(MOST_PER_TURN, len(self._passed_over) + len(self._line))):
             resolve((self._passed_over or self._line).popleft())
@@ -115,4 +124,5 @@ class Bulk:
         self.bodies = Lane(limits.WORKER_CONTROL_BYTES, "large control requests")
         self.commits = Lane(limits.WORKER_CONTROL_BYTES, "large commits")
         self.readings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large metadata")
+        self.samples = Lane(limits.WORKER_CONTROL_BYTES, "readings of large samples")
         self.changes = Lane(limits.WORKER_CONTROL_BYTES, "answers with large metadata")

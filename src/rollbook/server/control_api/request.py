@@ -48,7 +48,7 @@ class Request:
         self.host = names.get("host", "")
         self._lanes: set[Lane] = set()
 
-    async def _take_room(self, lane: Lane, size: int) -> None:
+    async def take_room(self, lane: Lane, size: int) -> None:
         """Only once, or two requests could wait for each other's."""
         if size > limits.LARGE_CONTROL_BYTES and lane not in self._lanes:
             self._lanes.add(lane)
@@ -61,15 +61,15 @@ class Request:
         if most_bytes > limits.CONTROL_BODY_BYTES and any(map(http.headers.get, _HIDE_SIZE)):
             size = max(size, most_bytes)
         if size <= most_bytes:
-            await self._take_room(lane, size)
-        await self._take_room(lane, len(body := await intake.read(http, most_bytes)))
+            await self.take_room(lane, size)
+        await self.take_room(lane, len(body := await intake.read(http, most_bytes)))
         return body
 
     async def with_metadata(self, checkpoint: Checkpoint, most_bytes: int = 0) -> Checkpoint:
         """A request that reads several gives the size of the largest."""
         lane = self.worker.bulk.readings if self.http.method == "GET" else self.worker.bulk.changes
         if checkpoint.attached:
-            await self._take_room(lane, most_bytes or checkpoint.attached.size)
+            await self.take_room(lane, most_bytes or checkpoint.attached.size)
         return await Metadata(self.worker).fill(checkpoint)
 
     async def body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
