@@ -171,6 +171,17 @@ def test_a_host_that_is_cut_off_from_the_control_store_is_named_and_not_counted_
     play(script, hosts=3, shards=3)
 
 
+def test_a_worker_finds_a_shard_that_has_moved_while_its_host_cannot_reach_the_control_store():
+    async def script(stage):
+        end = stage.faults._cut_from_control(stage.cluster.on("h6"))
+        for host in "h0", "h1", "h2":
+            await drained(stage, host)
+        await stage.call("h6/w0")
+        return [end]
+
+    play(script, hosts=7, shards=1)
+
+
 UNNAMED = pytest.mark.xfail(strict=True, reason="Each of the two is the other's witness.")
 
 

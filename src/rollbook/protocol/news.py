@@ -49,7 +49,8 @@ async def listen(process: Process) -> None:
     Watching the control store instead would add handshakes and reads just when the keepers are busiest.
     """
     view, placed, misses, missed_at = process.view, -1, 0, 0.0
-    host, started = process.host, now()
+    host = process.host
+    started = asked_around = now()
     trouble = Trouble(logger, "Reading the control store, while no keeper answers,")
     while True:
         asked = Listen(view.run.serial, view.run.epoch, placed)
@@ -62,6 +63,9 @@ async def listen(process: Process) -> None:
             host = host if now() < missed_at + timing.DETOUR else process.host
             if not news.cluster:
                 await asyncio.sleep(timing.HEARTBEAT)
+            elif news.problem and view.run.hosts and now() > asked_around + timing.PEER:
+                asked_around = now()
+                process.crew.spawn(_ask_another(process))
             continue
         if not view.run.serial and now() < started + timing.WORKER_SILENCE:  # Its keeper is starting too.
             await asyncio.sleep(timing.HEARTBEAT)
@@ -71,6 +75,17 @@ async def listen(process: Process) -> None:
         placed, misses, missed_at = -1, misses + 1, now()
         if misses % _MISSES_BEFORE_READING == 0:
             await _read(view, trouble)
+
+
+async def _ask_another(process: Process) -> None:
+    """Its own keeper may be the only one that cannot read the control store, and shards move meanwhile."""
+    view = process.view
+    keeper = keeper_name(process.random.choice(view.run.hosts))
+    news = await ask(
+        process.network, keeper, Listen(view.run.serial, view.run.epoch, _placed(view)), timing.PEER
+    )
+    if isinstance(news, News) and news.cluster == view.run.cluster and not news.problem:
+        view.hear(news.run, news.placements)
 
 
 async def _read(view: View, trouble: Trouble) -> None:
