@@ -73,12 +73,8 @@ class Cluster:
         self._turn = itertools.count()
 
     def add_options(self, *options):
-        """For the next start. An archive's directory is made, if it is to be beside the cluster's."""
+        """For the next start."""
         self._command += map(str, options)
-        for option, value in itertools.pairwise(map(str, options)):
-            if option == "--archive" and Path(value).parent == self.dir.parent:
-                with suppress(FileExistsError):
-                    Path(value).mkdir(mode=0o700)
 
     def start(self):
         described = self.dir / "cluster.json"

@@ -5,7 +5,7 @@ import importlib.metadata
 import signal
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from rollbook import tls
 from rollbook.adapters.control_store.control import open_control
 from rollbook.config import Config, ConfigError, http_url, load, public_url
-from rollbook.durable import open_private, sync_directory, write_private
+from rollbook.durable import make_directory, open_private, sync_directory, write_private
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.model_servers import note_vetted, vet
@@ -62,6 +62,9 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         (directory / "cluster.json").unlink(missing_ok=True)
         if config.certificates:
             certificates.issue(config)
+        if planned.new_archive:
+            with suppress(OSError):  # The status then says what is wrong with it.
+                make_directory(planned.new_archive)
         store(directory, config)
         for host in config.hosts:
             note_vetted(config, config.host_dir(host.name))

@@ -63,6 +63,8 @@ class Wishes:
 class Plan:
     config: Config
     stub_port: int | None
+    new_archive: Path | None = None
+    """A directory to create, unless it is there."""
 
 
 def plan(directory: Path, wishes: Wishes) -> Plan:
@@ -157,7 +159,11 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         raise ConfigError(f"{in_words(error)}.") from error
     if not stored and config.too_many_shards:
         raise ConfigError(config.too_many_shards)
-    return Plan(config, None if upstreams or models else port + STUB_OFFSET)
+    # Beside the cluster's own directory, no mount can be missing. Anywhere else, one may be.
+    archive = Path(config.archive) if config.archive and "://" not in config.archive else None
+    beside = archive and directory.resolve().is_relative_to(archive.resolve().parent)
+    is_new = beside and not (stored and stored.archive == config.archive)
+    return Plan(config, None if upstreams or models else port + STUB_OFFSET, archive if is_new else None)
 
 
 def with_host(directory: Path, name: str) -> Config:
