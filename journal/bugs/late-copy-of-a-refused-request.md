@@ -1,4 +1,4 @@
-# A late copy of a refused `restore`, `commit`, `prepare` or `open` acts
+# A late copy of a refused `restore`, `prepare` or `open` acts
 
 **Found by** a model testing late requests from outside. It had been listed as an assumption.
 
@@ -7,6 +7,8 @@
 **Cause** A retry has the same bytes as a late copy, and both were served.
 
 **Fix** Both are refused as `request_spent`, and a trainer that is still there sends a new id. Requiring an id from the start would also have broken every program that is never refused.
+
+**What failed** The same rule for a `commit` with no id refused a plain flow: commit, hear `uncut`, cut, and commit again. It was undone, so such a late copy still commits. Its trainer's own commit is then refused if it differs.
 
 **Cost** Over plain HTTP, a try after a refusal needs a new `request_id`, as the manual advised. Two of 28 probes that a model had written from the manual sent none, and had to be changed. A roll's commit with no id writes to the control store once more.
 

@@ -13,7 +13,7 @@ noted by its metadata's digest. If the roll is committed with that metadata, a c
 
 **Cost.** A write to the control store for each refusal, which takes one of [its kind's 64 places](refused-commits-push-out-a-deletions-id.md), and a read for each roll's commit with an id. No format changes.
 
-**Left open,** and [fixed later](late-copy-of-a-refused-request.md). With no id, a late copy has the same bytes as a trainer's retry after the refusal, which must act. So it acts too.
+**Left open,** and [fixed later](late-copy-of-a-refused-request.md) for a restore. With no id, a late copy has the same bytes as a trainer's retry after the refusal, which must act. So it acts too.
 
 **What failed.** Refusing every repeat of a commit with other metadata was ruled out, since a trainer may put the time in it. It is [refused now](changed-commit-succeeds.md), since it may as well have other snapshots in it.
 

@@ -279,12 +279,23 @@ def test_a_late_copy_of_a_refused_commit_commits_and_excludes_nothing(scene):
 
 
 @pytest.mark.parametrize("size", [1, 5000])
+def test_a_commit_is_told_that_a_refused_one_with_no_id_has_overtaken_it(scene, size):
+    checkpoint, cut = uncut_roll(scene)
+    assert checkpoint.commit(metadata="a" * size).json["reason"] == "uncut"
+    cut()
+    for _ in range(2):
+        checkpoint.commit(metadata="a" * size).ok()
+    assert checkpoint.commit(metadata="b" * size).error == (409, "metadata_changed")
+    assert checkpoint.commit().ok()["metadata"] == "a" * size
+
+
+@pytest.mark.parametrize("size", [1, 5000])
 def test_metadata_with_its_keys_in_another_order_has_not_changed(scene, size):
     checkpoint, cut = uncut_roll(scene)
     metadata = {"step": 1, "snapshots": {"a": "a" * size, "b": "b"}}
     assert checkpoint.commit(metadata=metadata).json["reason"] == "uncut"
     cut()
-    checkpoint.commit(metadata=metadata, request_id="second").ok()
+    checkpoint.commit(metadata=metadata).ok()
     reordered = {"snapshots": {"b": "b", "a": "a" * size}, "step": 1}
     assert checkpoint.commit(metadata=reordered).ok()["metadata"] == metadata
     assert checkpoint.commit(metadata=reordered | {"step": True}).error == (409, "metadata_changed")
@@ -446,7 +457,10 @@ def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
             assert spared.rollout in checkpoint.rollouts()
 
 
-@pytest.mark.parametrize("verb", ["prepare", "open", "commit", "restore"])
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retry has the very same bytes.")
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open", pytest.param("commit", marks=ALIKE), "restore"])
 def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, verb):
     checkpoint, body = scene.checkpoint(), {"timeline": present(scene)}
     if verb == "commit":

@@ -5,7 +5,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TypeVar
 
-from rollbook.core.cluster.obeyed import Spent
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import HoldOutcome, OnDoubt, Released
 from rollbook.protocol import timing
@@ -43,8 +42,6 @@ class RollRequests:
         self._on_doubt = on_doubt
         self.name = name
         self.epoch = 0
-        self.hasty = False
-        """It has tried to commit before any cut."""
         self.wait_s: float | None = None
         """If it is set, the holds are for safe points."""
 
@@ -140,27 +137,16 @@ class RollRequests:
         )
         seen.commit_asked_at, seen.without = min(earlier, self._world.now), list(without)
         try:
-            answer = await self._commit(metadata, without)
+            answer = await self._ask(
+                f"commit without {without}",
+                lambda roller: roller.commit(self.name, self.epoch, metadata, without, self._on_doubt),
+            )
             seen.commit_asked_at = earlier
         except Over as over:
             answer = over.checkpoint
         if self._on_doubt == "cancel":
             seen.without += [rollout for rollout in answer.doubted if rollout in seen.cuts]
         return answer
-
-    async def _commit(self, metadata: bytes, without: list[str], id: str | None = None) -> Checkpoint:
-        """It sends an id only once it is told to, for which some try must have been refused."""
-
-        async def commit(roller: Roller) -> Checkpoint | None:
-            try:
-                return await roller.commit(self.name, self.epoch, metadata, without, self._on_doubt, id)
-            except Spent:
-                if not self.hasty:
-                    raise
-                return None
-
-        answer = await self._ask(f"commit without {without}", commit)
-        return answer or await self._commit(metadata, without, f"at {self._world.now}")
 
 
 class Roll:
@@ -186,8 +172,8 @@ class Roll:
             await asyncio.sleep(self._moment_s())  # It saves its own state.
             left = await roll.uncut()
             world.random.shuffle(left)
-            roll.hasty = bool(left) and world.tends("hasty_commits", 0.3)
-            if roll.hasty and (early := await roll.commit([])).state != "rolling":
+            hasty = left and world.tends("hasty_commits", 0.3)
+            if hasty and (early := await roll.commit([])).state != "rolling":
                 return self._concluded(early)
             await self._snapshot_all(
                 left + [a.prompt.rollout for a in self._fleet.agents if a.prompt.rollout not in left][:1]

@@ -41,10 +41,12 @@ class Guard(Struct, frozen=True):
     subject: str
     """The verb, and the epoch or the name."""
     request: str
-    """What the copies of the request have in common. With nothing, none is ever stopped."""
+    """What the copies of the request have in common."""
     request_id: str | None
     elsewhere: str | None = None
     """What is noted if a copy was refused under another subject."""
+    even_with_no_id: bool = False
+    """A late copy then has the same bytes as a retry, so both are refused."""
 
     @property
     def refusal(self) -> str:
@@ -65,7 +67,7 @@ class Guard(Struct, frozen=True):
 
     def require(self, run: Run) -> None:
         if not self.request_id:
-            if self.request and was_obeyed(run, self.refusal):
+            if self.even_with_no_id and was_obeyed(run, self.refusal):
                 what = "An equal request was refused, and this one may be a late copy of it."
                 raise Spent(message=f"{what} Send it with a new `request_id`.")
             return
