@@ -250,6 +250,15 @@ def test_a_late_copy_of_a_load_brings_back_no_deleted_checkpoint(scene, tmp_path
     assert Rollbook.from_dir(scene.cluster.dir).load(checkpoint.name, archive).state == "committed"
 
 
+def test_a_restore_with_no_id_may_be_tried_again_after_a_load(scene, tmp_path):
+    checkpoint = scene.checkpoint().take()
+    scene.cluster.post(f"{checkpoint.path}/save", to=str(tmp_path)).ok()
+    scene.cluster.request("DELETE", checkpoint.path).ok()
+    assert checkpoint.restore().status == 404
+    scene.cluster.post(f"{checkpoint.path}/load", **{"from": str(tmp_path)}).ok()
+    checkpoint.restore().ok()
+
+
 def uncut_roll(scene):
     """Returns its checkpoint, and a function that cuts every rollout."""
     checkpoint, cluster = scene.checkpoint(), scene.cluster
@@ -434,8 +443,11 @@ def test_a_commit_that_was_refused_while_preparing_does_not_pass_for_the_real_on
         prepare.result().ok()
     assert (early.status, early.json["state"]) == (409, "preparing")
     copy = checkpoint.commit(metadata="old", request_id=late)
-    assert copy.error == (409, "request_spent")
-    assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
+    if late:
+        assert copy.error == (409, "request_spent")
+        assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
+    else:
+        assert checkpoint.commit(metadata="new").error == (409, "metadata_changed")
 
 
 def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
