@@ -9,6 +9,7 @@
 **Fix.** With three racks, witnesses are in the others, and a keeper that reaches none evicts only its own workers.
 A first version also made a rack stand aside when the others were killed, which a test caught. So refusals count only once a worker of another rack has joined since.
 If all other racks go silent, the last still stands aside. It could serve no shard then.
+A rack with two voters of any shard keeps its own witnesses. Without that, a model testing the fix stopped a sound cluster by adding two racks that were still off.
 
 Hosts that name no rack can still be cut off in pairs. Asking for a majority was argued: a cluster that has lost half its hosts would then serve nothing.
 

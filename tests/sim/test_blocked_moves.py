@@ -182,6 +182,21 @@ def test_a_worker_finds_a_shard_that_has_moved_while_its_host_cannot_reach_the_c
     play(script, hosts=7, shards=1)
 
 
+def test_a_rack_that_has_all_the_copies_serves_though_added_racks_are_silent():
+    async def script(stage):
+        for host in "h3", "h4":
+            await drained(stage, host)
+        ends = [stage.faults.host_off(host) for host in ("h3", "h4")]
+        await stage.until(lambda: len(stage.cluster.store.run.roster) == 3)
+        for host in "h3", "h4":
+            await order(stage, hosts.add, host, None, 0)
+        await asyncio.sleep(10)
+        await stage.call(ASKED)
+        return ends
+
+    play(script, shards=1, racks="aaabc")
+
+
 UNNAMED = pytest.mark.xfail(strict=True, reason="Each of the two is the other's witness.")
 
 

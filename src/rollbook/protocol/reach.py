@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from rollbook.core.cluster import hosts
-from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import Placement, host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
@@ -120,6 +120,7 @@ class Reach:
         run, here = self._view.run, host_of(self._name)
         since = self._refused_since
         alone = since and not any(n > since and self._is_abroad(each) for each, n in run.roster.items())
+        alone = alone or bool(run.racks and any(map(self._serves, self._view.placements)))
         if (among := (run.hosts, run.racks, run.draining, bool(alone))) != self._chosen_among:
             self._chosen_among = among
             racks = Racks(run.hosts, run.racks)
@@ -128,6 +129,10 @@ class Reach:
                 ring = list(filter(self._is_abroad, ring))
             self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
+
+    def _serves(self, placement: Placement) -> bool:
+        """Whether this rack could by itself."""
+        return sum(not self._is_abroad(host) for host in placement.voters) > 1
 
     def _is_abroad(self, process: str) -> bool:
         racks = self._view.run.racks
