@@ -6,7 +6,7 @@
 
 **Cause.** It has the same disk, the same file and the same answers from the others as the first host of a change of addresses. So the node guessed a move.
 
-**Fix.** It refuses, unless the cluster's record has the new address or the operator says `--moved`.
+**Fix.** It refuses, unless the cluster's record has the new address or the operator says `--moved`. Every start reads that record, if it can within 2 s, so the old machine of a moved host is refused too.
 
 **Cost.** A move takes that flag once.
 

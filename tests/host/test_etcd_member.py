@@ -20,7 +20,7 @@ from rollbook.adapters.control_store.etcd_seen import Note, last_seen
 from rollbook.config import ConfigError
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.versions import set_weights
-from rollbook.host import etcd_member
+from rollbook.host import etcd_member, moves
 from rollbook.host.etcd_member import Member, has_data
 from rollbook.host.etcd_recovery import recover_etcd
 from rollbook.protocol.ports import ControlUnavailable
@@ -354,6 +354,18 @@ async def test_a_copy_of_a_host_that_is_down_does_not_take_its_place(cluster, tm
                     subprocess.run, command + more, capture_output=True, timeout=60
                 )
                 assert (done.returncode, b"would take its place" in done.stderr) == (1, refused)
+
+
+async def test_the_old_machine_of_a_host_that_has_moved_is_refused(cluster, monkeypatch):
+    monkeypatch.setattr(moves.timing, "PEER", 30)  # For a loaded machine.
+    cluster.kill("h0")
+    await put(cluster, "after an election")
+    config, sites = cluster.config, cluster.config.sites() | {"h0": ("127.0.0.2", 9000)}
+    async with open_control(config) as store:
+        await View(store, Random(0)).found(Run("cluster", HOSTS, 1, seats=HOSTS, sites=sites))
+    (config.host_dir("h0") / "ledger").mkdir()
+    with pytest.raises(ConfigError, match="would take its place"):
+        await asyncio.to_thread(moves.require_unmoved, config, "h0")
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):

@@ -8,6 +8,7 @@ from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.config import Config, ConfigError, Site
 from rollbook.host.etcd_seats import Seats
+from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 
@@ -16,7 +17,7 @@ def require_unmoved(config: Config, host: str) -> None:
     """The cluster's record outranks this disk's note, which may be from before a move."""
     seats = Seats(config, host)
     was = seats.readdressed.get(host)
-    if was or (config.etcd and paths.exists(config.host_dir(host) / "ledger")):
+    if was or seats.heard or paths.exists(config.host_dir(host) / "ledger"):
         was = asyncio.run(_recorded(config, host, config.etcd or [*seats.others, *seats.elsewhere])) or was
     if was and was != config.site(host):
         raise ConfigError(
@@ -33,6 +34,6 @@ async def _recorded(config: Config, host: str, urls: list[str]) -> Site | None:
         EtcdStore(urls, config.etcd_prefix, initialize=False, tls=tls.for_etcd(config))
     ) as store:
         view = View(store, Random())
-        with suppress(ControlUnavailable):
-            await view.refresh()
+        with suppress(ControlUnavailable, TimeoutError):  # The store may be waiting for this very host.
+            await asyncio.wait_for(view.refresh(), timing.PEER)
     return view.run.sites.get(host)
