@@ -6,7 +6,7 @@
 
 **Cause.** A restore wrote nothing to the archive.
 
-**Fix.** [It leaves a mark there](../which-checkpoint-is-newest.md) before its answer, and the next save makes up for one that failed. A restored checkpoint that was pruned is saved again.
+**Fix.** [It leaves a mark there](../which-checkpoint-is-newest.md) before its answer, and the next save makes up for one that failed. A restored checkpoint that was pruned is saved again. An earlier release's restore is marked after the upgrade.
 
 **Cost.** A listing and an empty file for each restore, and a save in the background that usually finds nothing to write.
 

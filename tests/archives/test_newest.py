@@ -3,6 +3,9 @@
 import pytest
 
 from rollbook import NotSaved, RequestRejected
+from rollbook.archive import marks
+from rollbook.archive.files import Archive, Manifest, encode, manifest_file
+from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.shard.state.summary import BLOCK_ROLLOUTS
 from tests.archives.support import checkpoint, client, files, rollbook, rot
 from tests.support.waiting import until
@@ -134,8 +137,21 @@ def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp
     until(lambda: "theirs" in saved(own), "its save")
     assert "mine" not in rollbook("archive", "prune", own, "--keep", 1, "--dry-run")
     assert book.resume().checkpoint.name == "mine"
+    assert [each.name for each in book.keep_last(1, dry_run=True)] == ["theirs"]
     book.restore("theirs")
     assert client(new_scene()).resume(own).checkpoint.name == "theirs"
+    checkpoint(book, "debug", wait_saved=True)
+    rollbook("archive", "prune", own, "--keep", 2)
+    assert saved(own) == {"theirs", "debug"}
+
+
+async def test_an_earlier_release_s_restore_is_marked_after_the_upgrade(tmp_path):
+    archive, base = Archive(str(tmp_path)), Checkpoint("good", "committed", 1, 1, committed_at=10.0)
+    await archive.store.write(manifest_file("good"), encode(Manifest(base, "c", 11.0, [])))
+    restored = Origin(2, 4, "good", base.scope, at=30.0, committed_in=1)
+    resumed = Origin(3, 5, "good", base.scope, at=40.0, resumed="cluster", date=0)
+    await marks.note_restore(archive, Run("c", ("h0",), 1, origins=(restored, resumed)))
+    assert list((await marks.restores(archive)).values()) == [(30.0, 10.0, "good")]
 
 
 @pytest.mark.parametrize("earlier", [[], ["first"]])

@@ -22,6 +22,7 @@ from rollbook.archive.trust import Trust, trust_in
 from rollbook.archive.turns import turn
 from rollbook.core import commands
 from rollbook.core.cluster.metadata import slim
+from rollbook.core.cluster.retention import is_guest
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.metadata import Metadata
@@ -84,6 +85,7 @@ class Save:
             parts, trust = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
+            guest = trusting and not repairing and is_guest(self._view.run, self._checkpoint)
             manifest = Manifest(
                 self._checkpoint,
                 self._view.run.cluster,
@@ -93,17 +95,12 @@ class Save:
                 placed=True,
                 patrolled_to=trust.patrolled_to,
                 format=files.FORMAT,
-                guest=present.guest if present else trusting and not repairing and self._is_guest(),
+                guest=present.guest if present else guest,
             )
             with suppress(Damaged):  # A prune has taken a spare file that this was going to use again.
                 await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
-
-    def _is_guest(self) -> bool:
-        run, checkpoint = self._view.run, self._checkpoint
-        foreign = checkpoint.loaded_from not in (None, run.cluster)
-        return foreign and not any(each.is_of(checkpoint) for each in run.origins)
 
     async def _manifest_has_rotted(self) -> bool:
         """One bad answer must not get it replaced, since it may be another checkpoint's."""

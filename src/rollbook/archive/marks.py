@@ -9,11 +9,14 @@ See journal/which-checkpoint-is-newest.md.
 
 import re
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 
-from rollbook.archive.files import DAMAGE, MANIFESTS, Archive
+from msgspec.structs import replace
+
+from rollbook.archive.files import DAMAGE, MANIFESTS, Archive, Manifest, oldest_first
 from rollbook.core.cluster.resuming import Restore
-from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.run import Origin, Run
 from rollbook.core.errors import ApiError
 
 LOADING_S = 7 * 86400
@@ -30,12 +33,30 @@ async def restores(archive: Archive) -> dict[str, Restore]:
     return {each[0]: Restore(float(each[1]), float(each[2]), each[3]) for each in marks}
 
 
+def in_order(manifests: Iterable[Manifest], restored: Iterable[Restore]) -> list[Manifest]:
+    """The oldest first. One that the run has restored is no longer a guest."""
+    bases = {(each.name, each.base_date) for each in restored}
+    return oldest_first(
+        replace(each, guest=False) if (each.checkpoint.name, each.checkpoint.age[0]) in bases else each
+        for each in manifests
+    )
+
+
+def _date_of(origin: Origin) -> float | None:
+    """An earlier release gave a restore only its clock's time."""
+    return origin.at if origin.date is None and not origin.resumed else origin.date
+
+
 async def note_restore(archive: Archive, run: Run) -> None:
     """The run's latest, if the archive has anything that it could have given up."""
-    origin = next((each for each in reversed(run.origins) if each.date), None)
-    if not origin or not origin.date:
+    if not (origin := next(filter(_date_of, reversed(run.origins)), None)):
         return
-    file = f"{MANIFESTS}/{float(origin.date)}_{float(origin.base_date)}_{origin.name}.restored"
+    base_date = origin.base_date
+    if origin.date is None:
+        with suppress(*DAMAGE):
+            if (base := await archive.find(origin.name)) and origin.is_of(base.checkpoint):
+                base_date = base.checkpoint.age[0]
+    file = f"{MANIFESTS}/{float(_date_of(origin) or 0)}_{float(base_date)}_{origin.name}.restored"
     present = await archive.store.entries(MANIFESTS)
     if file not in present and any(map(_MANIFEST.fullmatch, present)):
         await archive.store.write(file, b"")

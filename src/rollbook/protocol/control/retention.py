@@ -83,7 +83,7 @@ class CheckpointDeleter:
     async def keep_last(self, count: int, prefix: str) -> list[Outcome]:
         """The outcome for each older one."""
         run = (await self._view.read(timeline=self._timeline)).run
-        attempts = await self._view.checkpoints()
+        attempts = sorted(await self._view.checkpoints(), key=lambda each: not retention.is_guest(run, each))
         chosen = [each for each in attempts if each.name.startswith(prefix)]
         needed, outcomes = [retention.restore_point(run, among) for among in (attempts, chosen)], []
         for each in retention.surplus(attempts, count, prefix):
