@@ -145,6 +145,23 @@ def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp
     assert saved(own) == {"theirs", "debug"}
 
 
+@pytest.mark.parametrize("how", ["it was here", "a request saves it"])
+def test_a_checkpoint_from_a_backup_is_the_run_s_own(new_scene, tmp_path, how):
+    own, backup, old = tmp_path / "own", tmp_path / "backup", client(new_scene())
+    checkpoint(book := client(new_scene(options=["--archive", own])), "first", wait_saved=True)
+    checkpoint(old, "second")
+    old.save("second", backup)
+    if how == "it was here":
+        old.save("second", own)
+        rollbook("archive", "prune", own, "--drop", "second")
+    book.load("second", backup)
+    until(lambda: "second" in saved(own), "its save")
+    if how == "a request saves it":
+        book.save("second")
+    rollbook("archive", "prune", own, "--keep", 1)
+    assert saved(own) == {"second"}
+
+
 async def test_an_earlier_release_s_restore_is_marked_after_the_upgrade(tmp_path):
     archive, base = Archive(str(tmp_path)), Checkpoint("good", "committed", 1, 1, committed_at=10.0)
     await archive.store.write(manifest_file("good"), encode(Manifest(base, "c", 11.0, [])))

@@ -20,6 +20,7 @@ from rollbook.archive.readback import noting_damage
 from rollbook.archive.stores import create_directory, require_directory, unusable
 from rollbook.archive.trust import Trust, trust_in
 from rollbook.archive.turns import turn
+from rollbook.archive.upkeep import survey
 from rollbook.core import commands
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.retention import is_guest
@@ -75,7 +76,8 @@ class Save:
                 present, repairing = None, True
             doomed = await doomed_files(archive)
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
-            if present and present.files.items() <= sizes.items() and await self._is_sound(present):
+            there = present and present.files.items() <= sizes.items() and (trusting or not present.guest)
+            if present and there and await self._is_sound(present):
                 for folder in (files.DATA, files.MANIFESTS):
                     await archive.store.flush(folder)
                 await self._errands.require_shared(archive.location, self._marker, files.manifest_file(name))
@@ -85,7 +87,7 @@ class Save:
             parts, trust = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
-            guest = trusting and not repairing and is_guest(self._view.run, self._checkpoint)
+            guest = trusting and (present.guest if present else not repairing and await self._is_stranger())
             manifest = Manifest(
                 self._checkpoint,
                 self._view.run.cluster,
@@ -95,12 +97,23 @@ class Save:
                 placed=True,
                 patrolled_to=trust.patrolled_to,
                 format=files.FORMAT,
-                guest=present.guest if present else guest,
+                guest=guest,
             )
             with suppress(Damaged):  # A prune has taken a spare file that this was going to use again.
                 await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
+
+    async def _is_stranger(self) -> bool:
+        """An earlier job's checkpoint, as from a backup, is the run's own."""
+        if not is_guest(self._view.run, self._checkpoint):
+            return False
+        manifests, _ = await survey(self._archive)
+        note = await self._archive.prune_note(self._checkpoint.name)
+        return all(
+            not each or each.guest or each.origin != self._checkpoint.loaded_from
+            for each in (*manifests, note)
+        )
 
     async def _manifest_has_rotted(self) -> bool:
         """One bad answer must not get it replaced, since it may be another checkpoint's."""

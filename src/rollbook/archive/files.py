@@ -255,11 +255,14 @@ class Archive:
 
     async def was_pruned(self, checkpoint: Checkpoint, holder: str) -> bool:
         """Only its note says so. An archive that was lost, and has newer checkpoints since, lacks it too."""
-        file = note_file(checkpoint.name)
+        note = await self.prune_note(checkpoint.name)
+        return bool(note and note.describes(checkpoint, holder))
+
+    async def prune_note(self, name: str) -> Manifest | None:
         with suppress(*DAMAGE):
-            if data := await self.store.read(file):
-                return self.decode(file, data, Manifest).describes(checkpoint, holder)
-        return False
+            if data := await self.store.read(file := note_file(name)):
+                return self.decode(file, data, Manifest)
+        return None
 
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
         """The oldest first."""
