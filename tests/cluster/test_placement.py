@@ -92,6 +92,8 @@ def test_new_rollouts_avoid_a_busy_server_whose_load_is_shown(fleet):
 
 def test_a_rollout_keeps_its_spot_as_servers_come_and_go(fleet):
     agents, (lost, kept) = fleet.scene.agents(16), fleet.urls
+    # An earlier test's rollouts count as load for a few seconds, so first let new ones even that out.
+    until(lambda: {url for url, _ in spots(fleet, fleet.scene.agents(4))} == {lost, kept}, "even loads")
     homes = spots(fleet, agents)
     assert {url for url, _ in homes} == {lost, kept}
 
