@@ -8,6 +8,6 @@
 
 **Fix.** The adapter sends the other estimators that compare a group down the same path. Those that work by token within a group, and unknown ones, stop the job at a rollout with several samples.
 
-A second tester broke the first fix. It let OPO through, which then weighed a rollout by its last sample's length.
+A second tester broke the first fix. It sent OPO that way too, which then weighed a rollout by its last sample's length. OPO's baseline was right by sample.
 
 **Test.** `tests/trainers/test_real_trainers.py`, `test_verl_drops_no_prompt_of_a_dead_actor_and_counts_an_agents_reward_once_in_its_group`.

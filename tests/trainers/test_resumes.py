@@ -169,3 +169,20 @@ def test_timed_saves_go_on_after_a_resume_from_another_directorys_folder_with_no
     run(runner, "a")
     time.sleep(2)
     assert list(tmp_path.glob("*/rollbook.json"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roll lacks what began after it opened.")
+def test_a_fork_that_is_made_before_its_agents_turn_in_a_roll_is_saved(launch, book, tmp_path):
+    class Forker(Chatter):
+        async def snapshot(self, name, state):
+            if not children:
+                (other,) = set("ab") - {name}
+                children.append(f"{(source := self.episodes[other][0].rollout)}.a")
+                await asyncio.to_thread(book().fork, source, at=self.calls[other][0], into=children)
+            return state
+
+    children = []
+    get_stuck(runner := launch(agent := Forker(stuck="ab"), snapshots_at_once=1), agent, "a", "b")
+    runner.save(tmp_path / "1", 1)
+    listed = book().checkpoint_rollouts(saved(tmp_path / "1")["checkpoint"])
+    assert children[0] in {each.rollout for each in listed}

@@ -9,8 +9,8 @@ BY_GROUP = (
     *("rloo", "rloo_vectorized", "reinforce_plus_plus_baseline"),
 )
 """The estimators that compare only a group's rewards, and give all of a sample's tokens one advantage."""
-BY_SAMPLE = "gae", "reinforce_plus_plus", "remax"
-"""Those in which no sample's reward is its group's baseline."""
+BY_SAMPLE = "gae", "reinforce_plus_plus", "remax", "opo"
+"""Those whose baseline does not depend on how a rollout is split."""
 
 
 def by_rollout(data: Any, *, adv_estimator: str, **options: Any) -> Any:

@@ -74,7 +74,9 @@ elif sys.argv[1] == "groups":
     for name in verl_advantages.BY_GROUP:
         first, *others = advantages(name, 1)
         assert first > 0 and advantages(name, 3) == [first] * 3 + others, name
-    assert all("once for each" in str(hand_over(2, 1.0, estimator=name)) for name in ("gdpo", "opo"))
+    assert "once for each" in hand_over(2, 1.0, estimator="gdpo")
+    assert len(hand_over(2, 1.0, estimator="opo")) == 2
+    assert advantages("opo", 2) == [0.375, 0.375, -0.125, -0.625]
 elif sys.argv[1] == "teacher":
     taught = hand_over(2, 1.0, teacher=True)["teacher_ids"]
     assert [each.flatten().tolist() for each in taught] == [[1, 2], [1, 3]]
