@@ -36,6 +36,7 @@ async def test_a_body_that_trickles_gets_a_408(front, monkeypatch):
 
     async with post(front, data=trickle()) as response:
         assert await error_of(response) == (408, "request_timeout")
+        assert "x-should-retry" not in response.headers
     assert front.worker.requests == []
 
 
