@@ -32,3 +32,8 @@ So the limit is 5% over the budget on the build that wrote it, and 15% on any ot
 - Valgrind counts each byte of a `rep movsb`, which made copying 12% of a chat call. With glibc told not to use it, the call went from 19.6 million to 17.5.
 - On Python 3.13, asyncio kept a socket's writer ready for ever, and the virtual clock stood still. The ruler now joins the pieces of `writelines`, and has a time limit.
 - Tracing token-in mode's bytecodes took over a minute, in the tokenizer's thread. By default only valgrind runs that kind.
+
+## What fixes have cost
+
+The fixes after `9df90515` raised the budget, in yardsticks, from 1.243 to 1.317 for chat, from 1.309 to 1.395 with tools, and from 1.839 to 1.881 in token-in mode.
+They were measured together. Most of chat's share is probably the search for special tokens in text, which token-in mode lacks. Each reply's sketch and two system calls are in all three.
