@@ -10,4 +10,6 @@
 
 **Cost.** When the last server dies, calls get their 503 a few seconds later.
 
+**What failed.** At first unanswered pings sufficed. Behind a gateway with a queue, that ended a healthy generation. A new connection must now fail too.
+
 **Test.** `tests/engines/test_server_versions.py`, `test_a_worker_that_alone_cannot_reach_the_servers_sends_its_agents_elsewhere`.

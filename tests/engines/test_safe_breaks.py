@@ -139,3 +139,9 @@ async def test_the_rest_has_the_special_tokens_that_vllms_parser_asks_for():
     async with asking(engine.serve()) as upstreams:
         await ask(upstreams, "chat", {"stop": ["</think>"]})
     assert engine.requests[-1]["skip_special_tokens"] is False
+
+
+async def test_what_vllms_parser_adds_to_a_request_keeps_no_break_from_it():
+    engine = Streaming("vllm", "Plain text.")
+    engine.defaults |= {"skip_special_tokens": False, "spaces_between_special_tokens": False}
+    assert await objection_to_a_break(engine, {}) is None

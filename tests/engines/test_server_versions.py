@@ -8,7 +8,7 @@ from aiohttp import web
 
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError, Elsewhere
-from rollbook.core.worker.engines import Health
+from rollbook.core.worker.engines import Case, Health, Judge, Sighting
 from rollbook.engines.servers import pool
 from rollbook.engines.upstream import Upstreams
 from tests.engines.reciter import PROSE, Reciter, ask, either_engine
@@ -126,7 +126,9 @@ async def test_a_worker_that_alone_cannot_reach_the_servers_sends_its_agents_els
     writers = []
     server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0)
     url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/v1"
-    if not silent:
+    if silent:
+        monkeypatch.setattr(pool.Server, "accepts", lambda _: asyncio.sleep(0, False))
+    else:
         server.close()
     async with Upstreams([url]) as upstreams, asyncio.timeout(30):
         call = asyncio.create_task(upstreams.generate("r", BODY))
@@ -136,3 +138,49 @@ async def test_a_worker_that_alone_cannot_reach_the_servers_sends_its_agents_els
     for each in server, *writers:
         each.close()
     assert isinstance(error := call.exception(), Elsewhere) and error.code == "worker_cut_off"
+
+
+async def test_pings_that_wait_in_a_gateways_queue_end_no_call(monkeypatch):
+    monkeypatch.setattr(pool, "CUT_OFF_S", 0)
+    monkeypatch.setattr("rollbook.engines.servers.probe.PING_S", 0.05)
+    writers = []
+    server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0)
+    url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/v1"
+    async with Upstreams([url]) as upstreams, asyncio.timeout(30):
+        call = asyncio.create_task(upstreams.generate("r", BODY))
+        while len(writers) < 12 and not call.done():
+            upstreams.pool.obey([Health(url, "ok")])
+            await asyncio.sleep(0.01)
+        assert call.cancel()
+        await asyncio.wait([call])
+    for each in server, *writers:
+        each.close()
+
+
+def test_a_new_watcher_learns_from_any_worker_that_versions_were_named():
+    judge, case = Judge(60), Case("s", version=None, unlabelled=True)
+    judge.note(case, Sighting("s", 0, 0, 0, given=True), 1)
+    assert judge.verdicts([case], 1)[0].lost_version
+
+
+async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for():
+    engine = Reciter("sglang", PROSE)
+
+    async def about(_):
+        loaded = [{"id": "lora", "parent": "m"}] * (engine.paths["/v1/models"] > 1)
+        return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}, *loaded], "enable_lora": True})
+
+    engine.routes = {"/v1/models": about, "/server_info": about}
+    async with asking(engine.serve(), model="lora") as upstreams:
+        await ask(upstreams, "chat", {})
+    assert [each["model"] for each in engine.requests] == ["m:lora"]
+
+
+@pytest.mark.xfail(strict=True, reason="A worker asks only servers that have named a version before")
+async def test_the_servers_first_version_is_known_before_a_rollout_starts():
+    with running_engine("vllm") as engine:
+        async with Upstreams([engine.url]) as upstreams:
+            await upstreams.generate("r", BODY)
+            engine.label("1")
+            await upstreams.learn_versions("new")
+            assert upstreams.pool.versions.in_use == ["1"]

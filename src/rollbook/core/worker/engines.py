@@ -38,6 +38,8 @@ class Sighting(Struct, array_like=True, gc=False):
     """Since a call last waited there in vain. It is 0 while one is waiting."""
     longest_s: float
     """How long the longest generation since the last sighting took."""
+    given: bool = False
+    """The worker has known this model's servers to name a version."""
 
 
 class Health(Struct, frozen=True, array_like=True, gc=False):
@@ -88,6 +90,8 @@ class Case:
     """It could name a version, and has been given none."""
     lost_version: bool = False
     """It had one before that, so it has been started again."""
+    given: bool = False
+    """As in some `Sighting`."""
     behind_since: float = math.inf
     """Since when it has been unlabelled while another has named a version."""
     ranks: int = 0
@@ -137,6 +141,7 @@ class Judge:
         """The names that every server had, when they last agreed."""
 
     def note(self, case: Case, seen: Sighting, now: float) -> None:
+        case.given |= seen.given
         case.showed_progress(now - seen.replied_s)
         case.wanted = max(case.wanted, now - seen.waited_s)
         if case.wanted > case.generated:
@@ -167,7 +172,7 @@ class Judge:
                     barred,
                     case.ranks,
                     case.version,
-                    case.lost_version,
+                    case.lost_version or (case.given and case.unlabelled),
                 )
             )
         return found

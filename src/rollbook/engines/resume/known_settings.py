@@ -30,6 +30,7 @@ class _WorkedWith(msgspec.Struct):
     include_stop_str_in_output: bool | None = None
     no_stop_trim: bool | None = None
     skip_special_tokens: bool | None = None
+    spaces_between_special_tokens: bool | None = None
     separate_reasoning: bool | None = None
     continue_final_message: bool | None = None
     return_tokens_as_token_ids: bool | None = None

@@ -9,6 +9,7 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.memory import Memory
 from rollbook.engines.servers.questions import Server
+from rollbook.wire.engine_failures import Paused
 
 
 class Adapters(Memory):
@@ -30,13 +31,25 @@ class Adapters(Memory):
         raise ApiError(502, "model_not_loaded", f"{why}. Load it before you name it.")
 
     async def look_up_pin(self, server: Server, name: str) -> None:
-        """The file may call the base model anything, so only an adapter's name is kept."""
-        found = await self.recall(("pin", name), lambda: _as_sent(server, name, any_name=True))
-        if found != name:
+        """With no adapters the file may call the model anything, so only an adapter's name is kept."""
+        found = await self.recall(("pin", name), lambda: _pin_as_sent(server, name))
+        if found and found != name:
             self.pinned = found
 
 
-async def _as_sent(server: Server, name: str, *, any_name: bool = False) -> str | None:
+async def _pin_as_sent(server: Server, name: str) -> str | None:
+    """None if it may be an adapter that is yet to be loaded."""
+    if found := await _as_sent(server, name):
+        return found
+    match await questions.look_up(server, b"/server_info", root=True):
+        case {"enable_lora": True}:
+            raise Paused(f"lists no model or adapter {name[:200]!r}, and would answer with its base model")
+        case {"enable_lora": _}:
+            return name
+    return None
+
+
+async def _as_sent(server: Server, name: str) -> str | None:
     match await questions.look_up(server, b"/models"):
         case {"data": list(listed)}:
             cards = [card for card in listed if isinstance(card, dict)]
@@ -47,7 +60,7 @@ async def _as_sent(server: Server, name: str, *, any_name: bool = False) -> str 
                         if card.get("parent") and not any(map(questions.is_vllm, cards))
                         else name
                     )
-            if not any_name and any(card.get("owned_by") == "sglang" for card in cards):
+            if any(card.get("owned_by") == "sglang" for card in cards):
                 # After an update from disk, it lists that folder in place of its own name.
                 options = await questions.look_up(server, b"/server_info", root=True)
                 return (
