@@ -8,7 +8,7 @@
 
 **Fix.** The answer to a row says how far the log is confirmed, and the worker remembers that. A takeover in which two copies have restarted asks every worker, and stalls if one recalls more than the best copy has. It notes that, so that `rollbook recover` sees the same stall.
 
-If every worker that was told of those rows dies too, no process or disk differs from a power cut just before them, which must not stall. That stays an assumption.
+If every worker that was told of those rows dies too, no process or disk differs from a power cut just before them, which must not stall. That stays an assumption, and it covers workers that are frozen or cut off during the takeover, which cannot be told from dead ones.
 
 **Cost.** About ten bytes in each such answer. A takeover after two restarts waits up to 0.6 s for a silent worker.
 

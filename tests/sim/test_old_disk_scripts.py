@@ -8,6 +8,7 @@ import pytest
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.storage import frames, takeover
 from rollbook.protocol import timing
+from rollbook.protocol.control.hosts import quarantine_host
 from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.progress import note_progress
@@ -218,14 +219,20 @@ def test_a_copy_that_comes_back_after_an_accepted_loss_is_set_aside_and_not_dele
 NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
 
 
-@pytest.mark.parametrize("workers", ["live", pytest.param("die", marks=NO_WITNESS)])
+@pytest.mark.parametrize("workers", ["live", "quarantined", pytest.param("die", marks=NO_WITNESS)])
 def test_two_disks_that_lose_only_their_last_moment_stall(workers):
     async def lose_the_last_call(stage):
         await calls_and_a_note(stage)
         old = {host: backup(stage, host) for host in (stage.leader, followers(stage)[0])}
         stage.cluster.kill(keeper_name(followers(stage)[1]))
         with patch.object(View, "note_reached", side_effect=lambda *_: False):  # It is not yet due.
-            await some_calls(stage, 1)
+            if workers == "quarantined":
+                await stage.call(worker := f"{followers(stage)[1]}/w0")
+                process = stage.program(worker).process
+                await stage.start(worker, quarantine_host(process.view, process.host, 0))
+                await stage.until(lambda: worker not in stage.cluster.store.run.roster)
+            else:
+                await some_calls(stage, 1)
             for host, disk in old.items():
                 stage.cluster.kill(keeper_name(host))
                 stage.cluster.drives[host].swap_for(disk)

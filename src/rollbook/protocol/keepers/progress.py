@@ -6,6 +6,7 @@ No call waits for it, so the latest is in no note. The workers remember that, an
 import asyncio
 import logging
 
+from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import Reached
 from rollbook.core.shard.storage.takeover import Stalled, Standing
 from rollbook.protocol import timing
@@ -47,7 +48,9 @@ async def require_recalled(process: Process, shard: int, best: Standing, noted: 
 
     What it recalls of an earlier term was taken over whole, or was given up by `rollbook recover`.
     """
-    workers, (term, end) = process.view.run.roster, best.rank
+    run, (term, end) = process.view.run, best.rank
+    roles = {name.partition("/")[2] for name in (*run.roster, *run.quarantined)} - {""}
+    workers = sorted(f"{host}/{role}" for host in hosts.may_run(run) for role in roles)
     replies = await every(ask(process.network, worker, Recall(shard), timing.SURVEY) for worker in workers)
     most = max((each.end for each in replies if isinstance(each, Recalled) and each.term >= term), default=0)
     if most > end:
