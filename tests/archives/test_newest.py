@@ -162,6 +162,26 @@ def test_a_checkpoint_from_a_backup_is_the_run_s_own(new_scene, tmp_path, how):
     assert saved(own) == {"second"}
 
 
+def test_a_branch_never_moves_to_a_checkpoint_of_its_parent_that_was_only_loaded(new_scene, tmp_path):
+    own, other, parent = tmp_path / "own", tmp_path / "other", client(new_scene())
+    (book := client(new_scene(options=["--archive", own]))).resume()
+
+    def look_at(name):
+        checkpoint(parent, name)
+        parent.save(name, other)
+        book.load(name, other)
+        until(lambda: name in saved(own), "its save")
+
+    look_at("base")
+    with pytest.raises(RequestRejected, match="There are checkpoints"):
+        book.resume()
+    book.restore("base")
+    book.save("base")
+    checkpoint(book, "mine", wait_saved=True)
+    look_at("later")
+    assert book.resume().checkpoint.name == "mine"
+
+
 async def test_an_earlier_release_s_restore_is_marked_after_the_upgrade(tmp_path):
     archive, base = Archive(str(tmp_path)), Checkpoint("good", "committed", 1, 1, committed_at=10.0)
     await archive.store.write(manifest_file("good"), encode(Manifest(base, "c", 11.0, [])))

@@ -111,7 +111,7 @@ class Save:
         manifests, _ = await survey(self._archive)
         note = await self._archive.prune_note(self._checkpoint.name)
         return all(
-            not each or each.guest or each.origin != self._checkpoint.loaded_from
+            not each or each.guest or each.writer != self._checkpoint.loaded_from
             for each in (*manifests, note)
         )
 

@@ -20,7 +20,7 @@ async def _do_whole(worker: Worker, job: Whole) -> Moved:
     if isinstance(job, FindSaved):
         return await find_saved(worker.process.view.run, job, errands=Errands(worker))
     if isinstance(job, FindNewest):
-        return await find_newest(job)
+        return await find_newest(job, worker.process.view.run)
     if isinstance(job, SaveWhole):
         return await Archivist(worker).save_here(job.checkpoint, job.location)
     return await Loader(worker).do(job)
