@@ -71,9 +71,11 @@ class Evidence:
     def arrive(self, request, parent, count, key, agent):
         """The calls that this request may be replayed, with None if it may be a new call."""
         self.begun, latest = True, request[1::2][-8:]
-        proves = {
-            c.id: "echoed" for c in self.having("delivered") if c.text in latest and RARE in c.request[-1]
-        }
+        sent = self.having("delivered", "in doubt", "given up", "unconfirmed")
+        proves = {c.id: "echoed" for c in sent if c.text in latest and RARE in c.request[-1]}
+        for call in sent:
+            if call.id in proves and call.fate != "delivered":
+                self.deliver(call)
         if quoted := self.calls.get(parent):
             self.deliver(quoted)
             quoted.quoted, proves = True, {parent: "quoted"}

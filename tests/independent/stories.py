@@ -58,6 +58,7 @@ class Story:
         )
         self.process.head = self.cluster.new_head() if self.random.random() < 0.8 else None
         self.spoilt = False
+        self.asked_again = set()  # The unconfirmed calls that a repeat has discarded, in any life.
         self.orphan = (
             None  # The try that it left in a pause, and the earliest that its generation may expire.
         )
@@ -130,7 +131,9 @@ class Story:
         else:
             self.expect("a generation or a replay", "an adoption", may_adopt)
         attempt.made = made[-1]
+        known = set(self.evidence.calls)
         attempt.call = self.evidence.add(row["id"], *attempt.marks).id
+        self.asked_again |= known - self.evidence.calls.keys()
         self.evidence.calls[attempt.call].text = attempt.made["text"]
         link = row["parent"]["id"] or row["parent"]["link"]
         self.note("new call", attempt.call, attempt.tag, *attempt.marks[1:])
@@ -385,6 +388,7 @@ class Story:
                 # The trainer's acks still stand, though they are no longer true.
                 untrue = [call for call in kept.calls.values() if call.acked and call.id not in older.read]
                 older.excused = p.excused | kept.led_to(untrue).keys()
+                older.head = p.head  # Its own key is refused if the checkpoint has a newer one's call.
                 older.alone, older.origin, p = False, "older", older
         self.process, p.head = p, head or p.head
         self.note("restored from a snapshot", p.origin, "without" * without, p.head, life)

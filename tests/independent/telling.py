@@ -172,9 +172,9 @@ class Telling:
                 story.evidence.begun = True
 
     def haunt(self):
-        """Agents that nobody stopped go on from replies that a restore discarded."""
+        """Agents that nobody stopped go on from discarded replies that no snapshot has."""
         for story, ghost in self.random.sample(self.stale, min(len(self.stale), 2 * self.width)):
-            if ghost.parent not in story.evidence.calls and not story.spoilt:
+            if ghost.parent not in {*story.evidence.calls, *story.asked_again} and not story.spoilt:
                 body = request_body("chat", [*ghost.turns, "ghost"])
                 answer = self.cluster.call(story.name, body, head=ghost.head).done()
                 story.expect(f"410 after {ghost.parent}", answer.body[:200].decode(), answer.status == 410)
