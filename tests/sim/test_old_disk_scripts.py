@@ -230,7 +230,10 @@ def test_two_disks_that_lose_only_their_last_moment_stall(workers):
                 await stage.call(worker := f"{followers(stage)[1]}/w0")
                 process = stage.program(worker).process
                 await stage.start(worker, quarantine_host(process.view, process.host, 0))
-                await stage.until(lambda: worker not in stage.cluster.store.run.roster)
+                for other in stage.workers:
+                    if other != worker:
+                        stage.cluster.kill(other)
+                await stage.until(lambda: not stage.cluster.store.run.roster)
             else:
                 await some_calls(stage, 1)
             for host, disk in old.items():
@@ -238,6 +241,10 @@ def test_two_disks_that_lose_only_their_last_moment_stall(workers):
                 stage.cluster.drives[host].swap_for(disk)
         for worker in stage.workers if workers == "die" else ():
             stage.cluster.kill(worker)
+        if workers == "quarantined":
+            for host in stage.cluster.hosts:
+                stage.cluster.start(keeper_name(host))
+            await asyncio.sleep(5)
         stage.faults.heal()
         await stall(stage)
         stage.world.scheduler.stopped = True

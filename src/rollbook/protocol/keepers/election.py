@@ -45,7 +45,8 @@ def is_burdened(process: Process, replica: Replica) -> bool:
 
 
 class Candidate:
-    def __init__(self, process: Process, replica: Replica, rebuild_after_s: float) -> None:
+    def __init__(self, process: Process, replica: Replica, rebuild_after_s: float, workers: int) -> None:
+        self._workers = workers
         self._process = process
         self._replica = replica
         self._rebuild_after_s = rebuild_after_s
@@ -114,7 +115,9 @@ class Candidate:
         if not led:  # Otherwise the copies have gone on since they answered.
             choose_log(placement, standings, self._known(placement))
             if placement.floor and sum(not each.current for each in standings.values()) > 1:
-                await require_recalled(self._process, self._replica.shard, best, self._known(placement))
+                await require_recalled(
+                    self._process, self._replica.shard, best, self._known(placement), self._workers
+                )
         return True
 
     def _known(self, placement: Placement) -> Reached:

@@ -6,8 +6,7 @@ No call waits for it, so the latest is in no note. The workers remember that, an
 import asyncio
 import logging
 
-from rollbook.core.cluster import hosts
-from rollbook.core.cluster.placement import Reached
+from rollbook.core.cluster.placement import Reached, worker_name
 from rollbook.core.shard.storage.takeover import Stalled, Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.quorum import Quorum
@@ -43,14 +42,15 @@ async def note_progress(process: Process, leader: Quorum, noted: Reached) -> Non
                     noted = reached
 
 
-async def require_recalled(process: Process, shard: int, best: Standing, noted: Reached) -> None:
+async def require_recalled(
+    process: Process, shard: int, best: Standing, noted: Reached, per_host: int
+) -> None:
     """Stalls if any worker was confirmed a row that `best` lacks. The note then outlasts that worker.
 
     What it recalls of an earlier term was taken over whole, or was given up by `rollbook recover`.
     """
     run, (term, end) = process.view.run, best.rank
-    roles = {name.partition("/")[2] for name in (*run.roster, *run.quarantined)} - {""}
-    workers = sorted(f"{host}/{role}" for host in hosts.may_run(run) for role in roles)
+    workers = sorted({*run.roster, *(worker_name(host, at) for host in run.hosts for at in range(per_host))})
     replies = await every(ask(process.network, worker, Recall(shard), timing.SURVEY) for worker in workers)
     most = max((each.end for each in replies if isinstance(each, Recalled) and each.term >= term), default=0)
     if most > end:
