@@ -170,6 +170,12 @@ async def test_a_prompt_goes_as_ids_only_with_the_stop_strings_of_sglangs_templa
     assert (engine.requests[-1].get("stop"), "input_ids" in engine.requests[-1]) == (stop, bool(stop))
 
 
+async def test_one_refusal_of_the_models_name_does_not_pass_for_a_missing_route(tokenizer):
+    engine, refusals = Chat("vllm", tokenizer), iter([404])
+    engine.fault = lambda path, body: next(refusals, None)
+    assert tokenizer.encode("<filename>")[0] not in await engine.prompt([user("<filename>")])
+
+
 async def right_prompt(tokenizer, text=FILE):
     return await Chat("vllm", tokenizer).prompt(with_result(text))
 

@@ -25,7 +25,9 @@ def shared(request, tmp_path_factory):
 @pytest.fixture(scope="module", params=ENGINES)
 def shared_named(request, tmp_path_factory):
     """Its engine is given versions, after which the trainer's no longer stand in."""
-    with running_scene(tmp_path_factory.mktemp(request.param), request.param) as scene:
+    with running_scene(
+        tmp_path_factory.mktemp(request.param), request.param, "--routed-experts", routed_experts=True
+    ) as scene:
         yield scene
 
 
