@@ -121,14 +121,21 @@ def test_a_call_claims_no_version_if_that_changed_and_changed_back(scene):
     assert version_of(agent, exchange.answer()) is None
 
 
-def test_a_restore_brings_the_checkpoints_version_back(scene):
-    agent = scene.agent()
-    publish(scene, "saved")
+@pytest.fixture(params=ENGINES)
+def own(request, tmp_path):
+    """After a restore, `samples` would lack the unproven replies of later tests' agents."""
+    with running_scene(tmp_path, request.param, "--routed-experts", routed_experts=True) as scene:
+        yield scene
+
+
+def test_a_restore_brings_the_checkpoints_version_back(own):
+    agent = own.agent()
+    publish(own, "saved")
     before = agent.turn()
-    checkpoint = scene.checkpoint().take()
-    publish(scene, "lost")
+    checkpoint = own.checkpoint().take()
+    publish(own, "lost")
     checkpoint.restore().ok()
-    assert current(scene) == scene.cluster.status()["weight_version"] == "saved"
+    assert current(own) == own.cluster.status()["weight_version"] == "saved"
     assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
 
 
