@@ -31,7 +31,7 @@ Letting the repeat win was the earlier rule. Then the checkpoint depends on whic
 ## Commands
 
 Each command is a new client, so its table is a folder of files, named for a digest of the token. The cluster's id would be more exact, but a command may fail before it learns that.
-Entries are written on failure and not before sending, or two `prepare` commands at once would share an attempt. So a command that is killed leaves none.
+Entries are written on failure and not before sending, or two `prepare` commands at once would share an attempt. So a first try that is killed leaves none.
 They last an hour, or a `host drain` on the next day would pass for a repeat. A commit's names its epoch, and lasts longer than any roll.
 
 Printing a roll's ids was the other option. The advised `checkpoint commit NAME` would still have dropped them.

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import os
+from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from typer.testing import CliRunner
@@ -207,6 +210,43 @@ def test_the_commit_command_has_what_an_unanswered_roll_command_had(scene, book,
     command(scene, "checkpoint", "commit", name)
     found = book.get_checkpoint(name)
     assert (found.metadata, found.snapshots[agent.rollout]) == ([7], f"snap-{agent.rollout}")
+
+
+def test_a_commands_commit_stays_on_disk_until_its_repeat_has_an_answer(scene, book, unanswered, monkeypatch):
+    name, real, seen = book.prepare(scene.checkpoint().name).name, Transport.request, set()
+    unanswered(lambda: command(scene, "checkpoint", "commit", name, "--metadata", "7"), "/commit")
+
+    def kept():
+        return len(list(Path(os.environ["XDG_STATE_HOME"]).rglob("*.json")))
+
+    def request(*arguments, **options):
+        seen.add(kept())
+        return real(*arguments, **options)
+
+    monkeypatch.setattr(Transport, "request", request)
+    command(scene, "checkpoint", "commit", name)
+    assert (seen, kept()) == ({1}, 0)
+
+
+@pytest.mark.parametrize("bare", [True, False])
+def test_a_commands_commit_that_found_no_attempt_joins_no_later_one(scene, book, monkeypatch, bare):
+    (agent,), name = begun(scene, 1), scene.checkpoint().name
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(Transport, "request", AsyncMock(side_effect=Unavailable("No answer came.")))
+        command(scene, "checkpoint", "commit", name, "--without", agent.rollout)
+    epoch = book.prepare(name).epoch
+    if bare:
+        with pytest.raises(AssertionError, match="never sent"):
+            command(scene, "checkpoint", "commit", name)
+    command(scene, "checkpoint", "commit", name, "--epoch", str(epoch), "--metadata", "7")
+    assert book.get_checkpoint(name).counts.without == 0
+
+
+def test_deleting_a_checkpoint_that_the_client_took_since_is_no_repeat(scene, book, unanswered):
+    name = scene.checkpoint().take().name
+    unanswered(lambda: book.delete_checkpoints([name]), "/delete", arrives=True)
+    book.commit(book.prepare(name).name)
+    assert book.delete_checkpoints([name])[0].state == "deleted"
 
 
 def test_a_new_attempt_has_nothing_of_an_earlier_ones_commit(scene, book, other, unanswered):

@@ -3,7 +3,8 @@
 import logging
 import os
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -51,11 +52,26 @@ class UnansweredFiles(Unanswered):
                 self.take(request)
         return found
 
+    @contextmanager
+    def sending(self, request: Request) -> Iterator[Request]:
+        """A commit stays in a file while it is repeated, since this command may be killed."""
+        spare = msgspec.structs.replace(request)
+        if request.verb == "commit" and request.repeated:
+            self.keep(spare)
+        try:
+            with super().sending(request):
+                yield request
+        finally:
+            self.take(spare)
+
     def keep(self, request: Request) -> None:
+        if request.verb == "commit" and "epoch" not in request.found:  # A later attempt may find this file.
+            request.found["unsent"] = True
         file = self._folder / f"{_stem(request.subject)}.{time.time_ns()}-{new_id()}.json"
         try:
             durable.make_directory(self._folder)
             durable.write_private(file, msgspec.json.encode(request))
+            self._files[request] = file
         except OSError as error:
             lost = f" It had {msgspec.json.encode(request.arguments).decode()}" * (request.verb == "commit")
             logging.getLogger("rollbook").warning(

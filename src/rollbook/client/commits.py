@@ -31,6 +31,18 @@ def objection(first: Arguments, repeat: Arguments) -> RequestRejected | None:
     return None
 
 
+def require_whole(unsent: Arguments, given: Arguments, epoch: int | None) -> None:
+    """`unsent` never learned its attempt, so nothing of it can be filled in, nor dropped in silence."""
+    own = epoch is not None and given.keys() & set(_CONTENTS)
+    if not own and (lacking := [name for name in _CONTENTS if name in unsent and name not in given]):
+        raise RequestRejected(
+            400,
+            "invalid_request",
+            f"An earlier commit of this name was never sent, and it had `{lacking[0]}`. "
+            "Commit again, with all that this attempt is to have.",
+        )
+
+
 def sequel(request: Request, answer: CheckpointRefused | RequestRejected | NotSaved) -> Request | None:
     """What the next commit goes on from, if this answer calls for one."""
     if isinstance(answer, NotSaved):
