@@ -124,15 +124,25 @@ def test_a_control_token_that_a_file_spells_stays_text(scene, tokenizer):
     assert prompt.count(tokenizer.eos_token_id) == 1 + len(asked)  # The template adds a system turn.
 
 
-def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
-    agent = scene.agent()
+@pytest.fixture(params=ENGINES)
+def own(request, tmp_path):
+    """After a restore, `samples` would lack the unproven replies of later tests' agents."""
+    options = "--tokenizer", SMOL, "--routed-experts"
+    with running_scene(
+        tmp_path, request.param, *options, vocabulary=Real(SMOL), routed_experts=True
+    ) as scene:
+        yield scene
+
+
+def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(own):
+    agent = own.agent()
     root = agent.turn()
     fork, saved = agent.snapshot(), agent.snapshot()
-    checkpoint = scene.checkpoint().take()
+    checkpoint = own.checkpoint().take()
     agent.turn()
     checkpoint.restore().ok()
     calls = [saved.turn(seed=1), saved.turn()], [fork.turn(seed=2), fork.turn()]
-    scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish", used=[root, *calls[0], *calls[1]]).ok()
+    own.cluster.post(f"/v1/rollouts/{agent.rollout}/finish", used=[root, *calls[0], *calls[1]]).ok()
     assert sorted(sample.calls for sample in samples(agent)) == sorted([root, *each] for each in calls)
 
 
