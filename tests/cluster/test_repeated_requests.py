@@ -249,6 +249,24 @@ def test_deleting_a_checkpoint_that_the_client_took_since_is_no_repeat(scene, bo
     assert book.delete_checkpoints([name])[0].state == "deleted"
 
 
+def test_a_commands_unanswered_beginning_is_nothing_to_later_commands(scene, book, unanswered):
+    name = scene.checkpoint().name
+    unanswered(lambda: command(scene, "checkpoint", "open", name), "/open", arrives=True)
+    with pytest.raises(AssertionError, match="busy"):
+        command(scene, "checkpoint", "prepare", scene.checkpoint().name)
+    assert book.get_checkpoint(name).state == "rolling"
+    command(scene, "checkpoint", "abort", name)
+    command(scene, "checkpoint", "open", name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each command looks up the timeline afresh.")
+def test_a_repeated_restore_command_restores_once(scene, book, other, unanswered):
+    name, timeline = scene.checkpoint().take().name, book.timeline()
+    unanswered(lambda: command(scene, "checkpoint", "restore", name), "/restore", arrives=True)
+    command(scene, "checkpoint", "restore", name)
+    assert other.timeline() == timeline + 1
+
+
 def test_a_new_attempt_has_nothing_of_an_earlier_ones_commit(scene, book, other, unanswered):
     name = book.prepare(scene.checkpoint().name).name
     unanswered(lambda: book.commit(name, metadata="first"), "/commit")

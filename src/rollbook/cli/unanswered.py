@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from rollbook import durable, paths
-from rollbook.client.unanswered import Request, Unanswered, new_id
+from rollbook.client.unanswered import BEGINNING, Request, Unanswered, new_id
 
 KEPT_S = 3600.0
 """Far longer than a request stays on its way. After it, an equal command is a new request."""
@@ -22,16 +22,14 @@ COMMIT_KEPT_S = 2 * 86400.0
 class UnansweredFiles(Unanswered):
     def __init__(self, token: str) -> None:
         """The token stands for the cluster, by whichever workers it is reached."""
+        super().__init__()
         state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         cluster = sha256(f"unanswered {token}".encode()).hexdigest()[:16]
         self._folder = Path(state, "rollbook", "unanswered", cluster)
         self._files: dict[Request, Path] = {}
 
-    def subjects(self) -> list[str]:
-        return list(dict.fromkeys(each.subject for each in self._read("*")))
-
     def about(self, subject: str) -> list[Request]:
-        return self._read(_stem(subject))
+        return super().about(subject) + self._read(_stem(subject))
 
     def _read(self, stem: str) -> list[Request]:
         files, found = list[Path](), list[Request]()
@@ -65,6 +63,9 @@ class UnansweredFiles(Unanswered):
             self.take(spare)
 
     def keep(self, request: Request) -> None:
+        if request.subject.startswith(BEGINNING):  # Its script may use the attempt, so no other may abort it.
+            super().keep(request)
+            return
         if request.verb == "commit" and "epoch" not in request.found:  # A later attempt may find this file.
             request.found["unsent"] = True
         file = self._folder / f"{_stem(request.subject)}.{time.time_ns()}-{new_id()}.json"
@@ -82,7 +83,7 @@ class UnansweredFiles(Unanswered):
         try:
             self._files.pop(request).unlink()
         except (KeyError, FileNotFoundError):
-            return False
+            return super().take(request)
         return True
 
 
