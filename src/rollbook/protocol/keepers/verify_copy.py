@@ -140,7 +140,7 @@ class _Examination:
                 at += len(data)
             elif at != mended and await self._mend(start, at):
                 mended = at  # The next round reads it back.
-            elif at >= log.first:
+            elif await self._stays(at):
                 hole = range(at, await next_sound(log.raw, at, end))
                 self._holes.append(hole)
                 self._note(start, at, "lost")
@@ -149,6 +149,12 @@ class _Examination:
             self._read = (at - marks[0]) / (marks[-1] - marks[0])
             await self._pace(len(data))
         return digest.digest() if whole and at == end else None
+
+    async def _stays(self, at: int) -> bool:
+        """The other copies may lack those bytes only because they were the first to drop their segment."""
+        if at >= self._log.first and not self._holes:
+            await asyncio.sleep(timing.PEER)
+        return at >= self._log.first
 
     async def _mend(self, segment: int, at: int) -> bool:
         log = self._log
