@@ -118,6 +118,7 @@ async def test_a_tree_with_a_cut_and_hostile_text(page, scene):
     root, fork = agent.turn(), agent.snapshot()
     checkpoint = scene.checkpoint().take()
     fork.messages[-1] = {"role": "user", "content": "Try another way."}
+    fork.fields = {"stub": {"text": "Aside."}}  # An equal reply would make the main line's link ambiguous.
     side, *line = fork.turn(), agent.turn(), agent.turn()
     scene.cluster.post("/v1/weights", version=HOSTILE[:200]).ok()
     await visit(page, scene)

@@ -76,6 +76,6 @@ def generation(*args, **fields):
 
 
 def as_quoted(mark):
-    """A chat call's mark also names its tokens, of which a request of messages knows nothing."""
+    """A chat call's mark also has its tokens and its sketch, of which a request of messages knows nothing."""
     assert mark.size and mark.tokens
-    return replace(mark, size=0, tokens=b"")
+    return replace(mark, size=0, tokens=b"", outline=b"")
