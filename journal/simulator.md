@@ -209,3 +209,16 @@ Four later seeds failed at `fda38a4a`. They run differently since the protocol's
 | 8119474 | `progress` | Reading back shares the deadline of a slow recovery, which left it 20 s. Pages were still coming, but the simulated trainer kept giving up a listing after 1.5 s |
 | 8111202 | `adoption` | One retry replaced two equal tries, and a second retry adopted one's unsent tokens. The oracle allows that only if the client saw `call_replaced`, and this one had reset |
 | 8118610, 8120084 | `racks` | A call waited for a new leader, and was then sent to it by a detour through the lost rack, which cost a 2 s timeout |
+
+## Checks that are still too wide
+
+A model that had not written them read these against the manual. None has been narrowed yet.
+
+| Check | What it would let through |
+| --- | --- |
+| `was_replaced` | A 410 for a checkpoint's own agent, because of a key from a discarded life |
+| `_may_be_asked_again` | `no_match` though the parent was already a delivered row |
+| `_may_be_a_window`, `_may_be_freed` | Discarded candidates, and refused rewinds |
+| The outside check of replays | A retry that is generated afresh beside its own unread reply, after an abandoned try |
+
+No simulated agent starts during a restore, and the oracle only counts masked replies that agents used. Seed 7200008 failed `replaced` once, on code that has since changed, and was not traced.
