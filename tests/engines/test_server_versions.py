@@ -163,7 +163,8 @@ def test_a_new_watcher_learns_from_any_worker_that_versions_were_named():
     assert judge.verdicts([case], 1)[0].lost_version
 
 
-async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for():
+@pytest.mark.parametrize("pin", ["lora", "m:lora"])
+async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for(pin):
     engine = Reciter("sglang", PROSE)
 
     async def about(_):
@@ -171,7 +172,7 @@ async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for():
         return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}, *loaded], "enable_lora": True})
 
     engine.routes = {"/v1/models": about, "/server_info": about}
-    async with asking(engine.serve(), model="lora") as upstreams:
+    async with asking(engine.serve(), model=pin) as upstreams:
         await ask(upstreams, "chat", {})
     assert [each["model"] for each in engine.requests] == ["m:lora"]
 

@@ -39,7 +39,7 @@ class Adapters(Memory):
 
 async def _pin_as_sent(server: Server, name: str) -> str | None:
     """None if it may be an adapter that is yet to be loaded."""
-    if found := await _as_sent(server, name):
+    if found := name if ":" in name else await _as_sent(server, name):
         return found
     match await questions.look_up(server, b"/server_info", root=True):
         case {"enable_lora": True}:
