@@ -67,3 +67,7 @@ def set_weights(
     models |= {} if role == ONLY else {role.name: after}
     requests = (*run.weight_requests, request_id)[-REQUESTS_KEPT:] if request_id else run.weight_requests
     return Change(replace(run, models=models, weight_requests=requests))
+
+
+def note_labelled(run: Run, role: Role) -> Change | None:
+    return None if role.name in run.labelled else Change(replace(run, labelled=(*run.labelled, role.name)))
