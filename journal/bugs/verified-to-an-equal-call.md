@@ -16,7 +16,7 @@ reply was then verified to the new call, and made it a row even if it was lost. 
 | Answer | For a request that an old agent may have sent | Why that is right in both runs |
 | --- | --- | --- |
 | The link | `ambiguous` | It names nothing |
-| The fate | Unchanged, so a reply in doubt stays unconfirmed, until an ending says `one_agent` | Nobody knows who has it |
+| The fate | A reply in doubt stays unconfirmed, unless it went to this request's key and URL | It is not, if both agents have those: [no answer is](a-quoted-redone-turn-is-no-row.md) |
 | The proof | It counts | Whoever sent the request had this very prompt and reply |
 
 A new key, a URL with the timeline, a mark or `Rollbook-Parent` still gives `verified`.

@@ -345,6 +345,25 @@ def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, 
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_draw_in_doubt_that_is_sent_back_is_a_row_though_a_longer_one_begins_with_it(run, kind):
+    said(run, kind, "long", ["q"], "look, and I see a key")
+    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    assert said(run, kind, "next", ["q", "look", "A table."], "take").reason == "ambiguous"
+    assert set(run.fates().values()) == {"delivered"}
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_turns_in_doubt_that_a_memory_image_does_again_are_rows(kind):
+    scope, turns = (run := Run("ledger")).seal(), ["q", "look", "A table.", "take", "A key.", "open"]
+    for n in 1, 3, 5:
+        said(run, kind, f"old {n}", turns[:n], turns[n])
+    run.restore(scope)
+    for n in 1, 3, 5:
+        said(run, kind, f"new {n}", turns[:n], turns[n], outcome=CUT)
+    assert run.unconfirmed(run.seal()) == ["new 5"]
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
 @pytest.mark.parametrize(
     "draws",
     [

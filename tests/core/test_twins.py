@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
 from rollbook.core.request import Receipt, Sender, ToolMark
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
@@ -45,15 +45,15 @@ def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_
     assert run.trained() == {"next"}
 
 
-def do_a_turn_again(run, outcome, sender):
+def do_a_turn_again(run, outcome, sender, cause="test", **url):
     """A restore discards `x`, and the same request then gets the same reply."""
     run.call("first")
     scope = run.seal()
     run.call("x", "q", after="first")
     run.restore(scope)
-    run.arrive("again", "q", after="first", sender=sender)
+    run.arrive("again", "q", after="first", sender=sender, **url)
     run.record("again", Stamp(run.epoch), reply="x")
-    run.settle("again", outcome)
+    run.ask(commands.Settle("r", "again", outcome, cause))
 
 
 @pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
@@ -68,12 +68,12 @@ class TestATurnThatIsDoneAgain:
         assert run.trained() == {"first", "again", "next"}
 
     @pytest.mark.parametrize("old", [None, Sender(1, 1, "old")], ids=["the token", "an old key"])
-    def test_what_an_old_agent_may_have_sent_links_and_settles_nothing(self, run, outcome, shows, old):
+    def test_a_memory_image_that_sends_it_back_gets_its_row_but_no_link(self, run, outcome, shows, old):
         do_a_turn_again(run, outcome, old)
         run.call("next", sender=old, **shows)
         assert run.rows()[-1].parent.id is None
-        assert run.unconfirmed(run.seal()) == ([] if outcome is TAKEN else ["again"])
-        run.declare(ending="finished", ack="next", one_agent=True)
+        assert run.unconfirmed(run.seal()) == []
+        run.declare(ending="finished", ack="next")
         assert run.trained() == {"first", "again", "next"}
 
 
@@ -113,9 +113,26 @@ def test_the_mark_of_a_reply_that_was_asked_again_is_served_in_later_lives(run):
     assert list(run.fates()) == ["again", "0", "1", "2"]
 
 
-@SAME
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
-def test_a_redone_turn_that_a_memory_image_quotes_is_a_row_though_its_send_was_in_doubt(run):
-    do_a_turn_again(run, UNKNOWN, image := Sender(1, 1, "old"))
-    run.call("next", after="x", sender=image)
-    assert run.unconfirmed(run.seal()) == []
+@pytest.mark.parametrize("shows", [{"after": "x"}, {"echoes": (b"x",)}], ids=["quote", "echo"])
+class TestARedoneTurnWhoseSendIsInDoubt:
+    @pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+    def test_it_is_a_row_once_a_memory_image_sends_it_back(self, run, shows, outcome):
+        do_a_turn_again(run, outcome, image := Sender(1, 1, "old"))
+        run.call("next", sender=image, **shows)
+        assert run.fates()["again"] == "delivered"
+
+    @pytest.mark.parametrize(
+        "asker",
+        [{"sender": Sender(2, 1, "new")}, {"sender": Sender(1, 1, "old")}, {"sender": None, "timeline": 2}],
+        ids=["a new key", "an old key", "a new URL"],
+    )
+    def test_another_sender_settles_nothing(self, run, shows, asker):
+        do_a_turn_again(run, UNKNOWN, **asker)
+        run.call("next", **shows)
+        assert run.unconfirmed(run.seal()) == ["again"]
+
+    def test_nobody_has_it_if_its_end_never_left(self, run, shows):
+        do_a_turn_again(run, CUT, None, NO_ROOM)
+        run.call("next", **shows)
+        assert run.fates()["again"] == "abandoned"

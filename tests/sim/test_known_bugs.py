@@ -81,27 +81,31 @@ def test_a_link_names_neither_of_two_equal_calls_that_its_agent_may_have(agent):
     play(partial(a_turn_is_done_again_with_the_same_reply, agent), "equal_parent")
 
 
-async def the_same_reply_is_sent_again_and_not_acknowledged(agent, stage):
-    def send(prompt, timeline):
-        return stage.fleet.send(prompt, timeline, stage.workers[0], marked=False, pinned=False)
+async def the_same_reply_is_sent_again_and_not_acknowledged(agent, new_url, stage):
+    def send(prompt, timeline, pinned=False):
+        return stage.fleet.send(prompt, timeline, stage.workers[0], marked=False, pinned=pinned)
 
     stage.world.habits.add("equal_replies")
     await stage.requests.read_checkpoint(base := await checkpoint(stage, "c"))
     await (old := send(root := Prompt("r", b"\1\1\1\1", None), 1)).over
     stage.world.history.starts[await stage.requests.restore("c")] = Start(base, stage.world.now)
-    again = unacknowledged(send(root, 2), arrives=agent == "restored")
+    again = unacknowledged(send(root, 2, new_url), arrives=agent == "restored")
     await stage.until(lambda: again.exchange.settled_at < NEVER)
     had = old if agent == "old" else again
     quote = send(stage.fleet.next_prompt(had.exchange), 2)
     quote.exchange.home = had.exchange.timeline, 1
     await quote.over
     await stage.requests.read_checkpoint(later := await checkpoint(stage, "d"))
-    assert again.exchange.call in later.unconfirmed
+    assert again.exchange.call in (later.unconfirmed if new_url else later.rows)
 
 
-@pytest.mark.parametrize("agent", ["restored", "old"])
-def test_a_quote_of_a_discarded_reply_makes_no_row_of_an_equal_one_in_doubt(agent):
-    play(partial(the_same_reply_is_sent_again_and_not_acknowledged, agent), "equal_parent")
+def test_a_quote_of_a_discarded_reply_makes_no_row_of_an_equal_one_that_went_to_another_url():
+    play(partial(the_same_reply_is_sent_again_and_not_acknowledged, "old", True), "equal_parent")
+
+
+@pytest.mark.parametrize("agent", ["restored", pytest.param("old", marks=KNOWN)])
+def test_a_redone_turn_in_doubt_is_a_row_just_if_its_own_client_quotes_it(agent):
+    play(partial(the_same_reply_is_sent_again_and_not_acknowledged, agent, False), "equal_parent")
 
 
 async def one_of_two_open_tries_is_abandoned_and_a_retry_comes(clients, stage):

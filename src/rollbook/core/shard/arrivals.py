@@ -67,7 +67,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         repeat = still_owed(parent, equal)
     if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
         if refusal.status == 400:
-            _settle_echoes(entry, request.rollout, shown)
+            _settle_returned(entry, request.rollout, shown)
             _keep_refused(entry, request.rollout, senders.asked(entry.book, command, epoch, shown), parent)
         return refusal
     if refusal := _too_large(entry, request.rollout, index.step_bytes if index else 0, repeat):
@@ -105,7 +105,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     fingerprint, replays = request.fingerprint, repeat and repeat.action is Action.REPLAY
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
-    _settle_echoes(entry, request.rollout, shown)
+    _settle_returned(entry, request.rollout, shown)
     asked = senders.asked(entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked)
     if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
         _keep_refused(entry, request.rollout, asked, parent)
@@ -157,10 +157,9 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     return next_step(entry, request.rollout, attempt)
 
 
-def _settle_echoes(entry: Ruling, rollout: str, shown: proofs.Shown) -> None:
-    for id in shown.echoed:
-        if id not in shown.twinned:
-            entry.prove(entry.book.branch(rollout).calls[id], "echoed")
+def _settle_returned(entry: Ruling, rollout: str, shown: proofs.Shown) -> None:
+    for id in shown.returned:
+        entry.prove(entry.book.branch(rollout).calls[id], "echoed" if id in shown.echoed else "quoted")
 
 
 def _keep_refused(entry: Ruling, rollout: str, asked: Asked, parent: Link) -> None:

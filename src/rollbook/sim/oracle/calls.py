@@ -110,8 +110,13 @@ def _may_be_sent(evidence: Evidence, send: Exchange, quote: Exchange) -> bool:
     return send.ready_at < quote.admitted_at and (send.written_at < NEVER or untold)
 
 
-def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:
-    """The quote is the same bytes as a restored agent's first, or this cluster never heard of `parent`."""
+def _stands_in(
+    evidence: Evidence, linked: str, parent: str, quote: Exchange, *, redone: bool = False
+) -> bool:
+    """The quote is the same bytes as a restored agent's first, or this cluster never heard of `parent`.
+
+    With `redone`, it may also be the same bytes as the quote of a turn that this timeline has done again.
+    """
     calls = evidence.history.calls
     made = calls[parent].exchange
     if evidence.surely_has(parent, quote.timeline, NEVER):
@@ -125,7 +130,7 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
     if own.chain != other.chain or not sent or (told_apart and not forgotten):
         return False
     if forgotten or calls[linked].exchange.timeline == quote.timeline:
-        return forgotten
+        return forgotten or redone
     return not evidence.belongs(linked, made.timeline) or any(
         send.ready_at < NEVER
         and send.timeline > made.timeline
@@ -142,7 +147,7 @@ def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, viola
     left = (e for e in evidence.by_call[timeline, row.id] if e.written_at < by and not e.never_left)
     senders = [(each.credential, each.pinned) for each in left]
     if not any(
-        _stands_in(evidence, row.id, quote.prompt.parent, quote)
+        _stands_in(evidence, row.id, quote.prompt.parent, quote, redone=True)
         for quote in evidence.by_rollout[timeline, row.rollout]
         if quote.stale and quote.prompt.parent and quote.arrived_at < by
         if (quote.credential, quote.pinned) in senders

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from rollbook.core import limits
 from rollbook.core.asked import shared_proofs
-from rollbook.core.call import DELIVERED, Call
+from rollbook.core.call import DELIVERED, NO_ROOM, Call
 from rollbook.core.commands import DISCARDED_HISTORY, NOT_YET_REPLAYED, Refused
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest, mark_name
@@ -19,8 +19,8 @@ class Shown(NamedTuple):
     marked: tuple[str, ...] = ()
     echoed: tuple[str, ...] = ()
     matched: tuple[str, ...] = ()
-    twinned: tuple[str, ...] = ()
-    """Those of `echoed` that its sender may have from an equal call. These two settle no fate."""
+    returned: tuple[str, ...] = ()
+    """The calls that it delivers, beside those quoted and marked: it has sent their replies back whole."""
 
 
 def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown | Refused:
@@ -36,8 +36,10 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
     matched = _matched(branch, request, link.candidates) if link.candidates else ()
+    fitted = matched or (_fitted(branch, request, link.candidates) if link.candidates else ())
+    returned = [id for id in fitted if _may_have_read(request, branch.calls[id], sole)]
     if not (request.marks or request.echoes):
-        return Shown(quoted, matched=matched)
+        return Shown(quoted, matched=matched, returned=tuple(returned))
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
     for id in (link.id, *quoted) if link.id else quoted:
         left.explain_by(branch.calls[id])
@@ -56,28 +58,47 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
             if last:
                 marked.append(present[0].id)
                 left.explain_by(present[0])
-    twinned = list[str]()
     while left.echoes:
         if not (call := _echoed(branch, request, digest := left.echoes.popitem()[0])):
             continue
         twins = [] if sole else book.discarded(rollout, reply=digest)
         if all(twin.mark and call.mark and twin.mark.chain == call.mark.chain for twin in twins):
             echoed.append(call.id)
-            twinned += [call.id] * bool(twins)
+            returned += [call.id] * (not twins or _may_have_read(request, call, sole))
             if call.state is DELIVERED or not twins:  # Or it may never be a row, and no chain would pass it.
                 left.explain_by(call)
-    return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(twinned))
+    return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(returned))
+
+
+def _may_have_read(request: CallRequest, call: Call, sole: bool) -> bool:
+    """Whether the request may be from the client that this reply went to, and not have it from elsewhere.
+
+    If so, nothing tells the two apart, and a client that reads a reply and sends it back must get its row.
+    """
+    if call.cause == NO_ROOM and not (call.unconfirmed or call.sending):
+        return False
+    keys = None, request.sender.name if request.sender else ""
+    return call.went_back or any(asked.sole == sole and asked.key in keys for asked in call.asked)
 
 
 def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
     """The only one that this life's own agent can have, or else that fits as it is and was quoted before."""
-    had = [call for id in candidates if (call := branch.calls.get(id)) and not call.beyond_restored_client]
-    if len(had) == 1:
+    if len(had := _had(branch, candidates)) == 1:
         known = len(candidates) < limits.CANDIDATES_SHOWN and all(id in branch.calls for id in candidates)
         return (had[0].id,) if known else ()
-    quotes = filter(None, (request.fingerprint.quote, request.fingerprint.before_prefill))
-    fits = [call for quote in quotes for call in had if call.mark and call.mark.ends_in(quote.chain)]
-    return (fits[0].id,) if len(fits) == 1 and fits[0].has_child else ()
+    return tuple(id for id in _fitted(branch, request, candidates) if branch.calls[id].has_child)
+
+
+def _fitted(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
+    """The only one that its history equals with nothing cut off."""
+    had, fingerprint = _had(branch, candidates), request.fingerprint
+    quotes = filter(None, (fingerprint.quote, fingerprint.before_prefill))
+    fits = [call.id for quote in quotes for call in had if call.mark and call.mark.ends_in(quote.chain)]
+    return tuple(fits) if len(fits) == 1 else ()
+
+
+def _had(branch: Branch, candidates: tuple[str, ...]) -> list[Call]:
+    return [call for id in candidates if (call := branch.calls.get(id)) and not call.beyond_restored_client]
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:
