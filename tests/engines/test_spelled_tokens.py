@@ -446,3 +446,58 @@ async def test_an_engine_behind_such_a_gateway_is_refused(name, tokenizer, token
     app.router.add_post("/{path:.*}", Chat(name, tokenizer, tokenises=tokenises).handle)
     with serving(app) as url:
         assert ("/detokenize" in str(await objection([f"{url}/v1"], Engine(), patience_s=60))) != tokenises
+
+
+class Decoding(Chat):
+    """Like both engines, it gives its template a call's arguments decoded."""
+
+    def render(self, body):
+        body = json.loads(json.dumps(body))
+        for made in (each for message in body.get("messages", ()) for each in message.get("tool_calls", ())):
+            made["function"]["arguments"] = str(json.loads(made["function"]["arguments"]))
+        return super().render(body)
+
+
+@pytest.mark.parametrize("tag", ["<gh_stars>", "<|im_end|>"])
+@pytest.mark.parametrize("escaped", ["<", "_", "<>|_ghstarimend"])
+@pytest.mark.parametrize("backslash", ["\\\\", "\\u005c"])
+async def test_a_token_that_is_escaped_in_a_calls_arguments_stays_text(tokenizer, tag, escaped, backslash):
+    async def prompt_with(text):
+        made = call("a")
+        made["function"]["arguments"] = f'{{"text": "{text}"}}'
+        messages = [user("Hi"), assistant("", made), result("a", "Done.")]
+        return await Decoding("vllm", tokenizer).prompt(
+            messages, lambda body: body.replace("\\\\", backslash)
+        )
+
+    prompt = await prompt_with("".join(f"\\u{ord(each):04x}" if each in escaped else each for each in tag))
+    id = tokenizer.convert_tokens_to_ids(tag)
+    assert prompt.count(id) == (await prompt_with("EOS")).count(id)
+    assert f"'{tag}'" in tokenizer.decode(prompt)
+
+
+async def test_a_token_stays_text_whichever_character_its_client_escapes(tokenizer):
+    def respell(body):
+        return body.replace("h_s", "h\\u005Fs")
+
+    prompt = await Chat("vllm", tokenizer).prompt([user("<gh_stars>")], respell)
+    assert tokenizer.convert_tokens_to_ids("<gh_stars>") not in prompt
+
+
+@pytest.mark.parametrize("role", ["user", "system", "arguments"])
+@pytest.mark.parametrize("tag", ["[TOOL_RESULTS]", "<tool_output>", "]<]minimax[>["])
+async def test_a_special_token_that_is_written_only_around_tools_stays_text(role, tag):
+    def messages(text):
+        made = call("a")
+        made["function"]["arguments"] = json.dumps({"text": text})
+        said = assistant("", made) if role == "arguments" else {"role": role, "content": text}
+        return [said, user("So?")]
+
+    tokenizer = AutoTokenizer.from_pretrained(SMOL)
+    tokenizer.add_tokens([tag], special_tokens=True)
+    tokenizer.chat_template = (
+        "{% for m in messages %}<|im_start|>{{ 'TAG' if m.role == 'tool' }}"
+        "{{ m.content }}{{ m.tool_calls }}<|im_end|>{% endfor %}"
+    ).replace("TAG", tag)
+    prompt = await Chat("vllm", tokenizer).prompt(messages(f"a{tag}b"))
+    assert tokenizer.convert_tokens_to_ids(tag) not in prompt and f"a{tag}b" in tokenizer.decode(prompt)

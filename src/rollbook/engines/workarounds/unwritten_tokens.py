@@ -1,4 +1,4 @@
-"""Finding a request's special tokens that have no bars and that no template writes, such as `<filename>`.
+"""A request's special tokens that have no bars and begin or end no user's turn, such as `<filename>`.
 
 No route lists a model's special tokens. So the server is asked about each tag when it is first seen.
 """
@@ -26,9 +26,11 @@ class UnwrittenTokens:
         self._special: set[bytes] = set()
         self._plain: set[bytes] = set()
 
-    async def within(self, text: bytes, written: set[str], asked: Asked) -> set[str]:
-        """`text` is JSON that has no escape in a tag. The template writes the `written` ones."""
-        tags = await _tags_in(text) - {each.encode() for each in written}
+    async def within(self, text: bytes, written: set[str], settled: set[str], asked: Asked) -> set[str]:
+        """All but the `settled`. `text` is JSON with no escape in a tag. A template's may have any shape."""
+        odd = [each for each in map(str.encode, written) if not any(tag.fullmatch(each) for tag in _IN_JSON)]
+        tags = await _tags_in(text) | {each for each in odd if each in text}
+        tags -= {each.encode() for each in settled}
         if len(self._plain) > _REMEMBERED:
             self._plain = self._plain & tags
         new = [each for each in tags - self._plain - self._special if not each.startswith(_BARRED)]
