@@ -8,7 +8,7 @@
 
 **Fix.** It gets no version once any of the model's servers has named one. The watcher asks each server for its version, and one that has none beside one that has is `failing`.
 
-**Cost.** One or two small requests a second to each server. If every server and every worker starts again, nothing remembers that versions were named.
+**Cost.** One or two small requests a second to each server.
 
 **What failed.** The first fix trusted `default` again after each `set_weights`. A model testing it showed a server that died while loading those weights, and a stream whose later parts got the version.
 

@@ -6,7 +6,7 @@
 
 **Cause.** SGLang applies an adapter only for `BASE:ADAPTER`, and answers to any other name.
 
-**Fix.** Each new name is looked up in `/v1/models`. An adapter is asked for by its long name, and a name that SGLang does not list gets 502 `model_not_loaded`. That goes for a rollout's own `model` too. A pinned name or a table's gets the long form. If a server with adapters does not list it, calls wait as for an update.
+**Fix.** Each new name is looked up in `/v1/models`. An adapter is asked for by its long name, and a name that SGLang does not list gets 502 `model_not_loaded`. That goes for a rollout's own `model` too. A pinned name or a table's gets the long form. If a server with adapters does not list a pinned name, calls wait as for an update.
 
 **What failed.** The first fix refused SGLang's own name, which it stops listing after an update from disk. `/server_info` still has it.
 

@@ -46,3 +46,19 @@ async def test_a_call_that_an_unloaded_adapter_refuses_tries_the_next_unless_it_
             else:
                 assert loads((await ask(upstreams, "ids", {})).added)["model"] == "lora-1"
     assert drawing.draws == (not own)
+
+
+async def test_a_reply_that_was_lost_under_the_old_name_counts_as_a_restart():
+    engine, statuses = Reciter("vllm", PROSE), [404, 500]
+
+    async def failing_then_unloading(request):
+        if not statuses:
+            return engine.answer(await request.json(), chat=False)
+        engine.version = int(statuses == [404])
+        return web.json_response({"error": {"message": "No."}}, status=statuses.pop())
+
+    engine.routes["/v1/completions"] = failing_then_unloading
+    async with asking(engine.serve()) as upstreams:
+        upstreams.served_as = lambda: f"lora-{engine.version}"
+        with drawing_for(Drawing()):
+            assert (await ask(upstreams, "ids", {})).restarts == 1

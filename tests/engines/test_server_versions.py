@@ -8,14 +8,16 @@ from aiohttp import web
 
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError, Elsewhere
+from rollbook.core.models import Role
 from rollbook.core.worker.engines import Case, Health, Judge, Sighting
 from rollbook.engines.servers import pool
 from rollbook.engines.upstream import Upstreams
 from tests.engines.reciter import PROSE, Reciter, ask, either_engine
 from tests.engines.saves import Saves
 from tests.engines.streaming import Streaming
-from tests.engines.support import BODY, asking, running_engine
+from tests.engines.support import BODY, asking, publish, running_engine, running_scene
 from tests.sim.lookouts import Cluster, in_virtual_time
+from tests.support.waiting import until
 
 
 @either_engine
@@ -177,11 +179,56 @@ async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for(pin):
     assert [each["model"] for each in engine.requests] == ["m:lora"]
 
 
-@pytest.mark.xfail(strict=True, reason="A worker asks only servers that have named a version before")
-async def test_the_servers_first_version_is_known_before_a_rollout_starts():
+@pytest.mark.parametrize("pin", [None, "policy"], ids=["bare", "with aliases"])
+@pytest.mark.parametrize("reloading", [False, True])
+async def test_a_tables_name_is_waited_for_only_while_the_server_is_paused(pin, reloading):
+    engine, loaded = Reciter("sglang", PROSE), []
+
+    async def about(_):
+        return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}, *loaded], "enable_lora": True})
+
+    async def ready(_):
+        loaded.extend([{"id": "policy", "parent": "m"}] * (reloading and engine.paths["/ready"] > 1))
+        return web.Response(status=503 if reloading and not loaded else 200)
+
+    engine.routes = {"/v1/models": about, "/server_info": about, "/ready": ready}
+    async with asking(engine.serve(), model=pin, update_patience_s=3) as upstreams:
+        upstreams.role = Role("policy", True, True)
+        await ask(upstreams, "chat", {"model": "policy"})
+        loaded.append({"id": "policy", "parent": "m"})
+        await ask(upstreams, "chat", {"model": "policy"})
+    assert [each["model"] for each in engine.requests] == ["m:policy" if reloading else "policy", "m:policy"]
+
+
+async def test_the_servers_first_version_is_known_before_a_rollout_starts(monkeypatch):
+    monkeypatch.setattr("rollbook.engines.servers.probe.VERSION_S", 60)
     with running_engine("vllm") as engine:
         async with Upstreams([engine.url]) as upstreams:
             await upstreams.generate("r", BODY)
             engine.label("1")
             await upstreams.learn_versions("new")
             assert upstreams.pool.versions.in_use == ["1"]
+
+
+def test_first_weights_get_no_version_after_every_server_and_worker_has_restarted(tmp_path):
+    def label():
+        agent = scene.agent()
+        call = agent.delivered().id
+        return agent.rows()[call]["weight_version"]
+
+    def is_recorded():
+        files = [each for each in scene.cluster.dir.glob("control.db*") if each.is_file()]
+        return any(b"labelled\x91" in each.read_bytes() for each in files)  # A list of one, in MessagePack.
+
+    with running_scene(tmp_path, "sglang") as scene:
+        publish(scene, "120")
+        scene.upstream.label("120")
+        assert label() == "120"
+        until(is_recorded, "the control store to hear that the server names versions")
+        (checkpoint := scene.checkpoint()).take()
+        scene.cluster.stop()
+        scene.upstream.label("default")
+        scene.cluster.start()
+        assert label() is None
+        checkpoint.restore().ok()
+        assert label() is None

@@ -235,3 +235,14 @@ def test_routed_experts_come_back_whole_for_every_call(scene):
     assert [row["parent"]["link"] for row in rows] == ["root", "verified", "verified", "verified"]
     for row in rows:
         assert experts(row["routed_experts"]) == routed_experts(row["prompt_token_ids"] + row["token_ids"])
+
+
+@pytest.mark.parametrize(
+    "fields", [{"response_format": {"type": "json_object"}}, {"bad_words": ["x"], "custom_params": {"a": 1}}]
+)
+def test_the_sample_of_a_reply_that_an_update_drew_again_says_so(scene, fields):
+    agent = scene.agent(**fields)
+    exchange = send_and_abort(agent, scene.upstream)
+    scene.upstream.resume()
+    agent.take(exchange.answer())
+    assert [span["restarts"] for sample in samples(agent) for span in sample.spans] == [1]

@@ -1,21 +1,29 @@
 """Setting a worker's models up from its file, and finding one that a trainer's request names."""
 
+import asyncio
+import logging
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 
 from rollbook.config import Config
-from rollbook.core.cluster.versions import weights_of
+from rollbook.core.cluster.run import Change, Run
+from rollbook.core.cluster.versions import note_labelled, weights_of
 from rollbook.core.errors import ApiError
 from rollbook.core.models import Role
 from rollbook.engines.models import Models
 from rollbook.engines.token_in import TokenIn
 from rollbook.engines.untrained import Untrained
 from rollbook.engines.upstream import Upstreams
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.workers import engine_list
-from rollbook.protocol.workers.engine_monitor import EngineMonitor
+from rollbook.protocol.workers.engine_monitor import TICK_S, EngineMonitor
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import meters
+
+logger = logging.getLogger(__name__)
 
 
 def roles(config: Config) -> dict[str, Role]:
@@ -66,6 +74,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     else:
         made = (Upstreams if role.trained else Untrained)(table.upstreams, table, version)
     made.role, made.served_as = role, lambda: now_set.served_as
+    made.were_labelled = lambda: role.name in view.run.labelled
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
@@ -85,3 +94,19 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
         worker.lookouts[name] = EngineMonitor(process, model.pool, tables[name].update_patience_s, model.role)
         worker.lookouts[name].start()
+        if model.role.trained:
+            process.crew.spawn(_record_labelling(process, model))
+
+
+async def _record_labelling(process: Process, model: Upstreams) -> None:
+    """Again after a restore of an earlier checkpoint, since that changes no server."""
+
+    def decide(run: Run, _: object) -> Change | None:
+        return note_labelled(run, model.role) if model.pool.versions.are_given else None
+
+    view, trouble = process.view, Trouble(logger, "Recording that the model servers name their versions")
+    while True:
+        if view.run.first_worker == process.name and decide(view.run, None):
+            with trouble.catching(ControlUnavailable):
+                await view.update(decide)
+        await asyncio.sleep(TICK_S)

@@ -28,6 +28,8 @@ class Drawing:
     """An engine shares cached prefixes only among requests that have the same one."""
     draws: int = 0
     """How many generations of the reply have begun, those of earlier calls included."""
+    refused_draws: int = 0
+    """Those that were lost before a refusal, which the worker may yet get round."""
     admission: Callable[[], Awaitable[None]] | None = None
     """While the gate keeps the call. It may get its request ready, but awaits this before it sends any."""
     overrides: Overrides | None = None

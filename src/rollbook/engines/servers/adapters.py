@@ -9,12 +9,14 @@ from rollbook.core.errors import ApiError
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.memory import Memory
 from rollbook.engines.servers.questions import Server
+from rollbook.engines.servers.setup import Setup
 from rollbook.wire.engine_failures import Paused
 
 
 class Adapters(Memory):
-    def __init__(self) -> None:
+    def __init__(self, setup: Setup) -> None:
         super().__init__()
+        self._setup = setup
         self.names: LRUCache[str, str] = LRUCache(4096)
         """What to send for each of the trainer's names that has been looked up."""
         self.pinned: str | None = None
@@ -22,7 +24,7 @@ class Adapters(Memory):
 
     async def look_up(self, server: Server, name: str) -> None:
         """Raises a 502 if the server would answer to it with weights that it does not name."""
-        if found := name if ":" in name else await self.recall(name, lambda: _as_sent(server, name)):
+        if found := name if ":" in name else await self.recall(name, lambda: self._as_sent(server, name)):
             self.names[name] = found
             return
         why = (
@@ -30,40 +32,38 @@ class Adapters(Memory):
         )
         raise ApiError(502, "model_not_loaded", f"{why}. Load it before you name it.")
 
-    async def look_up_pin(self, server: Server, name: str) -> None:
+    async def look_up_pin(self, server: Server, name: str, *, of_table: bool) -> None:
         """With no adapters the file may call the model anything, so only an adapter's name is kept."""
-        found = await self.recall(("pin", name), lambda: _pin_as_sent(server, name))
+        found = await self.recall(("pin", name), lambda: self._pin_as_sent(server, name, of_table=of_table))
         if found and found != name:
             self.pinned = found
 
-
-async def _pin_as_sent(server: Server, name: str) -> str | None:
-    """None if it may be an adapter that is yet to be loaded."""
-    if found := name if ":" in name else await _as_sent(server, name):
-        return found
-    match await questions.look_up(server, b"/server_info", root=True):
-        case {"enable_lora": True}:
-            raise Paused(f"lists no model or adapter {name[:200]!r}, and would answer with its base model")
-        case {"enable_lora": _}:
-            return name
-    return None
-
-
-async def _as_sent(server: Server, name: str) -> str | None:
-    match await questions.look_up(server, b"/models"):
-        case {"data": list(listed)}:
-            cards = [card for card in listed if isinstance(card, dict)]
-            for card in cards:
-                if card.get("id") == name:
-                    return (
-                        f"{card['parent']}:{name}"
-                        if card.get("parent") and not any(map(questions.is_vllm, cards))
-                        else name
-                    )
-            if any(card.get("owned_by") == "sglang" for card in cards):
-                # After an update from disk, it lists that folder in place of its own name.
-                options = await questions.look_up(server, b"/server_info", root=True)
-                return (
-                    name if isinstance(options, dict) and options.get("served_model_name") == name else None
+    async def _pin_as_sent(self, server: Server, name: str, *, of_table: bool) -> str | None:
+        """None if it may be an adapter that is yet to be loaded. A table's name need never be one."""
+        if found := name if ":" in name else await self._as_sent(server, name):
+            return found
+        match await self._setup.sglangs_options(server):
+            case {"enable_lora": True} if of_table:
+                await questions.ask(server, b"/ready", root=True)  # It raises `Paused` during an update.
+                return await self._as_sent(server, name)
+            case {"enable_lora": True}:
+                raise Paused(
+                    f"lists no model or adapter {name[:200]!r}, and would answer with its base model"
                 )
-    return name
+            case {"enable_lora": _}:
+                return name
+        return None
+
+    async def _as_sent(self, server: Server, name: str) -> str | None:
+        match await questions.look_up(server, b"/models"):
+            case {"data": list(listed)}:
+                cards = [card for card in listed if isinstance(card, dict)]
+                for card in cards:
+                    if card.get("id") == name:
+                        long = card.get("parent") and not any(map(questions.is_vllm, cards))
+                        return f"{card['parent']}:{name}" if long else name
+                if any(card.get("owned_by") == "sglang" for card in cards):
+                    # After an update from disk, it lists that folder in place of its own name.
+                    options = await self._setup.sglangs_options(server) or {}
+                    return name if options.get("served_model_name") == name else None
+        return name

@@ -16,7 +16,7 @@ from rollbook.protocol.waiting import beside, every
 from rollbook.protocol.workers.engine_monitor import Sign
 from rollbook.wire.engine_answer import model_names
 from rollbook.wire.engine_extras import UNLABELLED
-from rollbook.wire.engine_failures import Setback
+from rollbook.wire.engine_failures import BUSY, Setback
 from rollbook.wire.parsing.jsontext import dumps
 
 PING_S = 4.0
@@ -62,7 +62,7 @@ class EngineProbe:
         self._server, self._model = server, model
         self._token_in = token_in
         self.models: tuple[str, ...] = ()
-        self.unlabelled = False
+        self.unlabelled = self.has_no_versions = False
         self._ranks: dict[bytes, list[bytes]] = {}
         self._hung_ranks: set[bytes] = set()
 
@@ -105,15 +105,17 @@ class EngineProbe:
     async def weight_version(self) -> str | None:
         with suppress(*_NO_ANSWER):
             async with asyncio.timeout(VERSION_S):
+                failed = False
                 for path in b"/weight_info", b"/model_info":  # vLLM's and SGLang's.
                     status, _, body = await self._get(path)
+                    failed |= status >= 500 or status in BUSY
                     match questions.parsed(status, body):
                         case {"weight_version": str(version)} if version.isprintable():
                             self.unlabelled = version == UNLABELLED
                             return (
                                 None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
                             )
-                self.unlabelled = False
+                self.unlabelled, self.has_no_versions = False, not failed
                 return None
         return UNTOLD
 
