@@ -1,26 +1,9 @@
 """A real run with deletions passes, and fails once its record is doctored."""
 
-import asyncio
-
 from msgspec.structs import replace
 
 from rollbook.drill import record as records
-from rollbook.drill import runner
-from rollbook.drill.deleting import delete_ended, keep_last, while_deleting
 from rollbook.drill.report import Report
-from rollbook.drill.scenarios import Scenario
-
-
-async def script(trainer):
-    await trainer.play(1)
-    await trainer.checkpoint()
-    await trainer.play(2)
-    await delete_ended(trainer)
-    await trainer.play(2)
-    pause = await trainer.try_checkpoint(prepared=delete_ended)
-    await keep_last(trainer, 1)
-    await trainer.restore(pause.name)
-    await while_deleting(trainer, trainer.play(2))
 
 
 def rows_of(record, deletion):
@@ -75,15 +58,14 @@ LIES = {
 }
 
 
-def test_the_checkers_know_what_a_deletion_may_and_may_not_change(tiny, tmp_path):
-    settings = replace(tiny, profile=replace(tiny.profile, turns=3))
-    asyncio.run(runner.run(Scenario("test", script, settings), tmp_path, print))
-    report = Report.of(records.load(tmp_path))
+def test_the_checkers_know_what_a_deletion_may_and_may_not_change(kept):
+    directory = kept["deletions"]
+    report = Report.of(records.load(directory))
     assert report.passed, "\n".join(report.verdict_lines())
     for counted in "deleted rollouts left out", "deleted rollouts that a restore brought back":
         assert report.verdicts[0].counts[counted]
     for lie, violation in LIES.items():
-        record = records.load(tmp_path)
+        record = records.load(directory)
         record.samples.clear()  # Playing them again is most of a check's time.
         lie(record)
         assert any(violation in verdict.violations for verdict in Report.of(record).verdicts), lie.__name__

@@ -10,8 +10,7 @@ from rollbook.drill.checks import History, check
 from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Rolling, Settings
-from tests.drill.conftest import TINY
-from tests.drill.support import roll_and_restore
+from tests.drill.runs import TINY
 
 
 class Run:
@@ -96,30 +95,26 @@ def another_try_s_snapshot_is_kept(run):
 LIES = [each for name, each in [*globals().items()] if name.startswith(("a_", "another_"))]
 
 
-def test_a_roll_and_its_restore_keep_every_promise_and_each_lie_about_them_is_caught(tmp_path):
-    rolling = Rolling(over_s=3, failing=0.15, dropping=0.2, running=0.3)
-    settings = Settings(replace(TINY, turns=100), workers=1, processes=2, hold_s=1.5, rolling=rolling)
-    asyncio.run(runner.run(Scenario("test", roll_and_restore, settings), tmp_path, print))
-    report = Report.of(records.load(tmp_path))
+def test_a_roll_and_its_restore_keep_every_promise_and_each_lie_about_them_is_caught(kept):
+    directory = kept["roll"]
+    report = Report.of(records.load(directory))
     assert report.passed, "\n".join(report.verdict_lines())
 
-    figures = dict(roll_figures.measure(Run(tmp_path).history))
-    assert figures["rolls_committed"] == 1 and figures["rollouts_cut"] == len(Run(tmp_path).cut) > 0
+    figures = dict(roll_figures.measure(Run(directory).history))
+    assert figures["rolls_committed"] == 1 and figures["rollouts_cut"] == len(Run(directory).cut) > 0
     assert figures["lost_per_rollout_s"] > 0 and figures["longest_held_reply_s"] > 0
     for lie in LIES:
-        violation = lie(run := Run(tmp_path))
+        violation = lie(run := Run(directory))
         found = {kind for verdict in check(History(run.record)) for kind in verdict.violations}
         assert violation in found, lie.__name__
 
 
-def test_cuts_at_safe_points_pass_and_one_in_a_tool_is_caught(tmp_path):
-    rolling = Rolling(over_s=2, dropping=0.2, running=0.3, wait_s=3, hold_limit_s=60)
-    settings = Settings(replace(TINY, turns=100), workers=1, processes=1, hold_s=0.5, rolling=rolling)
-    asyncio.run(runner.run(Scenario("test", roll_and_restore, settings), tmp_path, print))
-    report = Report.of(records.load(tmp_path))
+def test_cuts_at_safe_points_pass_and_one_in_a_tool_is_caught(kept):
+    directory = kept["safe-points"]
+    report = Report.of(records.load(directory))
     assert report.passed, "\n".join(report.verdict_lines())
 
-    run = Run(tmp_path)
+    run = Run(directory)
     assert run.cut and all(hold.in_call for hold in run.cut.values())
     first, hold = run.attempt(lambda each, _: each is run.history.of_rollout[each.rollout][0])
     hold.began = hold.answered = first.arrived + 1e-6
