@@ -136,3 +136,45 @@ class TestARedoneTurnWhoseSendIsInDoubt:
         do_a_turn_again(run, CUT, None, NO_ROOM)
         run.call("next", **shows)
         assert run.fates()["again"] == "abandoned"
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_a_quote_that_two_replies_fitted_before_a_restore_settles_neither_after_it(run):
+    run.call("x", "q", outcome=CUT, key=b"1")
+    scope = run.seal()
+    run.arrive("second", "q", key=b"2")
+    run.record("second", Stamp(run.epoch), reply="x")
+    run.settle("second", TAKEN)
+    run.restore(scope)
+    run.call("next", after="x")
+    assert run.unconfirmed(run.seal()) == ["x"]
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+@pytest.mark.parametrize("outcome", [TAKEN, CUT])
+def test_each_of_many_redone_turns_keeps_one_proof(run, outcome):
+    scope, turns = run.seal(), [f"{n}" for n in range(20)]
+    for life in "old", "new":
+        for before, turn in zip([None, *turns], turns, strict=False):
+            run.arrive(life + turn, turn, after=before)
+            run.record(life + turn, Stamp(run.epoch), reply=turn)
+            run.settle(life + turn, outcome)
+        if life == "old":
+            run.restore(scope)
+    assert max(len(call.asked[0].shown) for call in run.book.branch("r").calls.values()) == 1
+    run.declare(ending="finished", ack="new19")
+    assert len(run.trained()) == 20
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they_showed(run):
+    do_a_turn_again(run, UNKNOWN, Sender(1, 1, "other"))
+    run.declare(abandon=True)
+    for id in "a", "b":
+        run.arrive(id, "draw", after="x", key=id.encode())
+        run.record(id, Stamp(run.epoch), reply="same")
+        run.settle(id, TAKEN)
+    run.round_trip()
+    run.call("next", after="same")
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"first", "next"}

@@ -27,7 +27,13 @@ def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown 
     """Beyond its verified parent. It is refused if only an agent of an earlier life can have one of them."""
     if isinstance(own := _own(book, request, link, sole), Refused) or not link.candidates:
         return own
-    shared = _shared_history(book.branch(request.rollout), link.candidates)
+    branch = book.branch(request.rollout)
+    if any(id in own.returned or branch.calls[id].state is DELIVERED for id in own.matched):
+        return own  # That row leads to the rest.
+    shared = (
+        tuple(call.id for call in _had(branch, ids) if call.maybe_received)
+        for ids in _shared_history(branch, link.candidates)
+    )
     return Shown(*(tuple(dict.fromkeys(ids + more)) for ids, more in zip(own, shared, strict=True)))
 
 
@@ -36,8 +42,10 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
     matched = _matched(branch, request, link.candidates) if link.candidates else ()
-    fitted = matched or (_fitted(branch, request, link.candidates) if link.candidates else ())
-    returned = [id for id in fitted if _may_have_read(request, branch.calls[id], sole)]
+    returned = [id for id in matched if _may_have_read(book, request, branch.calls[id], sole)]
+    if link.candidates and not matched:
+        fitted = (branch.calls[id] for id in _fitted(branch, request, link.candidates))
+        returned = [c.id for c in fitted if c.as_restored or _may_have_read(book, request, c, sole)]
     if not (request.marks or request.echoes):
         return Shown(quoted, matched=matched, returned=tuple(returned))
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
@@ -64,21 +72,22 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
         twins = [] if sole else book.discarded(rollout, reply=digest)
         if all(twin.mark and call.mark and twin.mark.chain == call.mark.chain for twin in twins):
             echoed.append(call.id)
-            returned += [call.id] * (not twins or _may_have_read(request, call, sole))
+            returned += [call.id] * (not twins or _may_have_read(book, request, call, sole))
             if call.state is DELIVERED or not twins:  # Or it may never be a row, and no chain would pass it.
                 left.explain_by(call)
     return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(returned))
 
 
-def _may_have_read(request: CallRequest, call: Call, sole: bool) -> bool:
-    """Whether the request may be from the client that this reply went to, and not have it from elsewhere.
+def _may_have_read(book: Book, request: CallRequest, call: Call, sole: bool) -> bool:
+    """Whether the request may be from the client that this life sent the reply to.
 
-    If so, nothing tells the two apart, and a client that reads a reply and sends it back must get its row.
+    It may have that text from elsewhere. But a client that reads a reply and sends it back must get its row.
     """
     if call.cause == NO_ROOM and not (call.unconfirmed or call.sending):
         return False
     keys = None, request.sender.name if request.sender else ""
-    return call.went_back or any(asked.sole == sole and asked.key in keys for asked in call.asked)
+    life = book.summary.timeline, book.branch(call.rollout).life
+    return any((asked.life_name, asked.sole) == (life, sole) and asked.key in keys for asked in call.asked)
 
 
 def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
@@ -97,8 +106,8 @@ def _fitted(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -
     return tuple(fits) if len(fits) == 1 else ()
 
 
-def _had(branch: Branch, candidates: tuple[str, ...]) -> list[Call]:
-    return [call for id in candidates if (call := branch.calls.get(id)) and not call.beyond_restored_client]
+def _had(branch: Branch, ids: tuple[str, ...]) -> list[Call]:
+    return [call for id in ids if (call := branch.calls.get(id)) and not call.beyond_restored_client]
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:

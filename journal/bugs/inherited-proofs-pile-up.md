@@ -1,0 +1,11 @@
+# The proofs of ambiguous requests pile up, and can name a missing call
+
+**Found by** a model testing the ledger's rules from outside.
+
+**How it showed.** A memory image did 1,500 turns again with the same replies. They took 85 MiB, against 2 MiB the first time. In another run, a request after a restore got 500 on every try, and its shard changed leader.
+
+**Cause.** A request with an `ambiguous` link copied all that its candidates' requests had shown, so that the chain of proofs could pass them. Each redone turn thus named all before it. One of those calls could also be one that a restore had left out.
+
+**Fix.** Nothing is copied if the request proves a row, which leads to the rest. Otherwise only calls that its sender may still have are copied.
+
+**Test.** `tests/core/test_twins.py`: `test_each_of_many_redone_turns_keeps_one_proof` and `test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they_showed`.
