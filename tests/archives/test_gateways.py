@@ -33,7 +33,7 @@ def gateway(aws):
             self.end_headers()
             self.wfile.write(body * (self.command != "HEAD"))
 
-        do_GET = do_HEAD = do_PUT = do_POST = answer
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.instead, server.url = lambda *_: None, f"http://127.0.0.1:{server.server_port}"
@@ -77,3 +77,11 @@ def test_the_other_hosts_save_and_load_for_one_that_cannot_use_the_bucket(gatewa
     cluster.request("DELETE", checkpoint.path).ok()
     assert set(loaded(scene, checkpoint, location).kinds()) == calls
     assert "That was on host h0" in "".join(log.read_text() for log in cluster.dir.glob("*/*.log"))
+
+
+def test_a_bucket_with_no_conditional_deletion_is_pruned(gateway, new_scene, tmp_path, monkeypatch):
+    save(checkpoint := new_scene().checkpoint().take(), location := f"s3://runs/{tmp_path.name}").ok()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", gateway.url)
+    gateway.instead = lambda method, _: method == "DELETE" and (501, b"<Code>NotImplemented</Code>")
+    rollbook("archive", "prune", location, "--drop", checkpoint.name)
+    assert not listed(location)

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import os
 import shutil
-from contextlib import suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from itertools import count, permutations
 from unittest.mock import Mock
 
@@ -154,6 +154,7 @@ def test_a_deletion_that_arrives_late_spares_what_was_saved_meanwhile(new_scene,
         return await delete(name) and not name.startswith(("data/", "checkpoints/"))
 
     archive.store.delete = at_the_second_try
+    archive.store.deleting = lambda name: nullcontext(lambda: at_the_second_try(name))
     assert asyncio.run(upkeep.prune(archive, None, [checkpoint.name])).unsure == [checkpoint.name]
     save(checkpoint, location).ok()
     for name in late:
@@ -285,3 +286,36 @@ def test_a_slow_prune_spares_a_new_checkpoint_of_a_name_that_it_had_chosen(new_s
     monkeypatch.setattr(upkeep, "verify", meanwhile)
     assert not asyncio.run(upkeep.prune(Archive(str(location)), 1, ())).dropped
     assert names(location) == ["odd", "even"]
+
+
+def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(new_scene, location, monkeypatch):
+    book, archive = client(new_scene()), Archive(location)
+    deleting, suspensions = archive.store.deleting, [1]
+
+    def take(name):
+        with book.checkpoint(name):
+            pass
+        book.save(name, location)
+
+    @asynccontextmanager
+    async def suspended(file):
+        async def late():
+            if suspensions and suspensions.pop():
+                rollbook("archive", "prune", location, "--keep", 1)
+                book.delete_checkpoint("even")
+                take("even")
+            return await delete()
+
+        async with deleting(file) as delete:
+            yield late
+
+    take("even")
+    take("odd")
+    monkeypatch.setattr(archive.store, "deleting", suspended)
+    assert not asyncio.run(upkeep.prune(archive, 1, ())).dropped
+    assert names(location) == ["odd", "even"]
+    verify(location, "even")
+
+
+def test_a_prune_of_a_missing_directory_fails(tmp_path):
+    assert "no such directory" in rollbook("archive", "prune", tmp_path / "unmounted", "--keep", 1, code=1)

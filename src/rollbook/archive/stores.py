@@ -5,14 +5,15 @@ import errno
 import os
 import random
 import re
+import shutil
 import time
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 from urllib.parse import unquote
 
 from obstore import exceptions
@@ -23,6 +24,9 @@ from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
 from rollbook.durable import BAD_BLOCK, make_directory, sync_directory
 
+if TYPE_CHECKING:
+    from obstore import GetResult
+
 T = TypeVar("T")
 
 RETRY_S = 20
@@ -30,6 +34,7 @@ RETRY_S = 20
 REQUEST_S, _SLOWEST_S = 30, 480
 """The first limit on one request to a bucket, and that on a transfer once the link has shown itself slow."""
 _SMALL_BYTES = 2**16
+_BINS = "dropping"
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 _NO_DIRECTORY = "there is no such directory. Mount it, or create it for a new run"
 _FAILURES = exceptions.BaseError, OSError, ValueError
@@ -40,6 +45,14 @@ class Entry(NamedTuple):
     size: int
     modified: float
     """By the store's clock."""
+
+
+class Overtaken(Exception):
+    """The name may now be another file's, so nothing was deleted."""
+
+
+Deletion = Callable[[], Awaitable[bool]]
+"""As `Store.delete`, or it raises `Overtaken`."""
 
 
 class Store(Protocol):
@@ -60,6 +73,9 @@ class Store(Protocol):
 
     async def delete(self, name: str) -> bool:
         """False if it took several tries, since one may yet arrive and delete a later namesake."""
+
+    def deleting(self, name: str) -> AbstractAsyncContextManager[Deletion | None]:
+        """For the file that has this name now, if any, however long its caller is then suspended."""
 
     async def flush(self, folder: str) -> None:
         """Makes durable each file that can be seen in it, even if its own write failed or is not over."""
@@ -207,6 +223,46 @@ class Directory:
         await self._do(name, delete)
         return True
 
+    @asynccontextmanager
+    async def deleting(self, name: str) -> AsyncIterator[Deletion | None]:
+        """It moves the file into a bin, and whoever else would free the name first takes that bin away."""
+        bins, ending = self._root / _BINS, f"_{Path(name).name}"
+        own = bins / f"{uuid.uuid4().hex}{ending}"
+
+        def remove(bin: Path) -> None:
+            try:
+                shutil.rmtree(bin)
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # Either way, it will take no more.
+                    raise
+
+        def begin(_: Path) -> None:
+            make_directory(own)
+            for other in paths.inside(bins):
+                if other != own and other.name.endswith(ending):
+                    remove(other)
+
+        def move(path: Path) -> bool:
+            try:
+                os.replace(path, own / path.name)
+            except FileNotFoundError:
+                raise Overtaken from None
+            sync_directory(path.parent)
+            return True
+
+        has_bin = False
+
+        async def delete() -> bool:
+            return await (self._do(name, move) if has_bin else self.delete(name))
+
+        with suppress(NoRoom):  # A full disk must be pruned too.
+            await self._do(name, begin)
+            has_bin = True
+        try:
+            yield delete if await self._do(name, paths.exists) else None
+        finally:
+            await self._do(name, lambda _: remove(own))
+
     async def flush(self, folder: str) -> None:
         def flush(path: Path) -> None:
             with suppress(FileNotFoundError):
@@ -219,21 +275,26 @@ def _s3_code(error: Exception) -> str | None:
     return code[1] if (code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error))) else None
 
 
+def _status(error: Exception) -> str | None:
+    """The library gives it only in its message."""
+    return found[1] if (found := re.search(r"non-2xx status code: ([0-9]{3})", str(error))) else None
+
+
 class _NotFromS3(ValueError):
     """A gateway has answered with a page of its own."""
 
 
 def _passes(error: Exception) -> bool:
-    """Whether another try may do better. The library gives the status only in its message."""
+    """Whether another try may do better."""
     if isinstance(error, _NotFromS3 | exceptions.AlreadyExistsError):
         return True
-    if status := re.search(r"non-2xx status code: ([0-9]{3})", str(error)):
+    if status := _status(error):
         code = _s3_code(error)
         return (
-            status[1] >= "500"
-            or status[1] in ("408", "429")
+            status >= "500"
+            or status in ("408", "429")
             or code == "RequestTimeout"
-            or (status[1], code) == ("404", None)
+            or (status, code) == ("404", None)
         )
     return isinstance(error, exceptions.GenericError)
 
@@ -244,13 +305,18 @@ class Bucket:
         self._bucket, self._prefix, self._limit_s = bucket, prefix, REQUEST_S
         self._store = self._patient = self._client()
 
-    def _client(self) -> S3Store:
+    def _client(self, headers: dict[str, str] | None = None) -> S3Store:
         with self._errors(""):
             return S3Store(
                 self._bucket,
                 prefix=self._prefix or None,
+                config={"disable_bulk_delete": True} if headers else None,  # That kind heeds no `If-Match`.
                 # Only an endpoint that the operator gave can be HTTP.
-                client_options={"allow_http": True, "timeout": f"{self._limit_s}s"},
+                client_options={
+                    "allow_http": True,
+                    "timeout": f"{self._limit_s}s",
+                    "default_headers": headers or {},
+                },
                 retry_config={"max_retries": 0},  # It would try too few failures again, and hide the rest.
             )
 
@@ -296,6 +362,9 @@ class Bucket:
                 self._patient = self._client()
 
     def _get(self, name: str) -> bytes | None:
+        return None if (found := self._open(name)) is None else bytes(found.bytes())
+
+    def _open(self, name: str) -> "GetResult | None":
         """A 404 may also be about the bucket, or be a gateway's."""
         try:
             found = self._patient.get(name)
@@ -305,7 +374,7 @@ class Bucket:
             raise
         if not found.meta["e_tag"]:
             raise _NotFromS3
-        return bytes(found.bytes())
+        return found
 
     async def read(self, name: str) -> bytes | None:
         return await self._transfer(name, lambda: self._get(name))
@@ -348,13 +417,33 @@ class Bucket:
         return {each["path"]: Entry(each["size"], each["last_modified"].timestamp()) for each in listed}
 
     async def delete(self, name: str) -> bool:
+        return await self._delete(name, self._store.delete)
+
+    @asynccontextmanager
+    async def deleting(self, name: str) -> AsyncIterator[Deletion | None]:
+        tag = await self._do(name, lambda: None if (got := self._open(name)) is None else got.meta["e_tag"])
+
+        def if_unchanged(name: str) -> None:
+            assert tag
+            try:
+                self._client({"If-Match": tag}).delete(name)
+            except exceptions.PreconditionError:
+                raise Overtaken from None
+            except exceptions.GenericError as error:
+                if _status(error) not in ("400", "501"):
+                    raise
+                self._store.delete(name)  # This server has no such condition.
+
+        yield (lambda: self._delete(name, if_unchanged)) if tag else None
+
+    async def _delete(self, name: str, request: Callable[[str], None]) -> bool:
         tries = 0
 
         def delete() -> None:
             nonlocal tries
             tries += 1
             try:
-                self._store.delete(name)
+                request(name)
             except _ABSENT as error:
                 if _s3_code(error) != "NoSuchKey":
                     raise
