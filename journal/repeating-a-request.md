@@ -31,7 +31,10 @@ Letting the repeat win was the earlier rule. Then the checkpoint depends on whic
 ## Commands
 
 Each command is a new client, so its table is a folder of files, named for a digest of the token. The cluster's id would be more exact, but a command may fail before it learns that.
-Entries are written on failure and not before sending, or two `prepare` commands at once would share an attempt. So a first try that is killed leaves none.
+Entries are written on failure and not before sending, or two `prepare` commands at once would share an attempt. A commit's is the exception: it is written first, and locked while its command lives.
 They last an hour, or a `host drain` on the next day would pass for a repeat. A commit's names its epoch, and lasts longer than any roll.
 
 Printing a roll's ids was the other option. The advised `checkpoint commit NAME` would still have dropped them.
+
+A bare commit from another machine cannot be helped. If the first try never arrived, the cluster has seen a `prepare` and a commit with no metadata, which is the manual's first example.
+A `prepare` could announce that metadata will follow, but a script does not know that when it prepares.

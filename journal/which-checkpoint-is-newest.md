@@ -26,4 +26,12 @@ With both dates, a mark still says what was given up once its own checkpoint has
 ## What is left
 
 An archive is one run's. A second cluster with the same `archive` setting moves the run by a restore, as it would by a commit.
-A cluster with no such setting notes no restore. If the archive is down from a restore until the cluster is lost, the mark is lost as a save would be.
+A cluster with no such setting [notes a restore only where it has saved](bugs/restore-with-no-archive-setting.md): one that only loads and restores may be an evaluation. If the archive is down from a restore until the cluster is lost, the mark is lost as a save would be.
+
+A bare mount point is an empty directory, and so is a new run's archive. With several hosts, the first save finds that they do not share it. These were argued, and none was built.
+
+| Option | Against |
+| --- | --- |
+| Require a file that marks an archive | Every job that creates a directory and resumes would be refused. If the job writes that file itself, it does so on the bare mount point too |
+| Refuse a directory of the root file system | That is where a one-host run's archive is, and a container's |
+| Look for it in `/etc/fstab` | Mounts by a scheduler, an automounter or a container's runtime are not there |

@@ -1,5 +1,7 @@
 """A confirmed checkpoint stays, and `keep_last`, a prune and a resume agree on where the run stands."""
 
+import time
+
 import pytest
 
 from rollbook import NotSaved, RequestRejected
@@ -38,6 +40,7 @@ def test_all_agree_on_where_the_run_stands(new_scene, tmp_path, steps, expected)
     for verb, word in map(str.split, f"commit 1, commit 2, commit 3, {steps}".split(", ")):
         verbs[verb](word)
         until(lambda: not scene.cluster.status()["archive"]["saving"], "the saves to end")
+    assert rollbook("archive", "list", archive).splitlines()[-1].split()[0] == expected
     scene.cluster.post("/v1/checkpoints/delete", keep_last=1).ok()
     verbs["prune"](1)
     assert expected in saved(archive)
@@ -59,6 +62,54 @@ def test_the_next_cluster_knows_what_was_given_up_as_soon_as_that_was_answered(n
             book.resume()
     else:
         assert book.resume().checkpoint.name == "good"
+
+
+def test_an_export_takes_no_checkpoint_that_was_given_up(new_scene, tmp_path):
+    book = client(scene := new_scene(options=["--archive", archive := tmp_path / "archive"]))
+    for name in "good", "bad":
+        scene.agent().turn()
+        checkpoint(book, name, wait_saved=True)
+    export = "export", (file := tmp_path / "calls.jsonl"), "--calls", "--force", "--archive", archive
+    book.restore("good")
+    rollbook(*export)
+    assert len(file.read_text().splitlines()) == 1
+    book.resume(fresh=True)
+    assert "given up" in rollbook(*export, code=1)
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ("save good, save bad, restore good", "good"),
+        ("restore good, save good, save bad", "good"),
+        ("save bad, restore good, save good", "good"),
+        ("restore good, save bad", "bad"),
+        ("save good, save bad, restore good, restore bad", "bad"),
+        ("save good, save bad, share theirs, restore good", "theirs"),
+        ("save good, save bad, evaluate good", "bad"),
+    ],
+)
+def test_a_cluster_with_no_setting_gives_up_what_it_has_saved_itself(new_scene, tmp_path, steps, expected):
+    book, other, archive = client(new_scene()), client(new_scene()), tmp_path / "archive"
+    verbs = {
+        "commit": lambda name: checkpoint(book, name),
+        "save": lambda name: book.save(name, archive),
+        "restore": book.restore,
+        "share": lambda name: other.save(checkpoint(other, name).name, archive),
+        "evaluate": lambda name: other.restore(other.load(name, archive).name),
+    }
+    for verb, name in map(str.split, f"commit good, commit bad, {steps}".split(", ")):
+        verbs[verb](name)
+    assert client(new_scene()).resume(archive).checkpoint.name == expected
+
+
+def test_a_fresh_start_comes_after_what_a_faster_clock_has_dated(new_scene, tmp_path):
+    (archive := tmp_path / "archive/checkpoints").mkdir(parents=True)
+    ahead = Checkpoint("old", "committed", 1, 1, committed_at=time.time() + 86400)
+    (archive / "old.manifest").write_bytes(encode(Manifest(ahead, "another", 1.0, [])))
+    (book := client(new_scene(options=["--archive", archive.parent]))).resume(fresh=True)
+    checkpoint(book, "new", wait_saved=True)
+    assert book.resume().checkpoint.name == "new"
 
 
 def test_a_prune_spares_a_checkpoint_until_it_is_loaded_whole(new_scene, tmp_path):

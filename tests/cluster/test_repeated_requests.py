@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import os
+import subprocess
+import sys
+from functools import partial
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -11,6 +14,7 @@ from typer.testing import CliRunner
 
 from rollbook import CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
 from rollbook.cli.main import app
+from rollbook.cli.unanswered import UnansweredFiles
 from rollbook.client.transport import Transport
 from tests.cluster.support import begun
 from tests.support.upstream import running_upstream
@@ -242,6 +246,47 @@ def test_a_commands_commit_that_found_no_attempt_joins_no_later_one(scene, book,
     assert book.get_checkpoint(name).counts.without == 0
 
 
+def test_no_refused_repeat_forgets_a_commit_that_was_never_sent(scene, book, monkeypatch):
+    (agent,), name = begun(scene, 1), book.open(scene.checkpoint().name).name
+    commit = partial(command, scene, "checkpoint", "commit", name)
+    whole = "--metadata", "7", *(f"--without={each.rollout}" for each in book.uncut(name))
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(Transport, "request", AsyncMock(side_effect=Unavailable("No answer came.")))
+        commit(*whole)
+    for count in 0, 2, 0:
+        with pytest.raises(AssertionError, match=r"never sent.*`without`"):
+            commit(*whole[:count])
+    commit(*whole)
+    assert agent.rollout not in {each.rollout for each in book.checkpoint_rollouts(name)}
+
+
+def test_a_commit_command_has_what_a_killed_one_had(scene, book):
+    name = book.open(scene.checkpoint().name).name
+    book.release(name, book.hold(name, [each.rollout for each in book.uncut(name)]))
+    dying = (
+        "import os, rollbook; from rollbook.cli.main import app;"
+        "rollbook.AsyncRollbook._step = lambda *_: os.kill(os.getpid(), 9); app()"
+    )
+    words = "checkpoint", "commit", name, "--metadata", "7", "--dir", scene.cluster.dir
+    assert subprocess.run([sys.executable, "-c", dying, *words]).returncode == -9
+    command(scene, "checkpoint", "commit", name)
+    assert book.get_checkpoint(name).metadata == 7
+
+
+def test_a_commit_that_is_under_way_is_nothing_to_another_command():
+    own, other = UnansweredFiles("one token"), UnansweredFiles("one token")
+    with own.sending(own.request("x/commit", "commit", {"metadata": 7})):
+        assert not other.about("x/commit")
+    assert not other.about("x/commit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the first machine knows of its try.")
+def test_a_commit_from_another_machine_has_what_a_lost_one_had(scene, book, other, unanswered):
+    name = book.prepare(scene.checkpoint().name).name
+    unanswered(lambda: book.commit(name, metadata=7), "/commit")
+    assert other.commit(name).metadata == 7
+
+
 def test_deleting_a_checkpoint_that_the_client_took_since_is_no_repeat(scene, book, unanswered):
     name = scene.checkpoint().take().name
     unanswered(lambda: book.delete_checkpoints([name]), "/delete", arrives=True)
@@ -259,12 +304,26 @@ def test_a_commands_unanswered_beginning_is_nothing_to_later_commands(scene, boo
     command(scene, "checkpoint", "open", name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each command looks up the timeline afresh.")
 def test_a_repeated_restore_command_restores_once(scene, book, other, unanswered):
     name, timeline = scene.checkpoint().take().name, book.timeline()
     unanswered(lambda: command(scene, "checkpoint", "restore", name), "/restore", arrives=True)
     command(scene, "checkpoint", "restore", name)
     assert other.timeline() == timeline + 1
+
+
+@pytest.mark.parametrize("meanwhile", ["a call", "a checkpoint", "a restore"])
+def test_a_later_restore_command_never_passes_for_a_repeat(scene, book, other, unanswered, meanwhile):
+    (agent,), checkpoint, timeline = begun(scene, 1), scene.checkpoint().take(), book.timeline()
+    restore = partial(command, scene, "checkpoint", "restore", checkpoint.name)
+    unanswered(restore, "/restore", arrives=True)
+    if meanwhile == "a restore":
+        timeline = checkpoint.restore().ok()["timeline"] - 1
+    else:
+        agent.turn() if meanwhile == "a call" else scene.checkpoint().take()
+        with pytest.raises(AssertionError, match=f"began timeline {timeline + 1}"):
+            restore()
+    restore()
+    assert other.timeline() == timeline + 2
 
 
 def test_a_new_attempt_has_nothing_of_an_earlier_ones_commit(scene, book, other, unanswered):

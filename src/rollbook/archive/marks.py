@@ -15,7 +15,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rollbook.archive.files import DAMAGE, MANIFESTS, Archive, Manifest, oldest_first
-from rollbook.core.cluster.resuming import Restore
+from rollbook.core.cluster.resuming import Restore, archived_point
 from rollbook.core.cluster.run import Origin, Run
 from rollbook.core.errors import ApiError
 
@@ -42,6 +42,14 @@ def in_order(manifests: Iterable[Manifest], restored: Iterable[Restore]) -> list
     )
 
 
+async def standing(archive: Archive, manifests: Iterable[Manifest]) -> Manifest | None:
+    """The one that a new cluster would resume."""
+    restored = (await restores(archive)).values()
+    ordered = in_order(manifests, restored)
+    point = archived_point([each.checkpoint for each in ordered], restored).newest
+    return next((each for each in ordered if each.checkpoint is point), None)
+
+
 def _date_of(origin: Origin) -> float | None:
     """An earlier release gave a restore only its clock's time."""
     return origin.at if origin.date is None and not origin.resumed else origin.date
@@ -60,6 +68,28 @@ async def note_restore(archive: Archive, run: Run) -> None:
     present = await archive.store.entries(MANIFESTS)
     if file not in present and any(map(_MANIFEST.fullmatch, present)):
         await archive.store.write(file, b"")
+
+
+async def gives_up_its_own(archive: Archive, run: Run) -> bool:
+    """Whether the latest restore gave up what this cluster saved there, and nothing of another run's.
+
+    One that was saved since, to where the restored one is not, is only a copy for somebody to look at.
+    """
+    if not (origin := next((each for each in reversed(run.origins) if each.date), None)):
+        return False
+    if {each.date for each in run.origins} & {each.date for each in (await restores(archive)).values()}:
+        return True  # Or its earlier mark would stand.
+    manifests = await archive.manifests()
+    bases = [
+        each
+        for each in manifests
+        if (each.checkpoint.name, each.checkpoint.age[0]) == (origin.name, origin.base_date)
+    ]
+    later = [each for each in manifests if each.checkpoint.age[0] > origin.base_date]
+    own = [
+        each for each in later if each.writer == run.cluster and (bases or each.saved_at < (origin.at or 0))
+    ]
+    return bool(own) and {each.writer for each in later} <= {run.cluster, *(each.writer for each in bases)}
 
 
 async def latest_date(archive: Archive) -> float:

@@ -14,6 +14,7 @@ from rollbook.core.cluster import resuming
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
@@ -42,10 +43,24 @@ async def has_name(location: str | None, name: str) -> bool:
 
 async def note_restore(worker: Worker) -> None:
     """Before its answer. An archive that is down must not stop a restore: the next save makes up for this."""
-    if worker.archive:
-        with suppress(ApiError, TimeoutError):
-            async with asyncio.timeout(_SLOW_LOOK_S):
-                await marks.note_restore(Archive(worker.archive), worker.process.view.run)
+    run = worker.process.view.run
+    await every(_note_in(worker, each) for each in ([worker.archive] if worker.archive else run.saved_to))
+
+
+async def note_save(worker: Worker, location: str) -> None:
+    """With no setting, the run's archives are those that it is told to save to."""
+    if not worker.archive:
+        run = (await worker.process.view.update(lambda run, _: resuming.note_destination(run, location))).run
+        if run.restored_at > run.committed_at:
+            await _note_in(worker, location)
+
+
+async def _note_in(worker: Worker, location: str) -> None:
+    run = worker.process.view.run
+    with suppress(ApiError, TimeoutError):
+        async with asyncio.timeout(_SLOW_LOOK_S):
+            if worker.archive or await marks.gives_up_its_own(Archive(location), run):
+                await marks.note_restore(Archive(location), run)
 
 
 async def _look_if_new(worker: Worker, location: str | None) -> None:

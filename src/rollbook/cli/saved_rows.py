@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from rollbook.archive import marks
 from rollbook.archive.files import Archive
 from rollbook.archive.offline import Offline
 from rollbook.client import Call, Sample
@@ -34,11 +35,15 @@ def saved_samples(
 
 
 def _open(archive: Archive, name: str | None) -> Offline:
-    """Without a name, the newest checkpoint."""
-    found = asyncio.run(archive.manifests()) if name is None else [asyncio.run(archive.manifest(name))]
-    if not found:
+    """Without a name, the checkpoint at which the run stands."""
+    if name is not None:
+        return Offline(archive, asyncio.run(archive.manifest(name)))
+    if not (manifests := asyncio.run(archive.manifests())):
         raise ApiError(404, "unknown_checkpoint", f"There are no checkpoints in {archive.location}.")
-    return Offline(archive, found[-1])
+    if not (found := asyncio.run(marks.standing(archive, manifests))):
+        what = f"The run has given up the last checkpoint in {archive.location}."
+        raise ApiError(409, "no_resume_point", f"{what} Choose one with --checkpoint.")
+    return Offline(archive, found)
 
 
 def _lines(pages: AsyncIterator[list[dict[str, Any]]]) -> Iterator[Any]:

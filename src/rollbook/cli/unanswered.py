@@ -1,10 +1,11 @@
 """A command's unanswered requests are kept in files, since their repeats come from another process."""
 
+import fcntl
 import logging
 import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -35,7 +36,7 @@ class UnansweredFiles(Unanswered):
         files, found = list[Path](), list[Request]()
         with suppress(OSError):  # Then `keep` has said that it kept nothing.
             files = sorted(paths.inside(self._folder, f"{stem}.*.json"))
-        for file in files:
+        for file in (each for each in files if not _is_locked(each)):
             try:
                 request = msgspec.json.decode(file.read_bytes(), type=Request)
                 age_s = time.time() - file.stat().st_mtime
@@ -52,32 +53,45 @@ class UnansweredFiles(Unanswered):
 
     @contextmanager
     def sending(self, request: Request) -> Iterator[Request]:
-        """A commit stays in a file while it is repeated, since this command may be killed."""
-        spare = msgspec.structs.replace(request)
-        if request.verb == "commit" and request.repeated:
-            self.keep(spare)
-        try:
-            with super().sending(request):
-                yield request
-        finally:
-            self.take(spare)
+        """A commit is in a file meanwhile, since this command may be killed.
+
+        A first try's counts only after that, or it would reach the commands of a cluster with the same token.
+        """
+        with ExitStack() as stack:
+            if request.verb == "commit":
+                with suppress(OSError):  # `keep` says so, if it comes to matter.
+                    spare = msgspec.structs.replace(request, found=dict(request.found))
+                    file = self._new_file(spare)
+                    self._write(spare, draft := file.with_suffix(".draft"))
+                    held = stack.enter_context(draft.open("r+b"))
+                    stack.callback(self.take, spare)
+                    if not request.repeated:
+                        fcntl.flock(held, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    self._files[spare] = draft.rename(file)
+                    durable.sync_directory(self._folder)
+            yield stack.enter_context(super().sending(request))
 
     def keep(self, request: Request) -> None:
         if request.subject.startswith(BEGINNING):  # Its script may use the attempt, so no other may abort it.
             super().keep(request)
             return
-        if request.verb == "commit" and "epoch" not in request.found:  # A later attempt may find this file.
-            request.found["unsent"] = True
-        file = self._folder / f"{_stem(request.subject)}.{time.time_ns()}-{new_id()}.json"
         try:
-            durable.make_directory(self._folder)
-            durable.write_private(file, msgspec.json.encode(request))
-            self._files[request] = file
+            self._write(request, self._new_file(request))
         except OSError as error:
             lost = f" It had {msgspec.json.encode(request.arguments).decode()}" * (request.verb == "commit")
             logging.getLogger("rollbook").warning(
                 "Cannot keep this request (%s), so a repeat will know nothing of it.%s", error, lost
             )
+
+    def _new_file(self, request: Request) -> Path:
+        return self._folder / f"{_stem(request.subject)}.{time.time_ns()}-{new_id()}.json"
+
+    def _write(self, request: Request, file: Path) -> None:
+        if request.verb == "commit" and "epoch" not in request.found:  # A later attempt may find this file.
+            request.found["unsent"] = True
+        durable.make_directory(self._folder)
+        durable.write_private(file, msgspec.json.encode(request))
+        self._files[request] = file
 
     def take(self, request: Request) -> bool:
         try:
@@ -85,6 +99,15 @@ class UnansweredFiles(Unanswered):
         except (KeyError, FileNotFoundError):
             return super().take(request)
         return True
+
+
+def _is_locked(file: Path) -> bool:
+    try:
+        with file.open("rb") as opened:
+            fcntl.flock(opened, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def _stem(subject: str) -> str:

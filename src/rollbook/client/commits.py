@@ -38,8 +38,9 @@ def require_whole(unsent: Arguments, given: Arguments, epoch: int | None) -> Non
         raise RequestRejected(
             400,
             "invalid_request",
-            f"An earlier commit of this name was never sent, and it had `{lacking[0]}`. "
-            "Commit again, with all that this attempt is to have.",
+            f"An earlier commit of this name was never sent, and it also had `{'` and `'.join(lacking)}`. "
+            "Commit again, with all that this attempt is to have. To leave any of that out, give its "
+            "epoch and its metadata, even if that is {}.",
         )
 
 

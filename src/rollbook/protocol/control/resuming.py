@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol
 
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.obeyed import Guard
-from rollbook.core.cluster.resuming import Archived, choose
+from rollbook.core.cluster.resuming import Archived, choose, note_date
 from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -25,6 +25,8 @@ class Saves(Protocol):
     """The cluster saves to another."""
 
     async def newest(self, prefix: str) -> Archived: ...
+
+    async def latest_date(self) -> float: ...
 
     async def load(self, name: str, timeline: int) -> Checkpoint: ...
 
@@ -50,6 +52,8 @@ async def resume(
     try:
         guard.require((await view.read(timeline=timeline)).run)
         archived = None if fresh else await saves.newest(prefix) if saves else Archived()
+        if fresh and saves and (date := await saves.latest_date()):
+            await view.update(lambda run, _: note_date(run, date))
         while view.run.timeline == timeline:
             await _try(process, ledger, timeline, guard, saves, archived, prefix)
     except ApiError as error:
