@@ -49,6 +49,8 @@ def listed(book: Book, query: commands.ListEndings, calls: int, most_bytes: int)
         size += len(ended.metadata)
         if origin := branch.forked_from:
             origins[ended.rollout] = origin
+    if 0 < query.room < size:
+        return commands.EndingPage([], query.start, True, book.numbering(timeline), withheld=size)
     return commands.EndingPage(found, end - 1 if end else count, bool(end), book.numbering(timeline), origins)
 
 
