@@ -115,7 +115,8 @@ class Evidence:
         sure = {call.id for call in earlier if call.id not in children and not call.proven}
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
         # Beside other samples, the reply may be another client's.
-        return maybe | sure | ({None} if not sure or (len(equal) > 1 and not key) else set())
+        beside_others = not key and sum(call.fate != "abandoned" for call in equal) > 1
+        return maybe | sure | ({None} if not sure or beside_others else set())
 
     def asked_last(self):
         """The call of the last request that has one. After a replay, that is not the newest call."""

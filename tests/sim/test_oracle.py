@@ -21,6 +21,7 @@ from rollbook.sim.oracle import calls, rewinds, samples
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.plants import Plant
 from rollbook.sim.world import digest
+from tests.sim.retrying import Client
 from tests.sim.rolling_steps import committed, opened, state_of_hold, with_a_held_reply
 from tests.sim.stage import perform
 from tests.sim.storage_steps import checkpoint
@@ -345,3 +346,19 @@ def test_an_owed_reply_is_delivered_once_an_agent_that_had_read_it_quotes_it():
     play = partial(perform, a_restored_agent_quotes_a_reply_that_it_is_owed, 1)
     assert play() is None
     assert play(Plant(Evidence.snapshot_had, "(read and", "(False and")).check == "fate"
+
+
+async def a_retry_reaches_the_ledger_before_the_failure_of_its_first_try(stage):
+    stage.delay_outcomes(stage.workers[0], 2)
+    client = Client(stage)
+    with patch.object(stage.world, "tends", lambda habit, _: habit == "model_errors"):
+        await (first := client.send()).over
+    first.exchange.refusal = "ledger_unavailable"  # As when its worker cannot ask whether a hold keeps it.
+    await client.send().over
+    await asyncio.sleep(3)
+    row, _ = await stage.requests.calls(None)
+    assert (row.cause, row.failure.code) == ("retried", "model_failed")
+
+
+def test_a_replaced_call_may_keep_a_failure_that_its_client_never_heard():
+    assert perform(a_retry_reaches_the_ledger_before_the_failure_of_its_first_try, 1) is None

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.protocol import timing
@@ -12,7 +14,8 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
 from rollbook.sim.rack_loss import WAIT_S
-from tests.sim.stage import Scripts, perform
+from tests.sim.retrying import Client
+from tests.sim.stage import KnownBug, Scripts, perform
 from tests.sim.support import SEEDS, play
 
 script = Scripts()
@@ -282,3 +285,18 @@ def test_a_call_whose_leader_and_detour_are_in_the_lost_rack_waits_no_longer_tha
             stage.world.fail("racks", f"It waited {waited_s:.2f} s.")
 
     play(lose_both, "racks", racks="aabbcc", hosts=6)
+
+
+@pytest.mark.xfail(raises=KnownBug, reason="A replay waits until the first try's worker is given up.")
+def test_a_retry_of_a_call_that_the_lost_rack_was_sending_waits_no_longer_than_others():
+    async def lose_the_sender(stage):
+        client = Client(stage)
+        first = client.send()
+        first.at_step["written"] = lambda: stage.faults.freeze(first.exchange.worker)
+        await first.over
+        await (retry := client.send()).over
+        assert retry.exchange.read
+        if (waited_s := retry.exchange.written_at - retry.exchange.sent_at) > WAIT_S:
+            stage.world.fail("racks", f"It waited {waited_s:.2f} s.")
+
+    play(lose_the_sender, "racks", racks="abc")

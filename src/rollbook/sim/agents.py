@@ -35,12 +35,23 @@ class Fleet(Prompter):
         self._running: list[Agent] = []
         """With those that the trainer takes to be gone."""
         self._restoring = False
+        self._set_aside: list[Agent] = []
+        """Those that go on as the trainer's if the restore under way comes to nothing."""
         self._connections: list[Connection] = []
 
     def fill(self) -> None:
         while not self._restoring and len(self.agents) < self._world.shape.agents:
-            task = self.first_prompt()
-            self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
+            self._start_task()
+
+    def _start_task(self) -> None:
+        task = self.first_prompt()
+        self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
+
+    def _start_late(self) -> None:
+        """A sandbox that was ordered before the restore comes up during it."""
+        if self._restoring:
+            self._world.counts["call.started_in_a_restore"] += 1
+            self._start_task()
 
     def reuse(self, rollout: str) -> None:
         """Start a new task under an id that has been used before, in its sandbox if it has one."""
@@ -108,11 +119,8 @@ class Fleet(Prompter):
             self.gone.append(sandbox)
 
     def _launch(self, sandbox: Sandbox, prompt: Prompt) -> None:
-        if self._restoring:
-            sandbox.clean = False
-            return
         agent = Agent(self._world, self._cluster, sandbox, prompt)
-        for agents in sandbox.threads, self.agents, self._running:
+        for agents in sandbox.threads, self._set_aside if self._restoring else self.agents, self._running:
             agents.append(agent)
         self._world.spawn(self._live(agent), agent.loop)
 
@@ -166,7 +174,7 @@ class Fleet(Prompter):
         Agents that name their timeline may be left to find out. Others may be cut off for a while.
         """
         world, spares_pinned = self._world, self._world.chance(0.5)
-        agents, self.agents, self._restoring, cut_off = self.agents, [], True, []
+        self._set_aside, self.agents, self._restoring, cut_off = self.agents, [], True, []
         for agent in list(self._running):
             if agent.sandbox.pinned and spares_pinned:
                 continue
@@ -179,11 +187,14 @@ class Fleet(Prompter):
             if not (spares_pinned and connection.exchange.pinned) and not connection.exchange.read:
                 connection.leave("close")
         self._connections = [each for each in self._connections if spares_pinned and each.exchange.pinned]
+        while world.tends("survivors", 0.4):
+            world.scheduler.after(world.about(0.03), self._start_late)
 
         def go_on(timeline: int) -> None:
             self._restoring = False
             if timeline == self.timeline:
-                self.agents = [a for a in agents if a.loop.alive and a.sandbox in self.sandboxes.values()]
+                alive = (agent for agent in self._set_aside if agent.loop.alive)
+                self.agents = [agent for agent in alive if agent.sandbox in self.sandboxes.values()]
             else:
                 self.timeline, self.sandboxes = timeline, {}
             for agent in cut_off:
@@ -205,6 +216,7 @@ class Fleet(Prompter):
         world, exchanges = self._world, self._world.history.exchanges
         exchange = Exchange(len(exchanges), prompt, timeline, marked, worker, world.now, count, pinned=pinned)
         exchanges.append(exchange)
+        exchange.races = self._restoring and not pinned
         if agent:
             exchange.credential, exchange.receipts = agent.sandbox.sender, agent.outbox.take()
             exchange.home = agent.sandbox.timeline, agent.sandbox.life

@@ -75,6 +75,7 @@ class Story:
             self._set_deadline()
             await self._lose_host()
         await self._progress()
+        self._set_deadline()  # Reading everything back is no part of the recovery.
         await self._audit()
         judge(world, count_known_bugs=True)
         check_books(world, self._cluster)

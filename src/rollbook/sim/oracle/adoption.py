@@ -54,7 +54,8 @@ def _had_rivals(evidence: Evidence, source: Exchange) -> bool:
     rivals = (
         other == own or max(other, own) < retry - 1 for retry in counts if retry > own for other in counts
     )
-    return source.refusal == "call_replaced" and not source.prompt.key and any(rivals)
+    left_first = not source.refusal and source.hung_up_at <= source.orphaned_at  # So it was told nothing.
+    return (source.refusal == "call_replaced" or left_first) and not source.prompt.key and any(rivals)
 
 
 def _equals(evidence: Evidence, exchange: Exchange) -> list[Exchange]:

@@ -43,13 +43,15 @@ def _check_date(row: Row, ms: int, truth: float, exchange: Exchange) -> None:
 
 
 def _check_failure(row: Row, exchange: Exchange) -> None:
-    if row.cause == "model_failed":
+    overtaken = exchange.model_failed and row.failure and row.failure.code == "model_failed"
+    if row.cause == "model_failed" or overtaken:  # A retry may reach the ledger before that failure does.
         effort, error = (
             unpack_effort(row.effort),
             Failure.of(engine.failure_of(row.id), exchange.prompt.digest),
         )
         right = (
             row.failure in (error, error.brief)
+            and (row.fate, row.data) == ("abandoned", None)
             and effort is not None
             and effort.engine == engine.server_of(row.id)
         )

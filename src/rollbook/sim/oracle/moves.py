@@ -60,7 +60,8 @@ def _may_be_freed(history: History, sent: Exchange) -> bool:
     """A restore or a rewind may have ended its life, and no checkpoint is known to have it."""
     life = sent.timeline, sent.prompt.rollout, sent.told_life
     over = max(history.bases, default=1) > sent.timeline
-    over = over or any((each.timeline, each.rollout, each.life) == life for each in history.rewinds)
+    rewinds = (each for each in history.rewinds if each.acted or not each.state)
+    over = over or any((each.timeline, each.rollout, each.life) == life for each in rewinds)
     return over and not any(sent.call in (each.rows or ()) for each in history.kept())
 
 

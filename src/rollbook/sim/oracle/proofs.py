@@ -154,10 +154,7 @@ class Proofs:
     def _replies(self, by: Exchange) -> list[Mark]:
         """Those that its sender may have, for all that its key and URL say."""
         made = self._evidence.made[self._rollout]
-        return [self._calls[call].mark for call in made if not by.sole or self._is_in(call, by.timeline)]
-
-    def _is_in(self, call: str, timeline: int) -> bool:
-        return self._evidence.belongs(call, timeline) or call in self._evidence.unconfirmed(timeline)
+        return [self._calls[c].mark for c in made if not by.sole or self._evidence.may_have(c, by.timeline)]
 
     def _is_echoed(self, call: str, by: Exchange) -> bool:
         mark = self._calls[call].mark

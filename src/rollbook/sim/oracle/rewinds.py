@@ -1,7 +1,7 @@
 """A rewind acts once or never, says which, and fences the life that it ends."""
 
 from rollbook.sim.history import ACTING, NEVER, Exchange, History, Pause, Rewind
-from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
+from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment, Violation
 from rollbook.sim.oracle.lives import acted, life_in, lives_between
 
 
@@ -89,6 +89,29 @@ def _may_have_acted_unseen(history: History, exchange: Exchange) -> bool:
     )
 
 
+def _was_replaced(history: History, exchange: Exchange, life: int) -> Bounds:
+    """A later life's own key had called, in a checkpoint that this life came from."""
+    timeline, rollout, key = exchange.timeline, exchange.prompt.rollout, exchange.credential
+    must = may = False
+    while key and key.name and (base := _base_of(history, timeline, rollout, life)):
+        timeline, life = base.timeline, life_in(base, acted(history, base.timeline, rollout))
+        for each in history.exchanges if (timeline, life) > key.made_for else ():
+            if (
+                each.prompt.rollout == rollout
+                and each.names == (timeline, life)
+                and each.timeline == timeline
+            ):
+                must |= each.life == life and each.written_at < base.began_at
+                may |= each.arrived_at < base.ended_at
+    return Bounds(must, may)
+
+
+def _base_of(history: History, timeline: int, rollout: str, life: int) -> Pause | None:
+    if life > 1:
+        return acted(history, timeline, rollout)[life - 2].base
+    return start.base if (start := history.starts.get(timeline)) else history.bases.get(timeline)
+
+
 def _check_fence(history: History, exchange: Exchange) -> None:
     timeline, rollout = exchange.timeline, exchange.prompt.rollout
     lives = lives_between(history, timeline, rollout, exchange.sent_at, exchange.served_until)
@@ -99,21 +122,18 @@ def _check_fence(history: History, exchange: Exchange) -> None:
         others = history.exchanges if exchange.credential and exchange.credential.name else ()
         return [each for each in others if each.names == (timeline, life) and each.prompt.rollout == rollout]
 
-    def was_replaced() -> bool:
-        """A key that was made for a later life than its own has called, in a life that this may come from."""
-        key, others = exchange.credential, (e for e in history.exchanges if e.prompt.rollout == rollout)
-        newer = (e.credential for e in others if e.credential and e.sent_at < exchange.served_until)
-        return bool(key and key.name and any(each.made_for > key.made_for for each in newer))
-
     if exchange.refusal == "life_ended" and len(lives) == 1 and not _may_have_acted_unseen(history, exchange):
         raise Violation("rewind", f"{exchange} was told that its life had ended.")
     if exchange.written_at < NEVER and not (exchange.told_life == exchange.life in lives):
         raise Violation("rewind", f"{exchange} came in life {exchange.life}, and was answered in another.")
     if exchange.refusal == "agent_replaced":
         older = (life for life in lives if exchange.names not in (None, (timeline, life)))
-        if not any(life in refusing or replacements(life) or was_replaced() for life in older):
+        if not any(
+            life in refusing or replacements(life) or _was_replaced(history, exchange, life).may
+            for life in older
+        ):
             raise Violation("replaced", f"{exchange} was turned away, though nothing had replaced its key.")
     if exchange.call and exchange.names not in (None, (timeline, exchange.life)):
         replaced = any(each.written_at < exchange.sent_at for each in replacements(exchange.life))
-        if replaced or exchange.life in refusing:
+        if replaced or exchange.life in refusing or _was_replaced(history, exchange, exchange.life).must:
             raise Violation("replaced", f"{exchange} was served, though its key had been replaced.")
