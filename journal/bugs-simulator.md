@@ -371,6 +371,7 @@ Each is now a script, which no change of dealing can lose.
 | Seeds | Outcome |
 | --- | --- |
 | 922131744 | [Fixed](bugs/reply-sent-to-a-vanished-client-at-a-release.md) |
+| 914344460 | Settled: such a reply is `in_doubt` until it is quoted. `test_a_held_reply_whose_acknowledgement_is_lost_is_in_doubt` plays it |
 | 921341924 | [Fixed](bugs/adopter-generates-after-a-restore.md) |
 | 920081545 and 922260427 | [Open](bugs/row-is-held-though-its-agent-had-it.md), since another run looks the same |
 | 302003864 and 302005370 | No leak. At `70082d7` the log's start kept moving, but a pass over 19 graves took about 3 s, and what was written meanwhile exceeded the check's bound. A script of that shape fails there in 3 of 24 seeds, and takes 20 s at the median. It now takes at most 2.5 s in those 24, with the check unchanged. We did not look for the commit that shortened the pass |

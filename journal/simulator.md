@@ -116,6 +116,7 @@ A failure names one of these checks, and its message gives the details.
 | `guessed` | A checkpoint commits though a worker was lost in its pause, or left a doubt that the trainer did not keep. |
 | `wait` | A call waits over 30 s for the model, by its worker's clock and not counting freezes. |
 | `seen`, `left_out`, `proof` | Samples train on a reply that the agent lacks, mask one that has a proof, or give the wrong reason or proof. |
+| `main_line` | A rollout that was ended as the guide says masks a reply that its agent sent back. |
 | `rewind`, `replaced` | A rewind acts twice or gives the wrong answer, or a request, a word or a hold counts in the wrong life. An old key is wrongly served or refused. |
 | `samples` | A sample's tokens are not the model's, or a delivered call is not trained on or left out exactly once. |
 | `settings`, `budget` | A call has the wrong model or lacks its rollout's settings, or a budget refuses too early or too late. |
@@ -202,7 +203,7 @@ Two trained on a reply that the agent lacked, and one still breaks a listed [ass
 The fixes for 7001418 and 7028887 each let the new agent's requests count despite such an ack. In other orders, each then trained on replies that the rewarded agent lacked,
 which is worse than masking. [Whose requests count](proofs.md#whose-requests-count) has both orders.
 
-Four later seeds failed at `fda38a4a`. They run differently since the protocol's timing changed. The first two were the simulator's own faults, which remain, and the third is [fixed](bugs/new-leader-is-sought-through-the-lost-rack.md).
+Four later seeds failed at `fda38a4a`. They run differently since the protocol's timing changed. The first two were [the simulator's own faults](bugs/oracle-blames-a-late-failure-a-left-client-and-a-slow-audit.md), and the third is [fixed](bugs/new-leader-is-sought-through-the-lost-rack.md).
 
 | Seed | Check | Cause |
 | --- | --- | --- |
@@ -210,15 +211,23 @@ Four later seeds failed at `fda38a4a`. They run differently since the protocol's
 | 8111202 | `adoption` | One retry replaced two equal tries, and a second retry adopted one's unsent tokens. The oracle allows that only if the client saw `call_replaced`, and this one had reset |
 | 8118610, 8120084 | `racks` | A call waited for a new leader, and was then sent to it by a detour through the lost rack, which cost a 2 s timeout |
 
-## Checks that are still too wide
+## Checks that were too wide
 
-A model that had not written them read these against the manual. None has been narrowed yet.
+A model that had not written them read these against the manual.
 
-| Check | What it would let through |
-| --- | --- |
-| `was_replaced` | A 410 for a checkpoint's own agent, because of a key from a discarded life |
-| `_may_be_asked_again` | `no_match` though the parent was already a delivered row |
-| `_may_be_a_window`, `_may_be_freed` | Discarded candidates, and refused rewinds |
-| The outside check of replays | A retry that is generated afresh beside its own unread reply, after an abandoned try |
+| Check | What it let through | Now |
+| --- | --- | --- |
+| `_was_replaced` | A 410 for a checkpoint's own agent, because of a key from a discarded life. Also serving a key that was replaced before the checkpoint | Only the lives that this one came from count, and there the 410 is demanded |
+| `_may_be_asked_again` | `no_match` though the parent was already a delivered row | The parent must be delivered in no listing of that life |
+| `_may_be_a_window`, `_may_be_freed` | Discarded candidates, and refused rewinds | Neither counts |
+| The outside check of replays | A retry that is generated afresh beside its own unread reply, after an abandoned try | An abandoned try is no other sample |
 
-No simulated agent starts during a restore, and the oracle only counts masked replies that agents used. Seed 7200008 failed `replaced` once, on code that has since changed, and was not traced.
+## The main line
+
+`left_out` works out chains of proofs much as the ledger does, and so it had the ledger's blind spots: a refused request's proof, and a reply that equals a discarded one.
+`main_line` states the promise instead. If the trainer ends a rollout as the guide says, every reply that its agent sent back is trained on. It knows nothing of keys or chains, and leaves out only what
+the request's bytes cannot show: which of two equal replies of the present life is meant, and an echo that could be guessed. `tests/sim/test_strictness.py` plants both old bugs, and only this check fails them.
+
+A request that names no timeline, and is sent during a restore, belongs to whichever timeline its worker is in. The simulator notes that as the worker takes it, so agents can start during a restore.
+
+Seed 7200008 failed `replaced` at `b6b85899`, where the 410 was right: a newer key had called before the restored checkpoint, and the oracle did not know that rule yet.

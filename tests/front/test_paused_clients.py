@@ -40,7 +40,7 @@ async def test_no_silence_ends_a_call_while_a_checkpoint_is_open(client, transpo
     with PausedClients(lambda: 3600).watching(reply := ClientSocket(transport)):
         deafen(client)
         await until(lambda: reply.quiet_s() > 3)
-        assert timeout_s(transport) > 3600
+        assert timeout_s(transport) > 3600 and reply.presence() is Presence.SILENT
         resume(client)
         await until(lambda: reply.presence() is not Presence.SILENT)
         assert reply.write(b"reply", lease()) and await take(client, 5) == 5

@@ -28,6 +28,9 @@ class StreamLabels:
         if part.spans and all(span.version for span in part.spans):
             return part
         sights, sight = self._sights, await self._look()
+        told = [at for at, (_, each) in enumerate(sights) if each.engines != UNTOLD]
+        if told and sights[told[-1]][1] == sight:  # So nothing changed while the server gave no answer.
+            del sights[told[-1] + 1 :]
         sights.append((self._stream.chunks, sight))
         while sights[1][0] < self._stream.chunks_taken:
             del sights[0]
