@@ -3,7 +3,6 @@
 import asyncio
 import json
 import math
-import time
 from dataclasses import replace
 
 import pytest
@@ -162,13 +161,19 @@ def test_saves_go_on_when_the_steps_begin_again(launch, tmp_path):
     assert saved(tmp_path / "1")["tasks"].keys() == {"new"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells which weights that folder has.")
-def test_timed_saves_go_on_after_a_resume_from_another_directorys_folder_with_no_file(launch, tmp_path):
+@pytest.mark.parametrize("replaced", [False, True], ids=["the same weights", "other weights"])
+def test_timed_saves_go_on_after_a_resume_from_elsewhere_with_no_file(launch, tmp_path, replaced):
     (folder := tmp_path / "other" / "1").mkdir(parents=True)
-    (runner := launch(Chatter(), save_every_s=0.1)).restore(folder, 1)
-    run(runner, "a")
-    time.sleep(2)
-    assert list(tmp_path.glob("*/rollbook.json"))
+    (folder / "weights").write_text("first")
+    (runner := launch(agent := Chatter(stuck=["a"]), save_every_s=0.1)).restore(folder, 1)
+    get_stuck(runner, agent, "a")
+    (call,) = agent.calls["a"]
+    until(lambda: any(call in each.read_text() for each in tmp_path.glob("*/rollbook.json")), "a timed save")
+    runner.close()
+    if replaced:
+        (folder / "weights").write_text("second")
+    assert launch(Chatter()).restore(folder, 1) == (set() if replaced else {"a"})
+    assert [each.name for each in folder.iterdir()] == ["weights"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roll lacks what began after it opened.")

@@ -100,6 +100,12 @@ def start_folder(directory: Path, origin: Any) -> Path:
     return directory / f"{START}{task_digest(as_json(origin))}"
 
 
+def listing(folder: Path) -> list[tuple[str, int, int]]:
+    """Each file's path, size and time, which other weights in the same folder would not have."""
+    files = {each: each.stat() for each in folder.rglob("*") if paths.is_file(each)}
+    return sorted((digest(bytes(each)), stat.st_size, stat.st_mtime_ns) for each, stat in files.items())
+
+
 def forget_starts(directory: Path, but: Path | None = None) -> None:
     for folder in paths.inside(directory, f"{START}*"):
         if folder != but:
