@@ -227,6 +227,7 @@ A model that had not written them read these against the manual.
 `left_out` works out chains of proofs much as the ledger does, and so it had the ledger's blind spots: a refused request's proof, and a reply that equals a discarded one.
 `main_line` states the promise instead. If the trainer ends a rollout as the guide says, every reply that its agent sent back is trained on. It knows nothing of keys or chains, and leaves out only what
 the request's bytes cannot show: which of two equal replies of the present life is meant, and an echo that could be guessed. `tests/sim/test_strictness.py` plants both old bugs, and only this check fails them.
+It found [one more](bugs/echo-beside-a-discarded-reply-proves-nothing.md), which a sweep counts as `known_bug.discarded_echo`.
 
 A request that names no timeline, and is sent during a restore, belongs to whichever timeline its worker is in. The simulator notes that as the worker takes it, so agents can start during a restore.
 

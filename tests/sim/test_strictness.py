@@ -3,18 +3,20 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.request import Sender
 from rollbook.core.shard import arrivals, senders
 from rollbook.core.shard.inference import parents
-from rollbook.sim import starts
+from rollbook.sim import engine, starts
 from rollbook.sim.history import Birth, Image
 from rollbook.sim.models import settings_of
 from rollbook.sim.plants import Plant
 from rollbook.sim.rewinds import rewind
 from rollbook.sim.sandbox import Agent, Sandbox
-from tests.sim.stage import Scripts, perform
+from tests.sim.stage import KnownBug, Scripts, perform
 from tests.sim.storage_steps import checkpoint
+from tests.sim.support import play
 
 script = Scripts()
 FIRST_KEY, SECOND_KEY = Sender(1, 1, "first"), Sender(1, 2, "second")
@@ -103,3 +105,25 @@ async def a_memory_image_sends_back_a_reply_that_equals_a_discarded_one(stage):
 def test_only_the_right_answer_passes(function, undone, symptom, shape, seed):
     assert perform(function, seed, **shape) is None
     assert perform(function, seed, undone, **shape).check == symptom
+
+
+LOST = pytest.mark.xfail(raises=KnownBug, reason="The echo is dropped before `one_agent` is known.")
+
+
+@pytest.mark.parametrize("key", [SECOND_KEY, pytest.param(FIRST_KEY, marks=LOST)], ids=["new", "old"])
+def test_an_echo_counts_though_a_discarded_call_with_another_prompt_said_the_same(key, monkeypatch):
+    def generate(*arguments, real=engine.generate):
+        made = real(*arguments)
+        same = {} if made.exchange.prompt.quote else {"whole": (b"words",), "telling": True}
+        return made._replace(mark=replace(made.mark, **same))
+
+    async def say_it_again(stage):
+        base = await save(stage, "c")
+        rollout = (await ask(stage, stage.fleet.first_prompt())).prompt.rollout
+        await go_back(stage, base, rollout, 1)
+        whole = stage.fleet.next_prompt(await ask(stage, stage.fleet.first_prompt(rollout), key))
+        await ask(stage, whole._replace(parent=None, quote=replace(whole.quote, chain=b"pruned")), key)
+        await finish(stage, rollout)
+
+    monkeypatch.setattr(engine, "generate", generate)
+    play(say_it_again, "discarded_echo")

@@ -7,25 +7,30 @@ goes by what the agent sent and was answered, and knows nothing of keys, chains 
 from collections.abc import Iterator
 
 from rollbook.sim.history import Exchange
-from rollbook.sim.oracle.evidence import Evidence
+from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.oracle.proofs import Life, Proofs
 
 _TURNED_AWAY = "agent_replaced", "discarded_history", "timeline_ended", "rollout_ended"
 
 
-def main_line(evidence: Evidence, proofs: Proofs) -> set[str]:
-    """Empty unless the ending is the guide's: any agent before a restored one was gone or refused."""
+def check_main_line(evidence: Evidence, name: str, proofs: Proofs, kept: set[str]) -> int:
+    """Returns its length, or 0 unless any agent before a restored one was gone or refused."""
     if not (ending := proofs.ending()):
-        return set()
+        return 0
     heard = [each for life in proofs.lives for each in life.timely if each.refusal not in _TURNED_AWAY]
     went_back = any(each.timeline > 1 for each in heard)
     if any(each.stale for each in heard) or (went_back and not ending.one_agent):
-        return set()
-    line = {call for call in (ending.ack, ending.latest) if call}
+        return 0
+    line = {(call, "main_line") for call in (ending.ack, ending.latest) if call}
     for life in proofs.lives:
         for request in _answered(life):
             line.update(_sent_back(evidence, request))
-    return line
+    for call, check in sorted(each for each in line if each[0] not in kept):
+        violation = Violation(check, f"{name} does not train on {call}, which was sent back.")
+        if check == "main_line":
+            raise violation
+        evidence.known_bugs.append(violation)
+    return len(line)
 
 
 def _answered(life: Life) -> Iterator[Exchange]:
@@ -35,8 +40,8 @@ def _answered(life: Life) -> Iterator[Exchange]:
     yield from (each for each in life.timely if each.refusal == "budget_spent" and each.served_until < by)
 
 
-def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[str]:
-    """Leaves out what no server could tell from the request: which of equal replies, or a guessable one."""
+def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[tuple[str, str]]:
+    """Each with the check that its loss fails. No request shows which of equal replies, or a likely one."""
     prompt, calls, life = request.prompt, evidence.history.calls, request.timeline
     by = min(request.admitted_at, request.served_until)
     sent = [
@@ -45,10 +50,22 @@ def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[str]:
         if evidence.may_have(call, life)
         if any(each.ready_at < by for each in evidence.sends[call])
     ]
-    found = prompt.by_id
+    found = [(call, "main_line") for call in prompt.by_id]
     if prompt.parent and sum(each.chain == calls[prompt.parent].mark.chain for each in sent) == 1:
-        found.append(prompt.parent)
+        found.append((prompt.parent, "main_line"))
     for call in prompt.echoes:
         if calls[call].mark.telling and sum(each.whole == calls[call].mark.whole for each in sent) == 1:
-            found.append(call)
-    return (call for call in found if evidence.surely_has(call, life, by))
+            known = not request.sole and _another_prompt_got_it(evidence, request, call)
+            found.append((call, "discarded_echo" if known else "main_line"))
+    return (each for each in found if evidence.surely_has(each[0], life, by))
+
+
+def _another_prompt_got_it(evidence: Evidence, request: Exchange, call: str) -> bool:
+    """In an earlier life, whose call is discarded."""
+    calls, life = evidence.history.calls, request.timeline
+    return any(
+        calls[other].mark.whole == calls[call].mark.whole
+        and calls[other].mark.chain != calls[call].mark.chain
+        for other in evidence.made[request.prompt.rollout]
+        if calls[other].exchange.timeline < life and not evidence.may_have(other, life)
+    )

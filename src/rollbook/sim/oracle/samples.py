@@ -8,7 +8,7 @@ from rollbook.core.models import name_of
 from rollbook.sim.history import NEVER, Yield
 from rollbook.sim.models import source_of
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
-from rollbook.sim.oracle.main_line import main_line
+from rollbook.sim.oracle.main_line import check_main_line
 from rollbook.sim.oracle.proofs import Proofs
 from rollbook.sim.oracle.settings import is_untrained
 
@@ -36,10 +36,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
             had = proofs.had()
             twins = _check_nothing_lacked(evidence, name, had, proven)
             _check_proofs(name, proofs, proven, untrained)
-            line = main_line(evidence, proofs) - untrained
-            if lost := line - proven.keys():
-                raise Violation("main_line", f"{name} does not train on {max(lost)}, which was sent back.")
-            counts["sample.main_line"] += len(line)
+            counts["sample.main_line"] += check_main_line(evidence, name, proofs, untrained | proven.keys())
             _check_reasons(evidence, name, found, proven, trained)
             if train_unproven:
                 _check_risked(evidence, name, rollout, proofs, found, proven, risked)

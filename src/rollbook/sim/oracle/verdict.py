@@ -20,9 +20,11 @@ from rollbook.sim.oracle import (
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
+_COUNTED = "anothers_retry", "equal_parent", "discarded_echo"
+
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:
-    """With `count_known_bugs`, two of the manual's assumptions may break and only show in the counts."""
+    """With `count_known_bugs`, three bugs that the manual lists only show in the counts."""
     history, shape, known_bugs = world.history, world.shape, list[Violation]()
     try:
         lives.place(history, world.logs)
@@ -39,7 +41,7 @@ def judge(world: World, *, count_known_bugs: bool = False) -> None:
             _check(evidence, world.counts)
             known_bugs += evidence.known_bugs
         for bug in known_bugs:
-            if not (count_known_bugs and bug.check in ("anothers_retry", "equal_parent")):
+            if not (count_known_bugs and bug.check in _COUNTED):
                 raise bug
         world.counts.update({f"known_bug.{each.check}": 1 for each in known_bugs})
     except Violation as violation:
