@@ -5,7 +5,10 @@ from http.client import HTTPException
 
 import pytest
 
+from rollbook import Rollbook
 from tests.cluster.http_roll import Roll
+from tests.support.scene import RETRY
+from tests.support.waiting import until
 
 PROBE_S = 1.0
 """A worker probes a quiet client this often, so one that was paused since the last still looks present."""
@@ -61,3 +64,30 @@ def test_a_hold_that_lapses_as_its_sandbox_is_paused_leaves_no_doubt(scene):
         agent.let_generate()
     for agent in agents:
         agent.wait_for_fates("abandoned")
+
+
+AT_ONCE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It missed no probe.")
+
+
+@pytest.mark.parametrize(
+    "way, gap", [("restore", True), ("rewind", True), pytest.param("restore", False, marks=AT_ONCE)]
+)
+def test_a_memory_image_does_not_get_the_410_of_its_dead_original(scene, way, gap):
+    agents = scene.agents(2)
+    image, living = [agent.generating() for agent in agents]
+    checkpoint = scene.checkpoint().take()
+    if gap:
+        image.vanish()
+    book = Rollbook.from_dir(scene.cluster.dir)
+    if way == "restore":
+        book.restore(checkpoint.name)
+    else:
+        book.rewind({agent.rollout: 1 for agent in agents}, to=checkpoint.name, old_keys="serve")
+    assert living.answer().status == 410
+    if gap:
+        until(image.is_being_told, "the worker to end the call")
+        image.reappear()
+    with pytest.raises((HTTPException, ConnectionError)):
+        image.answer()
+    agents[0].let_generate()
+    assert agents[0].ask(RETRY).status == 200

@@ -145,11 +145,18 @@ class Exchange:
 
     def unanswered_probes(self):
         """The keep-alive probes that the kernel at the other end has sent since it last heard from us."""
+        return next((int(row[8]) for row in self._other_end()), 0)
+
+    def is_being_told(self):
+        """The other end has sent bytes or a FIN that we have not acknowledged."""
+        return any(int(row[4].partition(":")[0], 16) for row in self._other_end())
+
+    def _other_end(self):
         ends = [
             f"0100007F:{port:04X}" for _, port in (self._socket.getpeername(), self._socket.getsockname())
         ]
         with open("/proc/net/tcp") as table:
-            return next((int(row[8]) for row in map(str.split, table) if row[1:3] == ends), 0)
+            return [row for row in map(str.split, table) if row[1:3] == ends]
 
     def reset(self):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
