@@ -15,7 +15,21 @@ Each figure is of one run, on a busy machine with Linux 7.3.
 | A reply that was read is abandoned | Losing all but resets, eight times for 0.3 s: 57 unconfirmed calls | The acknowledgement and the whole next request are lost, and the reset of that request is not |
 | A call waits over 30 s | Losing some connections' large packets for 28 s: 30 calls | The upload. The client's timeout doubles, so one was stuck for 53.5 s, and then reached the model in 0.04 s |
 
-The second needs no fix. The worker reads the count of acknowledged bytes after a reset too, so one byte of the next request proves the reply. A reset carries the number that we want, but Linux shows it only to a raw socket.
+The worker reads the count of acknowledged bytes after a reset too, so one byte of the next request proves the reply.
+
+## A reset alone proves nothing
+
+The second has no fix. A reset acknowledges the whole reply, and Linux shows that number to a raw socket, so we tried reading it there.
+But a client that closes with its reply unread sends a reset too. `tests/network/test_lone_resets.py` captures both, with all else dropped:
+
+| The client | Its reset's sequence number, from the handshake | Acknowledges | Flags |
+| --- | --- | --- | --- |
+| Reads 2,000 bytes, and resets | 0 | 2,000 | RST, ACK |
+| Closes with them unread | 0 | 2,000 | RST, ACK |
+| Reads them, sends 24 bytes of a request, and resets | 24 | 2,000 | RST, ACK |
+| Sends 24 bytes, as TLS does to say goodbye, and closes with them unread | 24 | 2,000 | RST, ACK |
+
+Its socket is gone by then, so nothing more can be asked. Believing the number would make a row for a client that gave up, so the call stays unconfirmed until a quote, a receipt or an ack.
 
 ## The wait was not even 3 s
 
