@@ -1,6 +1,7 @@
 """No wait for one model server outlasts that server's health or its place on the list."""
 
 import asyncio
+import json
 import math
 from contextlib import ExitStack, asynccontextmanager
 
@@ -203,6 +204,23 @@ class QuietRanks:
 @in_virtual_time
 async def test_a_rank_is_hung_whatever_its_gauge_says_and_only_if_another_is_not(running, stopped, hung):
     probe = EngineProbe(server := QuietRanks(running), token_in=False)
+    assert not await probe.has_hung_rank()
+    server.tokens, server.stopped = 9, stopped
+    assert await probe.has_hung_rank() == hung
+
+
+class SglangsRanks(QuietRanks):
+    async def exchange(self, path, body, *, root=False, headers=b""):
+        if path == b"/v1/loads":
+            loads = [{"dp_rank": rank, "timestamp": at} for rank, at in enumerate([self.tokens, 7.5, 7.5])]
+            return Answer(200, {}, json.dumps({"loads": loads}).encode())
+        return await super().exchange(b"/other", body, headers=headers)
+
+
+@pytest.mark.parametrize("stopped, hung", [(set(), False), ({2}, True), ({0, 1, 2}, False)])
+@in_virtual_time
+async def test_so_is_one_of_sglangs(stopped, hung):
+    probe = EngineProbe(server := SglangsRanks(1), token_in=False)
     assert not await probe.has_hung_rank()
     server.tokens, server.stopped = 9, stopped
     assert await probe.has_hung_rank() == hung

@@ -6,6 +6,8 @@ from contextlib import suppress
 from itertools import compress
 from typing import Any
 
+import msgspec
+
 from rollbook.core.errors import ApiError
 from rollbook.core.weights import UNTOLD
 from rollbook.core.worker.engines import State
@@ -33,6 +35,15 @@ _OF_A_RANK = re.compile(
 )
 _SAYS_SO = re.compile(rb'"is_(?:paused|sleeping)"\s*:\s*true')
 _NO_ANSWER = (TimeoutError, Unreached, Unfinished, ApiError)
+
+
+class _Load(msgspec.Struct):
+    dp_rank: int
+    timestamp: float
+
+
+class _Loads(msgspec.Struct):
+    loads: list[_Load]
 
 
 async def is_counting(server: questions.Server) -> bool | None:
@@ -144,11 +155,11 @@ class EngineProbe:
         return 0
 
     async def has_hung_rank(self) -> bool:
-        """Of vLLM's. Its counts must have stood still since the last time, unlike another's.
+        """Its counts must have stood still since the last time, unlike another's.
 
         Its gauge of requests tells nothing, being as old as its last step. So it is asked for a token.
         """
-        before, self._ranks = self._ranks, await self._read_ranks()
+        before, self._ranks = self._ranks, await self._signs_of_work()
         still = [rank for rank, counts in self._ranks.items() if counts == before.get(rank)]
         working = [rank for rank, counts in self._ranks.items() if counts != before.get(rank, counts)]
         if known := [rank for rank in still if rank in self._hung_ranks]:
@@ -169,7 +180,7 @@ class EngineProbe:
                     if not (await asyncio.wait([control], timeout=PING_S))[0] or not control.result():
                         return False
             await asyncio.wait([asking], timeout=PING_S)  # Such a pause may have just ended.
-            return (await self._read_ranks()).get(rank) == self._ranks[rank] and not asking.done()
+            return (await self._signs_of_work()).get(rank) == self._ranks[rank] and not asking.done()
 
     async def _token_from(self, rank: bytes) -> bool:
         path, request = self._smallest_request()
@@ -177,6 +188,16 @@ class EngineProbe:
             header = steering.to_rank(int(rank))
             return (await self._server.exchange(path, dumps(request), headers=header)).status == 200
         return False
+
+    async def _signs_of_work(self) -> dict[bytes, list[bytes]]:
+        """Each of SGLang's ranks dates its load every few steps, and reading those needs no rank."""
+        if vllms := await self._read_ranks():
+            return vllms
+        with suppress(*_NO_ANSWER, ValueError, RecursionError):
+            async with asyncio.timeout(QUESTION_S):
+                listed = msgspec.json.decode((await self._get(b"/v1/loads")).body, type=_Loads).loads
+            return {b"%d" % each.dp_rank: [b"%r" % each.timestamp] for each in listed}
+        return {}
 
     async def _read_ranks(self) -> dict[bytes, list[bytes]]:
         ranks: dict[bytes, list[bytes]] = {}
