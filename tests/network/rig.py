@@ -238,9 +238,9 @@ class Rig:
     def call(self, host):
         return self.send(host).answer()
 
-    def send(self, host):
+    def send(self, host, **fields):
         """The first call of a new rollout, with a row of several packets."""
-        body = {"model": "m", "messages": [{"role": "user", "content": os.urandom(2000).hex()}]}
+        body = {"model": "m", "messages": [{"role": "user", "content": os.urandom(2000).hex()}]} | fields
         return Exchange(
             "POST", f"{host.worker}/r/r{next(self._numbers)}/v1/chat/completions", body, self._key
         )

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+from contextlib import closing
 from urllib.parse import urlsplit
 
 import pytest
@@ -101,3 +102,13 @@ def test_the_status_names_an_etcd_member_that_answers_and_has_no_leader(namespac
             until(is_named, "the status to name it", 20)
             assert rig.status(leader)["etcd_left_out"] == [victim.name]
         until(lambda: not is_named(), "the member to come back")
+
+
+def test_open_calls_leave_a_host_that_loses_the_other_hosts_and_the_model_servers(rig):
+    rig.wait_until_whole()
+    victim = rig.hosts[2]
+    with closing(rig.send(victim, stub={"latency_s": 600})) as call:
+        until(lambda: any(each["generating"] for each in rig.status(victim)["workers"]), "the generation")
+        with rig.rule("output", f'oifname "eth0" tcp sport != {PORT} drop', victim):
+            assert call.has_bytes(30)
+            assert call.answer().error == (503, "ledger_unavailable")

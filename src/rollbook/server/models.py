@@ -19,7 +19,8 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.workers import engine_list
-from rollbook.protocol.workers.engine_monitor import TICK_S, EngineMonitor
+from rollbook.protocol.workers.engine_monitor import PING_S, TICK_S, EngineMonitor
+from rollbook.protocol.workers.shard_client import require_reach
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import meters
 
@@ -75,6 +76,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
         made = (Upstreams if role.trained else Untrained)(table.upstreams, table, version)
     made.role, made.served_as = role, lambda: now_set.served_as
     made.were_labelled = lambda: role.name in view.run.labelled
+    made.require_reach = partial(require_reach, worker.process)
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
@@ -94,8 +96,17 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
         worker.lookouts[name] = EngineMonitor(process, model.pool, tables[name].update_patience_s, model.role)
         worker.lookouts[name].start()
+        process.crew.spawn(_watch_alone(process, model))
         if model.role.trained:
             process.crew.spawn(_record_labelling(process, model))
+
+
+async def _watch_alone(process: Process, model: Upstreams) -> None:
+    """A host that is cut off from the others may have lost the model servers too."""
+    while True:
+        await asyncio.sleep(PING_S)
+        if process.reach.hopeless:
+            await model.pool.leave_unreachable()
 
 
 async def _record_labelling(process: Process, model: Upstreams) -> None:
