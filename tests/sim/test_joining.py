@@ -1,0 +1,40 @@
+"""A worker joins in the middle of a checkpoint."""
+
+import asyncio
+
+import pytest
+
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.waiting import now
+from tests.sim.stage import perform
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_that_joins_while_a_commit_waits_for_a_slow_reader_is_released_in_time(seed):
+    async def script(stage):
+        first, _, absent = stage.workers
+        stage.cluster.kill(absent)
+        await stage.until(lambda: absent not in stage.cluster.store.run.roster)
+        await asyncio.sleep(10)
+        worker = stage.program(first)
+        coordinator, poll, began = Coordinator(worker.process, worker.session), worker.session.poll, []
+
+        async def with_a_slow_reader(epoch, *, release, early):
+            report = await poll(epoch, release=release, early=early)
+            began.extend([now()] * release)
+            if began and now() < began[0] + 15:
+                await asyncio.sleep(0.5)
+                report.unsettled, report.awaits_clients = 1, True
+            return report
+
+        worker.session.poll = with_a_slow_reader
+        prepared = await stage.start(first, coordinator.prepare("c", 0, 5, "refuse", None))
+        committing = stage.start(first, coordinator.commit("c", prepared.epoch, b"{}"))
+        await asyncio.sleep(1)
+        stage.cluster.start(absent)
+        states.append((await committing).state)
+        stage.world.scheduler.stopped = True
+        await asyncio.Future()
+
+    states = []
+    assert (perform(script, seed), states) == (None, ["committed"])
