@@ -74,7 +74,6 @@ def test_answers_to_changes_keep_their_room_until_they_are_read(scene):
         assert {*pool.map(lambda each: each.answer().status, late)} == {409}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader that may wait takes no room.")
 def test_readers_of_large_endings_take_turns(start_scene):
     with start_scene(hosts=1, workers=1) as scene:
         for agent in scene.agents(8):
@@ -83,4 +82,5 @@ def test_readers_of_large_endings_take_turns(start_scene):
         with growing_by_less_than(100, scene), ThreadPoolExecutor(100) as pool:
             readers = [send(scene, "GET", "/v1/endings") for _ in range(100)]
             time.sleep(2)
-            list(pool.map(lambda each: each.answer().status, readers))
+            sizes = {*pool.map(lambda each: len(each.answer().body) // 10**6, readers)}
+        assert max(sizes) >= 3  # On a busy machine, some may be refused.

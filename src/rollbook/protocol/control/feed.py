@@ -32,10 +32,17 @@ class Endings(NamedTuple):
     unanswered: list[int]
     """The cursor has not moved in these shards, so their endings come later."""
     forked_from: dict[str, ForkedFrom]
+    withheld: int
+    """The size of the largest page that was left out for lack of room."""
 
 
-async def read(shards: Shards, text: str, part: Part, timeline: int | None, wait_s: float) -> Endings:
-    """The part's endings after that cursor, if there is one. It waits up to `wait_s` for the first."""
+async def read(
+    shards: Shards, text: str, part: Part, timeline: int | None, wait_s: float, room: int = 0
+) -> Endings:
+    """The part's endings after that cursor, if there is one. It waits up to `wait_s` for the first.
+
+    `room` is as in `ListEndings`.
+    """
     run = shards.session.view.run
     cursor = Cursor.parse(text) if text else Cursor(run.cluster, 0, part, [Reached() for _ in shards.numbers])
     if (cursor.cluster, len(cursor.shards)) != (run.cluster, run.shards):
@@ -46,14 +53,14 @@ async def read(shards: Shards, text: str, part: Part, timeline: int | None, wait
     if cursor.part != part:
         raise invalid(f"That cursor is for {cursor.part}, and not for {part}. See `repartition`.")
     await shards.require_timeline(timeline or cursor.timeline)
-    return await _Reading(shards, cursor, wait_s).run()
+    return await _Reading(shards, cursor, wait_s, room).run()
 
 
 class _Reading:
     """Each shard is asked by itself, so that a dead one holds up no other."""
 
-    def __init__(self, shards: Shards, cursor: Cursor, wait_s: float) -> None:
-        self._shards, self._cursor, self._wait_s = shards, cursor, wait_s
+    def __init__(self, shards: Shards, cursor: Cursor, wait_s: float, room: int) -> None:
+        self._shards, self._cursor, self._wait_s, self._room = shards, cursor, wait_s, room
         self._read_in, cursor.timeline = cursor.timeline, shards.timeline
         self._most = max(1, min(PAGE_ROLLOUTS, _CURSOR_BYTES // len(str(cursor)) // len(cursor.shards)))
         self._pages: list[list[commands.EndingPage]] = [[] for _ in shards.numbers]
@@ -89,7 +96,9 @@ class _Reading:
         while True:
             only = reached.unread[-self._most :]
             lazy = bool(self._wait_s and cursor.numbering and not only)
-            query = commands.ListEndings(reached.start, lazy, self._read_in, cursor.part, only, self._most)
+            query = commands.ListEndings(
+                reached.start, lazy, self._read_in, cursor.part, only, self._most, self._room
+            )
             self._asking += 1
             try:
                 page = await self._shards.ask(shard, query, self._shards.timeline)
@@ -125,7 +134,8 @@ class _Reading:
                 reached.move_to(page.next)
                 more |= page.more
                 origins |= page.forked_from
-        return Endings(found, str(self._cursor), more, sorted(self._unanswered), origins)
+        withheld = max((page.withheld for pages in self._pages for page in pages), default=0)
+        return Endings(found, str(self._cursor), more, sorted(self._unanswered), origins, withheld)
 
 
 async def repartition(shards: Shards, texts: Sequence[str | None], world: int, group_until: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated, Any
 
 from aiohttp import web
@@ -49,7 +50,10 @@ class Repartition(forms.Body, kw_only=True):
 async def listing(request: Request) -> web.StreamResponse:
     query, shards = request.query(FeedQuery), await request.shards()
     before = request.view.run  # The load may end after a shard has answered.
-    found = await feed.read(shards, query.cursor, query.own_part(), query.timeline, query.wait_s)
+    read = partial(feed.read, shards, query.cursor, query.own_part(), query.timeline)
+    if (found := await read(query.wait_s, limits.LARGE_CONTROL_BYTES)).withheld:  # Waiting takes no room.
+        await request.take_room(request.worker.bulk.readings, found.withheld * len(shards.numbers))
+        found = await read(0)
 
     async def lines() -> AsyncIterator[list[dict[str, Any]]]:
         yield [

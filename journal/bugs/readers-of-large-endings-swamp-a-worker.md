@@ -1,0 +1,13 @@
+# Readers of large endings swamp a worker
+
+**Found by** a model testing limits from outside.
+
+**How it showed.** 160 readers of endings with 1 MB of metadata each delayed other calls by seconds.
+
+**Cause.** A reader may wait for 25 s, so it took no room.
+
+**Fix.** A shard first says only how large a page over 64 KiB is. The reader then takes room, and reads again with no wait.
+
+**Cost.** One more round trip for such a page.
+
+**Test.** `test_readers_of_large_endings_take_turns` in `tests/limits/test_crowds.py`.
