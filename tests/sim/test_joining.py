@@ -1,11 +1,13 @@
-"""A worker joins in the middle of a checkpoint."""
+"""A worker that joins or leaves in good order refuses no checkpoint."""
 
 import asyncio
 
 import pytest
 
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.ports import Progress
 from rollbook.protocol.waiting import now
+from rollbook.sim.history import NEVER
 from tests.sim.stage import perform
 
 
@@ -38,3 +40,20 @@ def test_one_that_joins_while_a_commit_waits_for_a_slow_reader_is_released_in_ti
 
     states = []
     assert (perform(script, seed), states) == (None, ["committed"])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_that_stops_during_a_send_leaves_no_doubt(seed):
+    async def script(stage):
+        first, _, leaver = stage.workers
+        slow = stage.send(leaver)
+        slow.progress = lambda: Progress(1, False)
+        await stage.until(lambda: slow.exchange.written_at < NEVER)
+        await stage.start(leaver, stage.program(leaver).stop())
+        stage.cluster.kill(leaver)
+        states.append((await stage.prepare(first, "c")).state)
+        stage.world.scheduler.stopped = True
+        await asyncio.Future()
+
+    states = []
+    assert (perform(script, seed), states) == (None, ["prepared"])
