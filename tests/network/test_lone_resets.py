@@ -22,7 +22,8 @@ def leaving(*, reads, then=b""):
 
     async def scenario(client, transport):
         set_rule("input", f"tcp sport {client.getsockname()[1]} tcp flags & rst == 0 drop")
-        assert (reply := ClientSocket(transport)).write(bytes(SIZE), lease())
+        reply = ClientSocket(transport)
+        assert reply.write(bytes(SIZE), lease())
         client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, SIZE)
         block_until(client, select.POLLIN)
         if reads:  # Closing with a reply unread is a reset anyway.
