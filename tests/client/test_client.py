@@ -116,6 +116,23 @@ def silent(stack):
     return f"http://127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
 
 
+def test_a_key_names_its_timeline_though_the_first_worker_is_cut_off(worker, stack):
+    async def cut_off(request):
+        while request.path != "/healthz" and request.transport:
+            await asyncio.sleep(0.01)
+        return web.Response(status=503)
+
+    (application := web.Application()).router.add_route("*", "/{rest:.*}", cut_off)
+    (sound := worker()).more = {"cluster": "c"}
+    book = Rollbook([stack.enter_context(serving(application)), sound.url], TOKEN, timeout_s=30)
+    assert ".c.3.1." in book.key("r", timeline=3)
+
+
+def test_a_later_timeline_gets_no_bare_key_while_the_cluster_is_down(dead):
+    with pytest.raises(Unavailable):
+        Rollbook(dead, TOKEN, timeout_s=0.1).key("r", timeline=2)
+
+
 def test_it_fails_over_with_the_same_request_and_stays_with_the_worker_that_answered(worker, dead, silent):
     unready, good = worker(NOT_NOW), worker({"rollout": "r", "state": "live"})
     book = Rollbook([dead, silent, unready.url, good.url], TOKEN, timeout_s=transport.ANSWER_LIMIT_S - 5)
@@ -576,8 +593,8 @@ def test_a_used_client_works_after_a_fork_and_after_pickling(worker):
 def test_agents_get_a_url_and_their_own_key_even_while_the_cluster_is_down(dead):
     book = Rollbook(f"{dead.removeprefix('http://')}/v1/", f"{TOKEN}\n", timeout_s=0.2)
     assert book.base_url("task:1") == f"{dead}/r/task:1/v1"
-    assert book.base_url("task:1", timeline=2) == f"{dead}/t/2/r/task:1/v1"
     assert book.key("task:1") == hmac.new(TOKEN.encode(), b"task:1", "sha256").hexdigest()
+    assert book.base_url("task:1", timeline=2) == f"{dead}/t/2/r/task:1/v1"
     with pytest.raises(ValueError, match="not a rollout id"):
         book.base_url("repo/task")
 
@@ -586,7 +603,8 @@ def workers_of(book):
     return [book.base_url(f"r{n}").partition("/r/")[0] for n in range(200)]
 
 
-def test_one_request_sends_each_rollout_to_its_shards_home_for_good(worker):
+def test_one_request_sends_each_rollout_to_its_shards_home_for_good(worker, monkeypatch):
+    monkeypatch.setattr("rollbook.client.timeline.ASK_ANOTHER_S", 60)  # For a loaded machine.
     first, *others = workers = [worker(STATUS) for _ in range(4)]
     urls = [each.url for each in workers]
     first.homes = homes = [urls[:2], urls[2:], urls[2:], urls[:2]]

@@ -5,6 +5,7 @@ is then untrue. So a client stays in the timeline of its first use until its own
 program that has not heard of a restore gets 410.
 """
 
+import asyncio
 import time
 from collections.abc import Sequence
 
@@ -18,6 +19,7 @@ GLANCE_S = SILENT_AFTER_S + 1
 """Long enough to pass over one silent worker."""
 GLANCE_AGAIN_S = 1.0
 """While the cluster is down, a batch of URLs waits for one glance, and not for one each."""
+ASK_ANOTHER_S = 0.6
 
 
 class Timeline:
@@ -74,6 +76,29 @@ class Timeline:
             self.number = present.timeline - restored
         return self.number
 
+    async def _ask_around(self, cluster: Cluster, timeout_s: float) -> None:
+        """A worker that is cut off from the ledger shows signs of life, and never answers."""
+
+        async def ask_later(turn: int, at: int) -> None:
+            await asyncio.sleep(turn * ASK_ANOTHER_S)
+            try:
+                await self._ask(transports[at])
+            except RollbookError:
+                await asyncio.wait([first])
+
+        transports = Transport(cluster, timeout_s).abreast(count := len(cluster.urls))
+        others = dict.fromkeys(filter(None, (count // 2, count - 1, count // 4)))
+        first = asyncio.create_task(self._ask(transports[0]))
+        tasks = [first, *(asyncio.create_task(ask_later(*each)) for each in enumerate(others, 1))]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if first.done():
+                first.result()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
     def glance(self, cluster: Cluster, timeout_s: float) -> None:
         """Learn it before an agent starts, since the client's first request may come after a restore.
 
@@ -88,7 +113,7 @@ class Timeline:
     def cluster_id(self, cluster: Cluster, timeout_s: float, *, needed: bool) -> str:
         """Empty if no worker has ever answered, unless it is `needed`."""
         if needed and not self._cluster_id:
-            run_apart(self._ask(Transport(cluster, timeout_s)))
+            run_apart(self._ask_around(cluster, timeout_s))
         self.glance(cluster, timeout_s)
         if self._may_have_moved:
             self._try_briefly(cluster, timeout_s)
@@ -98,7 +123,7 @@ class Timeline:
         if 0 <= time.time() - self._missed_at < GLANCE_AGAIN_S:
             return
         try:
-            run_apart(self._ask(Transport(cluster, min(timeout_s, GLANCE_S))))
+            run_apart(self._ask_around(cluster, min(timeout_s, GLANCE_S)))
         except RollbookError:
             self._missed_at = time.time()
             self._blind_since = self._blind_since or self._missed_at
