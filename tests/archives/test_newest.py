@@ -1,6 +1,8 @@
 """A confirmed checkpoint stays, and `keep_last`, a prune and a resume agree on where the run stands."""
 
+import asyncio
 import time
+from functools import partial
 
 import pytest
 
@@ -231,6 +233,48 @@ def test_a_branch_never_moves_to_a_checkpoint_of_its_parent_that_was_only_loaded
     checkpoint(book, "mine", wait_saved=True)
     look_at("later")
     assert book.resume().checkpoint.name == "mine"
+
+
+@pytest.fixture
+def parents(new_scene, tmp_path):
+    """Another run's archive, with `base` and then `later`."""
+    book = client(scene := new_scene())
+    scene.agent().turn()
+    for name in "base", "later":
+        book.save(checkpoint(book, name).name, tmp_path / "parents")
+    return tmp_path / "parents"
+
+
+def await_saves(scene):
+    until(lambda: not scene.cluster.status()["archive"]["saving"], "the saves to end")
+
+
+def test_repairing_a_checkpoint_that_was_only_loaded_leaves_it_the_oldest(new_scene, tmp_path, parents):
+    book = client(scene := new_scene(options=["--archive", own := tmp_path / "own"]))
+    checkpoint(book, "mine", wait_saved=True)
+    book.load("later", parents)
+    await_saves(scene)
+    rot(*files(own, "data/*.pack"))
+    assert book.save("later").new_bytes
+    assert asyncio.run(Archive(str(own)).manifest("later")).guest
+
+
+def test_a_loaded_checkpoint_is_the_run_s_own_once_it_is_resumed(new_scene, tmp_path, parents):
+    book = client(scene := new_scene(options=["--archive", own := tmp_path / "own"]))
+    for step in partial(book.load, "base", parents), book.resume, partial(book.load, "later", parents):
+        step()
+        await_saves(scene)
+    rollbook("archive", "prune", own, "--keep", 1)
+    assert saved(own) == {"base"}
+
+
+def test_a_requeued_branch_that_names_its_parent_gives_up_nothing(new_scene, tmp_path, parents):
+    options = ["--archive", own := tmp_path / "own"]
+    (book := client(new_scene(options=options))).resume(parents)
+    checkpoint(book, "mine", wait_saved=True)
+    client(requeued := new_scene(options=options)).resume(parents)
+    await_saves(requeued)
+    assert client(new_scene()).resume(own).checkpoint.name == "mine"
 
 
 async def test_an_earlier_release_s_restore_is_marked_after_the_upgrade(tmp_path):

@@ -32,7 +32,7 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-_ROUNDS = 4
+_ROUNDS = 5
 """A save usually takes two: one writes, and the next finds nothing to do."""
 
 
@@ -66,6 +66,7 @@ class Save:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
         archive, name, self._wary = self._archive, self._checkpoint.name, not trusting
         await self._errands.require_shared(archive.location, self._marker)
+        adopting = not trusting  # A request makes a guest the run's own, unless it has come to repair it.
         for _ in range(_ROUNDS):
             try:
                 present = await self._own_manifest()
@@ -76,18 +77,23 @@ class Save:
                 present, repairing = None, True
             doomed = await doomed_files(archive)
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
-            there = present and present.files.items() <= sizes.items() and (trusting or not present.guest)
+            there = present and present.files.items() <= sizes.items()
             if present and there and await self._is_sound(present):
+                if present.guest and (adopting or not is_guest(self._view.run, self._checkpoint)):
+                    with suppress(Damaged):
+                        await _publish(archive, replace(present, guest=False), repairing=True)
+                    continue
                 for folder in (files.DATA, files.MANIFESTS):
                     await archive.store.flush(folder)
                 await self._errands.require_shared(archive.location, self._marker, files.manifest_file(name))
                 return Moved(written=self._written, total=sum(present.files.values()))
             if repairing:
                 self._distrust()
+                adopting = False
             parts, trust = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
-            guest = trusting and (present.guest if present else not repairing and await self._is_stranger())
+            guest = present.guest if present else trusting and not repairing and await self._is_stranger()
             manifest = Manifest(
                 self._checkpoint,
                 self._view.run.cluster,

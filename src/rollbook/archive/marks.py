@@ -52,6 +52,8 @@ async def standing(archive: Archive, manifests: Iterable[Manifest]) -> Manifest 
 
 def _date_of(origin: Origin) -> float | None:
     """An earlier release gave a restore only its clock's time."""
+    if origin.resumed == "archive":  # It may be a requeued job's, which has not looked at its own.
+        return None
     return origin.at if origin.date is None and not origin.resumed else origin.date
 
 
