@@ -2,9 +2,10 @@
 
 import asyncio
 import shutil
+import signal
 import socket
 import subprocess
-from contextlib import aclosing, nullcontext
+from contextlib import aclosing, closing, nullcontext, suppress
 from random import Random
 from unittest.mock import Mock
 from urllib.parse import urlsplit
@@ -28,7 +29,7 @@ from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
 from tests.control.support import put_when_up, read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
-from tests.host.support import ROLLBOOK, eventually, is_listening, make_config
+from tests.host.support import ROLLBOOK, Groups, eventually, is_listening, make_config
 from tests.support.ports import port_block
 
 
@@ -251,6 +252,23 @@ async def test_members_that_join_a_survivor_have_what_it_has(cluster):
     assert "first" in found[0] and found == [found[0]] * 3
 
 
+async def test_a_survivor_keeps_the_last_write_that_it_confirmed(cluster):
+    cluster.leave_etcd_alone()
+    cluster.kill("h2")
+    async with open_control(cluster.config) as store:
+        await put_when_up(store, "first", b"x")
+        await asyncio.sleep(0.5)  # Its database is then written, and gets the next only after 0.1 s.
+        while True:
+            with suppress(ControlUnavailable):
+                assert await store.swap({}, {"last": b"x"})
+                break
+        cluster.signal("h0", signal.SIGKILL)
+    await lose_two_disks_and_recover(cluster)
+    cluster.start("h0", "h2")
+    await eventually(lambda: all(control_copy_ready(cluster.config, host) for host in HOSTS))
+    assert await keys_at(cluster, "h2") == {"first", "last"}
+
+
 def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_path):
     cluster.kill(*HOSTS)
     file = tmp_path / "changed.toml"
@@ -366,6 +384,27 @@ async def test_the_old_machine_of_a_host_that_has_moved_is_refused(cluster, monk
     (config.host_dir("h0") / "ledger").mkdir()
     with pytest.raises(ConfigError, match="would take its place"):
         await asyncio.to_thread(moves.require_unmoved, config, "h0")
+
+
+async def test_an_old_machine_that_starts_in_an_outage_stops_once_that_is_over(cluster, tmp_path):
+    cluster.kill("h0")
+    await put(cluster, "after an election")
+    config, sites = cluster.config, cluster.config.sites() | {"h0": ("127.0.0.2", 9000)}
+    async with open_control(config) as store:
+        await View(store, Random(0)).found(Run("cluster", HOSTS, 1, seats=HOSTS, sites=sites))
+    (config.host_dir("h0") / "ledger").mkdir()
+    (file := tmp_path / "old.toml").write_bytes(msgspec.toml.encode(config))
+    file.chmod(0o600)
+    cluster.kill("h1", "h2")
+    with closing(Groups()) as groups, (log := tmp_path / "old.log").open("w") as output:
+        node = groups.start(ROLLBOOK, "node", "--config", file, "--host", "h0", stderr=output)
+        await eventually(lambda: "keeper 0 has pid" in log.read_text())
+        cluster.start("h1", "h2")
+        await eventually(node.poll)
+    assert "would take its place" in log.read_text()
+    await put(cluster, "after another")
+    async with open_control(config) as store:
+        assert (await View(store, Random(0)).read()).run.sites == sites
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):

@@ -46,6 +46,7 @@ from rollbook.host.etcd_command import bootstrap_flags, environment, standing_fl
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
 from rollbook.host.etcd_survivor import forget_the_others
+from rollbook.host.moves import require_site
 from rollbook.host.process import child, send
 from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
@@ -161,7 +162,9 @@ def require_same_sites(config: Config, host: str) -> None:
 
 
 class Member:
-    def __init__(self, config: Config, host: str, program: str, lock: int) -> None:
+    def __init__(self, config: Config, host: str, program: str, lock: int, *, settled: bool = True) -> None:
+        """Unless `settled`, this may be the old machine of a host that has moved."""
+        self._settled = settled
         self._config = config
         self._host = host
         self._program = program
@@ -278,6 +281,8 @@ class Member:
                     try:
                         run = (await self._seats.read(healthy)).run
                         self._require_no_loss(run)
+                        if not self._settled:  # Before it removes the member of this name.
+                            require_site(self._config, self._host, run.sites.get(self._host))
                         founded = run.serial
                         if not self._seats.mine:
                             await self._leave(peers, healthy[0])

@@ -7,6 +7,7 @@ from pathlib import Path
 from rollbook import paths
 from rollbook.config import Config, http_url
 from rollbook.host.etcd_command import environment
+from rollbook.host.etcd_log import commit_all
 from rollbook.host.local_config import LOOPBACK
 from rollbook.host.process import child
 
@@ -20,8 +21,9 @@ async def forget_the_others(config: Config, command: Sequence[str], data: Path, 
     """Runs etcd where no member can join it, so that this is safe to repeat. An exit code is a failure.
 
     It runs until it has a new snapshot, so that members which join are given its database. They must not
-    replay its log, whose end etcd drops here even if the database has those writes.
+    replay its log, whose end etcd may drop here even if the database has those writes.
     """
+    commit_all(data)
     folder = data / "member" / "snap"
     earlier = set(paths.inside(folder, "*.snap"))
     hidden = http_url((LOOPBACK, 0), tls=bool(config.certificates))

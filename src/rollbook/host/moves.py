@@ -7,18 +7,32 @@ from random import Random
 from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.config import Config, ConfigError, Site
-from rollbook.host.etcd_seats import Seats
+from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 
 
-def require_unmoved(config: Config, host: str) -> None:
-    """The cluster's record outranks this disk's note, which may be from before a move."""
+def require_unmoved(config: Config, host: str) -> bool:
+    """Whether that is settled. This disk's note may be from before a move, unlike the run's record."""
     seats = Seats(config, host)
-    was = seats.readdressed.get(host)
-    if was or seats.heard or paths.exists(config.host_dir(host) / "ledger"):
-        was = asyncio.run(_recorded(config, host, config.etcd or [*seats.others, *seats.elsewhere])) or was
+    if not seats.heard and not paths.exists(config.host_dir(host) / "ledger"):
+        return True
+    sites = asyncio.run(_recorded(config, seats))
+    require_site(config, host, (sites or {}).get(host) or seats.readdressed.get(host))
+    return sites is not None
+
+
+async def settle(config: Config, host: str) -> None:
+    """For a host that has started without the record. It raises once that shows it to be elsewhere."""
+    while True:
+        await asyncio.sleep(LOOK_S)
+        with suppress(OSError):
+            if (sites := await _recorded(config, Seats(config, host))) is not None:
+                return require_site(config, host, sites.get(host))
+
+
+def require_site(config: Config, host: str, was: Site | None) -> None:
     if was and was != config.site(host):
         raise ConfigError(
             f"Host {host} was last at port {was[1]} of {was[0]}. If it has moved, start it with --moved. "
@@ -27,13 +41,14 @@ def require_unmoved(config: Config, host: str) -> None:
         )
 
 
-async def _recorded(config: Config, host: str, urls: list[str]) -> Site | None:
-    if not urls:
-        return None
+async def _recorded(config: Config, seats: Seats) -> dict[str, Site] | None:
+    if not (urls := config.etcd or [*seats.others, *seats.elsewhere]):
+        return {}
     async with aclosing(
         EtcdStore(urls, config.etcd_prefix, initialize=False, tls=tls.for_etcd(config))
     ) as store:
         view = View(store, Random())
         with suppress(ControlUnavailable, TimeoutError):  # The store may be waiting for this very host.
             await asyncio.wait_for(view.refresh(), timing.PEER)
-    return view.run.sites.get(host)
+            return view.run.sites
+    return None
