@@ -9,9 +9,11 @@ from itertools import count, permutations
 from unittest.mock import Mock
 
 import pytest
+from typer.testing import CliRunner
 
 from rollbook.archive import upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file, oldest_first
+from rollbook.cli.main import app
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from tests.archives.support import client, files, listing, loaded, rollbook, rot, save
@@ -319,3 +321,17 @@ def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(new_scene
 
 def test_a_prune_of_a_missing_directory_fails(tmp_path):
     assert "no such directory" in rollbook("archive", "prune", tmp_path / "unmounted", "--keep", 1, code=1)
+
+
+def test_verify_passes_over_what_a_prune_drops_meanwhile(new_scene, tmp_path, monkeypatch):
+    location, real = tmp_path / "archive", upkeep.verify
+    for checkpoint in three_checkpoints(new_scene()):
+        save(checkpoint, location).ok()
+
+    async def after_a_prune(*arguments):
+        rollbook("archive", "prune", location, "--keep", 1)
+        await real(*arguments)
+
+    monkeypatch.setattr(upkeep, "verify", after_a_prune)
+    done = CliRunner().invoke(app, ["archive", "verify", str(location)])
+    assert done.exit_code == 0 and f"{checkpoint.name}: sound" in done.output

@@ -59,6 +59,11 @@ def test_before_a_run_it_finds_a_taken_port_and_a_low_file_limit_and_leaves_noth
     assert os.listdir(tmp_path) == ["rollbook.toml"]
 
 
+def test_a_missing_archive_directory_fails(write_config):
+    config = write_config("control = 'sqlite'\nsqlite = 'control.db'\narchive = 'unmounted/run'")
+    assert "no such directory" in said(doctor("--config", config, "--host", "h0", exits=1), "archive")
+
+
 def test_a_running_cluster_is_not_faulted_for_its_own_ports(scene):
     findings = doctor("--dir", scene.cluster.dir, "--host", "h1", "--rollouts", 10, exits=exit_for_tmp(scene))
     assert said(findings, "ports") == "[ok] Its node is running. None"

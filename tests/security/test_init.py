@@ -2,7 +2,7 @@
 
 import shutil
 import ssl
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 import pytest
@@ -209,6 +209,14 @@ def test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so(tmp_p
 def test_an_existing_file_gets_no_https_unasked(path):
     assert rollbook("init", "--config", path).returncode == 0
     assert not load(path).https
+
+
+@pytest.mark.xfail(strict=True, reason="An earlier release's cluster in clear has the same file.")
+def test_a_file_that_does_not_choose_sends_no_token_in_clear(path):
+    rollbook("init", "--config", path)
+    with suppress(ConfigError):
+        check(path)
+        assert load(path).https
 
 
 def test_a_clusters_file_is_never_overwritten(path):
