@@ -229,6 +229,12 @@ def test_a_long_call_outlives_dropped_connections_up_to_a_limit(workers, monkeyp
     assert len(own.calls) == 4
 
 
+def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
+    own, other = workers
+    own.refusals = [(503, "worker_stopping")] * 10_000
+    assert sdk(own.url.replace("127.0.0.1", "localhost")).chat.completions.create(**ASK).id == other.url
+
+
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):
     """It came through a proxy, and its addresses may be anybody's here."""
     own, other = workers

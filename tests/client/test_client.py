@@ -116,6 +116,14 @@ def silent(stack):
     return f"http://127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
 
 
+def test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well(worker):
+    *cut_off, sound = [worker(STATUS, probes_first=count) for count in (20, 20, 0)]
+    sound.health = 200
+    assert Rollbook([each.url for each in (*cut_off, sound)], TOKEN).status() and sound.requests
+    for each in cut_off:
+        each._probes_left = 0
+
+
 def test_a_key_names_its_timeline_though_the_first_worker_is_cut_off(worker, stack):
     async def cut_off(request):
         while request.path != "/healthz" and request.transport:

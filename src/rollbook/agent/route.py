@@ -200,7 +200,13 @@ class Route:
                 async with asyncio.timeout(LISTING_S):
                     urls = list(map(URL, (await self._listing(worker)).workers))
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
-                network.siblings[origin] = urls if origin in urls else []
+                own = [origin]
+                if origin not in urls:
+                    places = {
+                        (each.address, origin.port) for each in await network.workers_at(origin, self.ca)
+                    }
+                    own = [url for url in urls if (url.host, url.port) in places]
+                network.siblings[origin] = [url for url in urls if url not in own] if len(own) == 1 else []
             await self._everyone()  # Their names may be needed when no more can be looked up.
 
         again_s = LISTED_S if origin in network.siblings else PROBE_EVERY_S
