@@ -75,6 +75,7 @@ WORKER_BYTES = 2048 * MIB
 """Of the requests and replies that it holds, from a body's first byte until the answer."""
 WORKER_LISTINGS = 64
 WORKER_FORKS = 4
+WORKER_VERIFICATIONS = 4
 WORKER_CONTROL_BYTES = 32 * MIB
 """Of control requests' bodies, and as much again of commits', and of the metadata or rollouts being read."""
 LARGE_CONTROL_BYTES = 2**16

@@ -121,6 +121,8 @@ class Bulk:
         self.turns = Turns(clock)
         self.listings = Lane(limits.WORKER_LISTINGS, f"{limits.WORKER_LISTINGS} listings")
         self.forks = Lane(limits.WORKER_FORKS, f"{limits.WORKER_FORKS} forks")
+        most = limits.WORKER_VERIFICATIONS  # They share one rate, so each more makes all of them slower.
+        self.verifications = Lane(most, f"{most} verifications", timing.PING)
         self.bodies = Lane(limits.WORKER_CONTROL_BYTES, "large control requests")
         self.commits = Lane(limits.WORKER_CONTROL_BYTES, "large commits")
         self.readings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large metadata")

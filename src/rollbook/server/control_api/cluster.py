@@ -85,6 +85,7 @@ async def verify(request: Request) -> web.StreamResponse:
     await request.worker.enrolled()
     if body.timeline:
         require_timeline(await _present_timeline(request), body.timeline)
+    await request.worker.bulk.verifications.take()
     async with aclosing(Verification(request.worker.process, rate).run()) as steps:
         with suppress(ConnectionError):  # Hanging up is how it is stopped.
             return await request.stream([step] async for step in steps)
