@@ -14,11 +14,9 @@ from rollbook.sim.oracle.forks import has_prefix
 def check_rows(evidence: Evidence) -> None:
     history = evidence.history
     equals = Counter((made.exchange.prompt.rollout, made.mark.chain) for made in history.calls.values())
-    read = [
-        Listing(pause.timeline, list(pause.rows.values())) for pause in history.pauses.values() if pause.rows
-    ]
-    links = {row.id: row.parent for _, rows, *_ in history.listings + read for row in rows}
-    for timeline, rows, *_ in history.listings + read:
+    listings = _listings(evidence)
+    links = {row.id: row.parent for _, rows, *_ in listings for row in rows}
+    for timeline, rows, *_ in listings:
         for row in rows:
             made = history.calls.get(row.id)
             if not evidence.belongs(row.id, timeline):
@@ -29,6 +27,13 @@ def check_rows(evidence: Evidence) -> None:
                 quote = made.exchange.prompt.quote
                 has_equals = bool(quote and equals[row.rollout, quote.chain] > 1)
                 _check_parent(evidence, row, made.exchange, has_equals, links)
+
+
+def _listings(evidence: Evidence) -> list[Listing]:
+    pauses = (pause for pause in evidence.history.pauses.values() if pause.rows)
+    return evidence.history.listings + [
+        Listing(each.timeline, [*(each.rows or {}).values()]) for each in pauses
+    ]
 
 
 def _check_parent(
@@ -62,6 +67,8 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
     calls, parent = evidence.history.calls, quote.prompt.parent
     if not parent or not (others := set(link.candidates or ()) - {parent}):
         return False
+    if not all(evidence.may_have(call, quote.timeline) for call in others):
+        return False
     first = min(each.ready_at for each in evidence.sends[parent])
     earlier = (e for e in evidence.history.exchanges if e is not quote and e.arrived_at < quote.admitted_at)
     return any(parent in evidence.shown_by(each) for each in earlier) and all(
@@ -72,8 +79,11 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
 
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
-    """It was unconfirmed, and an equal request may have discarded it before this came."""
+    """It was unconfirmed, and an equal request may have discarded it, for good, before this came."""
     if not call or call not in evidence.unconfirmed(quote.timeline):
+        return False
+    listed = (row for each in _listings(evidence) if each.timeline == quote.timeline for row in each.rows)
+    if any(row.id == call and row.fate == "delivered" for row in listed):
         return False
     repeats = _equals(evidence, quote.timeline, evidence.history.calls[call].exchange)
     return any(each.arrived_at < quote.admitted_at for each in repeats)
