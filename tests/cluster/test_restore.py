@@ -63,8 +63,11 @@ def test_a_discarded_reply_that_is_generated_again_is_a_parent_only_for_a_new_ag
     prefix = f"/t/{checkpoint.restore().ok()['timeline']}" * names_timeline
     again = restored.turn(prefix=prefix)
     assert again != discarded
-    link = restored.link(restored.turn(prefix=prefix))
+    link = restored.link(last := restored.turn(prefix=prefix))
     assert link == (("verified", again) if names_timeline else ("unresolved", "ambiguous"))
+    restored.tell("finish", last_call=last).ok()
+    samples = scene.cluster.get(f"/v1/rollouts/{restored.rollout}/samples").rows()
+    assert [sample["calls"] for sample in samples] == [[again, last]]
 
 
 @marked_or_not

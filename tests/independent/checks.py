@@ -444,6 +444,9 @@ def samples(h):
         rows = {row["id"]: row for row in t["rows"] if row["fate"] == "delivered"}
         whole = {call: row["prompt_token_ids"] + row["token_ids"] for call, row in rows.items()}
         above = {call: row["parent"]["id"] for call, row in rows.items() if row["parent"]["id"] in rows}
+        sampled = {call for sample in t["samples"] for call in sample["calls"]}
+        sole = {call: row["parent"].get("candidates", ()) for call, row in rows.items()}
+        above |= {call: ids[0] for call, ids in sole.items() if len(ids) == 1 and ids[0] in sampled}
         extends = {c: p for c, p in above.items() if rows[c]["prompt_token_ids"][: len(whole[p])] == whole[p]}
         trained = Counter()
         for sample in t["samples"]:

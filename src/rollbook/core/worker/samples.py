@@ -4,6 +4,7 @@ A call *extends* its verified parent if its prompt starts with the parent's prom
 links make a forest, and a sample is the path from a root to a leaf. The first child to extend a call is its
 *heir*. A sample trains on its leaf, and on each ancestor that it reaches from there through heirs alone.
 Following heirs down from any call leads to one leaf, so every call is trained on exactly once.
+A redone turn is extended too, though the link to it is ambiguous: its discarded twin gives the same sample.
 A prefix has no span and no heir here, since the rollout that it was copied from trains on it.
 """
 
@@ -184,17 +185,17 @@ class Builder:
     """
 
     def __init__(self, included: Sequence[Step]) -> None:
-        self._awaited = Counter(step.parent.id for step in included)
+        self._awaited = Counter(step.goes_on_from for step in included)
         self._parents: dict[str, _Node] = {}
 
     def awaits_child_of(self, call: str) -> bool:
         return call in self._parents
 
     def add(self, step: Step, delta: Delta) -> list[Sample]:
-        parent = self._parents.get(step.parent.id or "")
+        parent = self._parents.get(step.goes_on_from or "")
         ensure(parent or not step.parent.id, "A delivered call's parent is in no sample")
         ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
-        if parent:
+        if parent and step.parent.id:
             delta = delta._replace(origin=delta.origin.following(parent.delta.origin))
         node = _Node(step, delta, parent if delta.shared else None, has_heir=step.is_prefix)
         complete = []
