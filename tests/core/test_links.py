@@ -81,6 +81,24 @@ def test_a_trimmed_reply_is_not_taken_for_a_prefill_after_a_restore(run, cut_rep
     assert chat(run, "rest", history, prefill=sent).link == "unresolved"
 
 
+@pytest.mark.parametrize("held", [False, True], ids=["discarded", "owed"])
+@pytest.mark.parametrize(("sender", "parent"), [(Sender(2, 1, "new"), "a"), (None, None)], ids=["new", "old"])
+class TestAReplyThatOnlyAnOldAgentCanHaveEdited:
+    def test_beside_another_prefill(self, held, sender, parent):
+        chat(run := Run("ledger"), "a", [user("q")])
+        scope, history = None if held else run.seal(), [user("q"), assistant("a"), user("output")]
+        chat(run, "b", history, prefill="[3 s]", held=held)
+        run.restore(scope or run.seal())
+        assert chat(run, "c", history, prefill="[9 s]", sender=sender).id == parent
+
+    def test_beside_a_longer_prompt_of_ids(self, held, sender, parent):
+        tokens(run := Run("ledger"), "a", FIRST, [1, 2, 3])
+        scope = None if held else run.seal()
+        tokens(run, "b", SECOND, [4, 5, 6], held=held)
+        run.restore(scope or run.seal())
+        assert tokens(run, "c", [*SECOND, 51], [7], sender=sender).id == parent
+
+
 @pytest.mark.parametrize("kept", [[4, 5], [4, 56], []])
 def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before(run, kept):
     tokens(run, "a", FIRST, [1, 2, 3])
@@ -273,6 +291,15 @@ def test_a_reply_that_was_cut_to_equal_the_discarded_one_is_served(kind):
     assert said(run, kind, "next", ["q", "look", "A table."], "take").link == "unresolved"
     with pytest.raises(TurnedAway):
         said(run, kind, "old", ["q", "leave", "A door."], "open")
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_new_key_is_served_whatever_edit_made_its_reply_equal_the_discarded_one(kind):
+    scope, new = (run := Run("ledger")).seal(), Sender(2, 1, "new")
+    said(run, kind, "discarded", ["q"], "left")
+    run.restore(scope)
+    said(run, kind, "redone", ["q"], "I go left", sender=new)
+    assert said(run, kind, "next", ["q", "left", "A table."], "take", sender=new).link == "unresolved"
 
 
 def test_a_cut_reply_of_ids_behind_a_pruned_result_is_verified_to_no_ancestor():

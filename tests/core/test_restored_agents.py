@@ -5,6 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.lineage import Link
+from rollbook.core.models import Settings
 from rollbook.core.request import Sender
 from tests.core.shard import A
 
@@ -306,3 +307,22 @@ def test_an_acked_reply_is_not_trained_on_once_its_agent_has_started_afresh(run)
     run.call("afresh")
     run.declare(ending="finished", ack="afresh")
     assert run.trained() == {"afresh"}
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_the_key_of_an_unconfirmed_call_is_not_replayed_another_keys_reply(run, held):
+    run.call("one", "q", key=b"one", held=held)
+    run.call("two", "q", key=b"two", outcome=UNKNOWN)
+    run.round_trip()
+    assert isinstance(run.arrive("two again", "q", key=b"two", retry=1), commands.Generate)
+    assert isinstance(run.arrive("one again", "q", key=b"one", retry=1), commands.Replay)
+
+
+def test_a_first_call_that_was_open_at_the_checkpoint_is_served_past_the_budget(run):
+    run.ask(commands.Start("r", Settings(max_calls=1)))
+    for id in "a", "b":
+        run.arrive(id, key=id.encode())
+    run.round_trip()
+    run.call("a again", "a", key=b"a", retry=1)
+    assert run.arrive("c").code == "budget_spent"
+    assert isinstance(run.arrive("b again", "b", key=b"b", retry=1), commands.Generate)

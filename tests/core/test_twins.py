@@ -34,15 +34,31 @@ def test_a_receipt_does(run):
 
 
 @pytest.mark.parametrize("shows", [{"after": "x"}, {"parent": "x"}, {"marks": (ToolMark("x"),)}], ids=str)
-def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to(run, shows):
+@pytest.mark.parametrize("restores", [0, 1])
+def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to(
+    run, shows, restores
+):
     """The restored agent lacks the reply and asks again. Or it has it, and draws a second sample."""
     run.call("x", "q", retry=0, outcome=CUT)
     run.round_trip()
     run.call("again", "q", retry=0)
+    for _ in range(restores):
+        run.round_trip()
     run.call("next", **shows)
     run.declare(ending="finished", ack="next")
     assert {row.id: row.parent.id for row in run.rows()} == {"again": None, "next": None}
     assert run.trained() == {"next"}
+
+
+@pytest.mark.parametrize("names", [{"parent": "x"}, {"marks": (ToolMark("x"),)}], ids=["header", "mark"])
+def test_a_request_that_names_its_unconfirmed_first_draw_is_not_verified_to_an_equal_second(run, names):
+    run.call("x", "q", outcome=CUT)
+    run.round_trip()
+    run.arrive("again", "q")
+    run.record("again", Stamp(run.epoch), reply="x")
+    run.settle("again", TAKEN)
+    run.call("next", after="x", **names)
+    assert run.rows()[-1].parent.link == "unresolved"
 
 
 def do_a_turn_again(run, outcome, sender, cause="test", **url):

@@ -80,12 +80,16 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
     """It was unconfirmed, and an equal request may have discarded it, for good, before this came."""
-    if not call or call not in evidence.unconfirmed(quote.timeline):
+    return any(call and _may_be_redrawn(evidence, call, quote, at) for at in range(1, quote.timeline + 1))
+
+
+def _may_be_redrawn(evidence: Evidence, call: str, quote: Exchange, timeline: int) -> bool:
+    if call not in evidence.unconfirmed(timeline):
         return False
-    listed = (row for each in _listings(evidence) if each.timeline == quote.timeline for row in each.rows)
+    listed = (row for each in _listings(evidence) if each.timeline == timeline for row in each.rows)
     if any(row.id == call and row.fate == "delivered" for row in listed):
         return False
-    repeats = _equals(evidence, quote.timeline, evidence.history.calls[call].exchange)
+    repeats = _equals(evidence, timeline, evidence.history.calls[call].exchange)
     return any(each.arrived_at < quote.admitted_at for each in repeats)
 
 

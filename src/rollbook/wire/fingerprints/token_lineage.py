@@ -111,10 +111,10 @@ def _fingerprint(
         ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
         return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
     # The rest of the prompt may have a later reply, with an edit or behind a pruned turn.
-    if not parent.discarded and any(
-        each.goes_on_from(longest) for each in extents if each.start < len(prompt)
-    ):
-        return Fingerprint(request, None, follows=parent.id, unresolved=_NO_MATCH)
+    later = [each.call for each in extents if each.start < len(prompt) and each.goes_on_from(longest)]
+    if later and not parent.discarded:
+        quote = parent.mark if all(call.discarded or call.owed for call in later) else None
+        return Fingerprint(request, quote, follows=parent.id, unresolved=_NO_MATCH)
     return Fingerprint(request, parent.mark, follows=parent.id, discarded=discarded)
 
 

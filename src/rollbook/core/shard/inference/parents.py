@@ -38,7 +38,10 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
     if (
         matched
         and fingerprint.follows not in branch.calls
-        and _may_be_own(branch, fingerprint, matched, sole)
+        and (
+            _may_be_own(branch, fingerprint, matched, sole)
+            or book.was_asked_again(request.rollout, fingerprint.follows or "")
+        )
     ):
         return Link("unresolved", reason="no_match")
     link = _link(book, request, sole)
@@ -58,11 +61,11 @@ def _link(book: Book, request: CallRequest, sole: bool) -> Link | Refused:
         return link
     before = _quoted(book, request, fingerprint.without_prefill(), sole)
     found = book.branch(request.rollout).calls[before.id] if isinstance(before, Link) and before.id else None
-    return link if found and _may_be_a_reply(book, fingerprint, found) else before
+    return link if found and _may_be_a_reply(book, fingerprint, found, sole) else before
 
 
 def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bool) -> Link | Refused:
-    if not fingerprint.quote:
+    if not fingerprint.quote or (fingerprint.unresolved and not sole):
         return fingerprint.unresolved or Link("root")
     rollout, chain = request.rollout, fingerprint.quote.chain
     branch = book.branch(rollout)
@@ -91,10 +94,10 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
     if not (picked or fingerprint.follows) and _is_anothers_reply(branch, request, pointed, matches):
         return explain(fingerprint, branch)
     present = [call for call in matches if calls.get(call.id) is call and call.maybe_received]
+    if len(present) < len(matches) and not picked and _quotes_a_first_draw(book, request, matches, present):
+        return Link("unresolved", reason="no_match")
     if not present:
         assert matches[0].mark
-        if any(branch.was_asked_again(call.id) for call in matches):
-            return Link("unresolved", reason="no_match")
         served = _may_be_own(branch, fingerprint, matches[0].mark, sole)
         return explain(fingerprint, branch) if served else DISCARDED_HISTORY
     if sole and len(present) > 1:
@@ -105,6 +108,15 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
         ids = tuple(call.id for call in present[-limits.CANDIDATES_SHOWN :])
         return Link("unresolved", reason="ambiguous", candidates=ids)
     return Link("verified", present[0].id)
+
+
+def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], present: list[Call]) -> bool:
+    """Asking again discarded an unconfirmed call, but this request names it, or fits no other."""
+    named = {request.parent, *(mark.name for mark in request.marks[-1:])}
+    gone = {call.id for call in matches} - {call.id for call in present}
+    return any(
+        book.was_asked_again(request.rollout, id) for id in gone if not present or named & {id, mark_name(id)}
+    )
 
 
 def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[Call]:
@@ -200,11 +212,12 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
 
 
 def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark, sole: bool) -> bool:
-    """This life's agent can have cut a history of its own to equal the discarded one.
+    """This life's agent can have edited a history of its own to equal the discarded one.
 
     Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
     """
-    longer = (call for call in branch.longer_than(discarded) if _has_reasoning(fingerprint, call))
+    edited = branch.beside(discarded) if sole else branch.longer_than(discarded)
+    longer = (call for call in edited if _has_reasoning(fingerprint, call))
     again = (call for call in _given_again(branch, discarded) if not call.went_back)
     return (
         any(sole or call.went_back or not all(each.sole for each in call.asked) for call in longer)
@@ -257,7 +270,7 @@ def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:
     )
 
 
-def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call) -> bool:
+def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call, sole: bool) -> bool:
     """Whether the client has had another kind of answer to these very turns, which it may have edited.
 
     Then the true parent may be that call, and not the `parent` that the history before the prefill quotes.
@@ -268,9 +281,10 @@ def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call) -> bool:
     own, present = fingerprint.steps_after(parent.mark), book.branch(parent.rollout)
     return any(
         call.maybe_received and call.request != fingerprint.request
-        for life in (present, *book.served_before(parent.rollout))
+        for life in (present, *(() if sole else book.served_before(parent.rollout)))
         for turn in {own[-ENDING_BYTES:-STEP_BYTES], b""}
         for alike in life.children(parent.id, turn)
         if not alike[0].steps or answers_same_turns(alike[0].steps, own)
         for call in alike
+        if not (sole and call.beyond_restored_client)
     )

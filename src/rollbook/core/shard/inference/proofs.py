@@ -111,7 +111,7 @@ def _had(branch: Branch, ids: tuple[str, ...]) -> list[Call]:
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:
-    calls, found = (branch := book.branch(request.rollout)).calls, list[str | None]()
+    calls, found = book.branch(request.rollout).calls, list[str | None]()
     followed = calls.get(request.fingerprint.follows or "")
     if followed and followed.maybe_received and not link.candidates:
         found.append(followed.id)
@@ -120,7 +120,7 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
             if call.beyond_restored_client:
                 return NOT_YET_REPLAYED
             found.append(named)
-        elif book.was_discarded(request.rollout, named) and not branch.was_asked_again(named):
+        elif book.was_discarded(request.rollout, named) and not book.was_asked_again(request.rollout, named):
             return DISCARDED_HISTORY
     return tuple({id: None for id in found if id and id != link.id}) if found else ()
 

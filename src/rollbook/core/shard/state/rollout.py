@@ -182,7 +182,11 @@ class Branch:
         return [call for call in self.calls.values() if call.mark and reply in call.mark.whole]
 
     def longer_than(self, reply: Mark) -> list[Call]:
-        """The calls with its prompt whose replies a client may have, and could have cut down to this one."""
+        """Those of `beside` that a client could have cut down to this reply."""
+        return [c for c in self.beside(reply) if c.mark and cuts.may_be_cut(c.mark.outline, to=reply.outline)]
+
+    def beside(self, reply: Mark) -> list[Call]:
+        """The calls with its prompt whose replies a client may have."""
         if not (prompt := cuts.prompt_of(reply.outline)):
             return []
         index = self.indexed()
@@ -190,7 +194,6 @@ class Branch:
             call
             for call in (index.answering(prompt) if index else self.calls.values())
             if call.mark and call.mark.outline.startswith(prompt)
-            if cuts.may_be_cut(call.mark.outline, to=reply.outline)
             if call.maybe_received and not call.beyond_restored_client
         ]
 
@@ -467,7 +470,7 @@ class Branch:
             for call in kept
         }
         begun_in = self.begun_by(epoch) or (epoch if kept else 0)
-        unanswered = self.unanswered_in(epoch) if kept and not ended else {}
+        unanswered = self.unanswered_in(epoch) if begun_in and not ended else {}
         unkept = self.unkept_in(epoch)
         every = chain(unkept, (asked for call in copies.values() for asked in call.asked))
         return Branch(
