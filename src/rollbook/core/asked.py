@@ -48,6 +48,10 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
         return self.timeline, self.life
 
     @property
+    def sender(self) -> tuple[LifeName, bool, str | None]:
+        return self.life_name, self.sole, self.key
+
+    @property
     def order(self) -> tuple[int, int, int]:
         return self.tick, self.timeline, self.life
 
