@@ -1,5 +1,7 @@
 """A restore shows exactly the checkpoint, and gives restored agents the replies that they are owed."""
 
+import json
+
 import pytest
 
 from tests.support.cluster import CONTROL_STORES
@@ -66,8 +68,8 @@ def test_a_discarded_reply_that_is_generated_again_is_a_parent_only_for_a_new_ag
     link = restored.link(last := restored.turn(prefix=prefix))
     assert link == (("verified", again) if names_timeline else ("unresolved", "ambiguous"))
     restored.tell("finish", last_call=last).ok()
-    samples = scene.cluster.get(f"/v1/rollouts/{restored.rollout}/samples").rows()
-    assert [sample["calls"] for sample in samples] == [[again, last]]
+    *samples, _ = scene.cluster.get(f"/v1/rollouts/{restored.rollout}/samples").body.splitlines()
+    assert [json.loads(sample)["calls"] for sample in samples] == [[again, last]]
 
 
 @marked_or_not
