@@ -168,7 +168,7 @@ def test_a_quote_that_two_replies_fitted_before_a_restore_settles_neither_after_
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
 @pytest.mark.parametrize("outcome", [TAKEN, CUT])
-def test_each_of_many_redone_turns_keeps_one_proof(run, outcome):
+def test_each_of_many_redone_turns_keeps_few_proofs(run, outcome):
     scope, turns = run.seal(), [f"{n}" for n in range(20)]
     for life in "old", "new":
         for before, turn in zip([None, *turns], turns, strict=False):
@@ -177,7 +177,7 @@ def test_each_of_many_redone_turns_keeps_one_proof(run, outcome):
             run.settle(life + turn, outcome)
         if life == "old":
             run.restore(scope)
-    assert max(len(call.asked[0].shown) for call in run.book.branch("r").calls.values()) == 1
+    assert max(len(call.asked[0].shown) for call in run.book.branch("r").calls.values()) == 5
     run.declare(ending="finished", ack="new19")
     assert len(run.trained()) == 20
 
@@ -192,5 +192,17 @@ def test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they
         run.settle(id, TAKEN)
     run.round_trip()
     run.call("next", after="same")
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"first", "next"}
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+def test_a_retry_that_finds_a_late_twin_of_a_redone_turn_keeps_the_line_before_it(run):
+    do_a_turn_again(run, TAKEN, None)
+    run.arrive("slow", "q", after="first")
+    run.call("next", after="x", outcome=CUT)
+    run.record("slow", Stamp(run.epoch), reply="x")
+    run.settle("slow", TAKEN)
+    assert isinstance(run.call("retry", "next", after="x", retry=1), commands.Replay)
     run.declare(ending="finished", ack="next")
     assert run.trained() == {"first", "next"}

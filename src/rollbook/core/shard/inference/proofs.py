@@ -11,6 +11,9 @@ from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
+_NEAREST = 4
+"""A row leads to all of its history. A request copies this much, in case its retry finds a twin beside it."""
+
 
 class Shown(NamedTuple):
     """As in `Asked`."""
@@ -28,12 +31,10 @@ def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown 
     if isinstance(own := _own(book, request, link, sole), Refused) or not link.candidates:
         return own
     branch = book.branch(request.rollout)
+    history = _shared_history(branch, link.candidates)
     if any(id in own.returned or branch.calls[id].state is DELIVERED for id in own.matched):
-        return own  # That row leads to the rest.
-    shared = (
-        tuple(call.id for call in _had(branch, ids) if call.maybe_received)
-        for ids in _shared_history(branch, link.candidates)
-    )
+        history = history._replace(echoed=history.echoed[:_NEAREST], matched=history.matched[:_NEAREST])
+    shared = (tuple(call.id for call in _had(branch, ids) if call.maybe_received) for ids in history)
     return Shown(*(tuple(dict.fromkeys(ids + more)) for ids, more in zip(own, shared, strict=True)))
 
 
