@@ -81,7 +81,8 @@ class Evidence:
             quoted.quoted, proves = True, {parent: "quoted"}
         self.requests.append(Request((request, parent, count, key), self.life, agent, self.clock, proves))
         equal = [c for c in self.calls.values() if c.request == request and c.fate != "unconfirmed"]
-        if (request, key) in self.unanswered:
+        known = key and any((c.request, c.key) == (request, key) for c in self.having("unconfirmed"))
+        if known or (request, key) in self.unanswered:
             equal = [c for c in equal if (c.key == key if key else not (c.restored and c.proven))]
         children = {call.parent: call.fate for call in self.calls.values() if call.fate != "delivered"}
         children |= {call.parent: call.fate for call in self.having("delivered")}
