@@ -206,6 +206,8 @@ def test_a_stop_sequence_and_cached_tokens_are_reported():
         (Responses, {"tools": TOOLS}, "`tools[0]` needs a `name`"),
         (Responses, {"tools": [{"type": "web_search"}], "tool_choice": "required"}, "`tool_choice`"),
         (Responses, {"previous_response_id": 3}, "`previous_response_id`"),
+        (Responses, {"input": None, "instructions": "Be brief.", "messages": [user("Hi")]}, "not `messages`"),
+        (Messages, {"tools": TOOLS}, "`tools[0]` has OpenAI's `type`"),
         (Messages, {"n": 2}, "`n` must be 1"),
         (Messages, {"messages": []}, "`messages`"),
         (Messages, {"messages": [result("a", "1")]}, "`messages[0]` needs a `role`"),

@@ -194,6 +194,8 @@ def _tool(tool: Json) -> Json | None:
             raise Malformed("needs a `name`")
         schema = mapping(tool, "input_schema")
         return function_tool(name, string(tool, "description"), schema, tool.get("strict"))
+    if kind == "function":
+        raise Malformed("has OpenAI's `type`. Give only its `name`, `description` and `input_schema`")
     if known := _CLIENT_TOOLS.get(kind.rpartition("_")[0]):
         return function_tool(name, known[0], {"type": "object", "properties": known[1]})
     return None

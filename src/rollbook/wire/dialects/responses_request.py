@@ -50,6 +50,8 @@ def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json], references: Refer
     for key, why in _REFUSED.items():
         if body.get(key):
             raise unsupported(f"`{key}` is not supported: {why}.")
+    if body.get("messages") and not body.get("input"):
+        raise invalid("The Responses API takes `input`, and not `messages`.")
     if mapping(body, "prompt_cache_options").get("prewarm"):
         raise unsupported("`prompt_cache_options.prewarm` is not supported: every call records a reply.")
     conversation, tools = Conversation(), list(chain(*each(body, "tools", toolbox.functions)))
