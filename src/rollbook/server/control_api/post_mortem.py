@@ -1,10 +1,12 @@
 """Finding the rollouts that went wrong, and reading one."""
 
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Annotated, Any
 
 from aiohttp import web
 from msgspec import Meta, Raw
+from zstandard import ZstdError
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
@@ -16,6 +18,7 @@ from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request, bulky
 from rollbook.server.control_api.unreadable import noting_unreadable
+from rollbook.wire import rows
 
 
 class SearchQuery(forms.TimelineQuery, forbid_unknown_fields=True):
@@ -52,6 +55,13 @@ def _line(each: Overview, at: float) -> dict[str, Any]:
     }
 
 
+def _opened_size(row: bytes) -> int:
+    """One that cannot be read is named when its turn comes."""
+    with suppress(ZstdError):
+        return rows.opened_size(row)
+    return 0
+
+
 @bulky
 async def transcript(request: Request) -> web.StreamResponse:
     """Its calls, their fates and the verdicts on them are those of one moment."""
@@ -64,9 +74,14 @@ async def transcript(request: Request) -> web.StreamResponse:
     end: dict[str, Any] = {"rollout": rollout, "state": ended.ending if ended else "live"}
     end |= {"timeline": shards.timeline, "metadata": Raw((ended and ended.metadata) or b"null")}
     end["forked_from"] = outline.forked_from
+    await request.take_room(
+        request.worker.bulk.samples, max((each.size for each in outline.steps), default=0)
+    )
 
     async def turns() -> AsyncIterator[list[dict[str, Any]]]:
         async for page in records.calls(shards, rollout, with_data=True):
+            opened = max((_opened_size(row.data) for row in page if row.data), default=0)
+            await request.take_room(request.worker.bulk.readings, opened)
             for row in page:
                 if step := steps.pop(row.id, None):
                     line = forms.row_json(row, shards.restored_rolls, with_kind=False)
