@@ -104,6 +104,18 @@ def test_the_status_names_an_etcd_member_that_answers_and_has_no_leader(namespac
         until(lambda: not is_named(), "the member to come back")
 
 
+def test_a_watcher_that_alone_loses_the_model_servers_says_so_in_an_idle_cluster(rig):
+    rig.wait_until_whole()
+    victim = rig.hosts[0]
+
+    def problem():
+        return fetch("GET", f"{victim.worker}/healthz").json.get("problem", "")
+
+    with rig.rule("output", f"ip daddr {BRIDGE} tcp dport 8000 reject with tcp reset", victim):
+        until(lambda: "cannot reach the model servers" in problem(), "/healthz")
+    until(lambda: health(victim.worker), "the host to return")
+
+
 def test_open_calls_leave_a_host_that_loses_the_other_hosts_and_the_model_servers(rig):
     rig.wait_until_whole()
     victim = rig.hosts[2]

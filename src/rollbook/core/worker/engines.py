@@ -40,6 +40,8 @@ class Sighting(Struct, array_like=True, gc=False):
     """How long the longest generation since the last sighting took."""
     given: bool = False
     """The worker has known this model's servers to name a version."""
+    vouched_s: float = math.inf
+    """Since it answered this worker's own ping, while the watcher found it silent."""
 
 
 class Health(Struct, frozen=True, array_like=True, gc=False):
@@ -57,6 +59,10 @@ class Health(Struct, frozen=True, array_like=True, gc=False):
     version: str | None = UNTOLD
     """What it calls its weights."""
     lost_version: bool = False
+    unheard: bool = False
+    """It does not answer the watcher, so each worker is to try it."""
+    vouched: bool = False
+    """It has just answered one of those, so the fault is on the watcher's way to it."""
 
 
 @dataclass(slots=True)
@@ -65,6 +71,7 @@ class Case:
 
     url: str
     heard: float = -math.inf
+    vouched: float = -math.inf
     generated: float = -math.inf
     wanted: float = -math.inf
     """When a call last waited on it."""
@@ -142,6 +149,7 @@ class Judge:
 
     def note(self, case: Case, seen: Sighting, now: float) -> None:
         case.given |= seen.given
+        case.vouched = max(case.vouched, now - seen.vouched_s)
         case.showed_progress(now - seen.replied_s)
         case.wanted = max(case.wanted, now - seen.waited_s)
         if case.wanted > case.generated:
@@ -162,6 +170,7 @@ class Judge:
                 case.state, case.state_since = state, -math.inf if first else now
             for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
             barred = case.barred or bool(case.flaw)
+            unheard = now - case.pinged_since > SILENT_S
             found.append(
                 Health(
                     case.url,
@@ -173,6 +182,8 @@ class Judge:
                     case.ranks,
                     case.version,
                     case.lost_version or (case.given and case.unlabelled),
+                    unheard,
+                    unheard and now - case.vouched < SILENT_S,
                 )
             )
         return found
