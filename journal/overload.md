@@ -73,6 +73,8 @@ A second connection for small messages was not built. A checkpoint's entries are
 - A keeper that stops for about 0.9 s, with no lateness before, is deposed. Nothing tells that from death.
 - At the tenfold load on separate machines, prepare and commit still took 0.9 to 5.0 s, the slow ones about every 28 s. A snapshot stops a keeper for 0.1 s, and
   shards may take theirs together. That is a guess.
+- A burst is refused late if half of its work is replies. Take 300 requests of 50 ms each, with replies after 3 s. If those cost nothing it is 15 s of work, and must be served. If they cost as much again, it is 30 s.
+  The two are the same until the first reply, so no rule refuses the second within 2 s.
 - The third copy can fall 100 MB behind in a crowd, since nothing waits for it.
 
 ## A keeper's capacity

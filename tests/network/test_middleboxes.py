@@ -3,12 +3,14 @@
 import asyncio
 import select
 import socket
-from contextlib import closing
+from contextlib import closing, suppress
+from http.client import HTTPException
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
+from rollbook import Rollbook
 from rollbook.adapters.net.client_socket import ClientSocket
 from rollbook.drill.settings import Proxy
 from tests.front.socket_pairs import SO_DETACH_FILTER, deafen, lease, with_both_ends
@@ -66,3 +68,22 @@ def test_a_client_behind_a_translator_that_was_cut_off_in_a_send_is_told():
     with private_network():
         _shell("nft -f -", text=TRANSLATE)
         asyncio.run(with_both_ends(scenario))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The proxy's kernel keeps repeating the reply.")
+def test_nginx_hands_a_memory_image_no_reply_that_a_restore_discarded(tmp_path):
+    with running_rig(tmp_path, hosts=1) as rig:
+        [host] = rig.hosts
+        book = Rollbook([host.worker], rig.config.token)
+        with in_front(Proxy("nginx", False), tmp_path, SimpleNamespace(workers=[host.worker])) as url:
+            book.prepare("c")
+            with closing(rig.send(SimpleNamespace(worker=url), stub={"latency_s": 0})) as image:
+                until(lambda: queued(rig), "a call at the gate")
+                image.vanish()
+                book.commit("c")
+                until(lambda: all(row.fate != "open" for row in book.calls()), "the call's end")
+                book.restore("c")
+                image.reappear()
+                assert image.has_bytes(10)
+                with suppress(OSError, HTTPException):
+                    assert image.answer().status != 200
