@@ -26,6 +26,9 @@ _REPLACED = Refused(
 def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None:
     if not sender or _is_present(book, branch, sender):
         return None
+    if sender.timeline == book.summary.timeline and sender.life > branch.life:
+        message = f"This key was made for life {sender.life}, and the rollout is in life {branch.life}."
+        return Refused(401, "invalid_api_key", message)
     if branch.rewound and branch.rewound.refuses_old_keys:
         return _REPLACED
     # A key with no random part is the same in every life, so the new agent may have it too.
