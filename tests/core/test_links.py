@@ -372,11 +372,22 @@ def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, 
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
-def test_a_draw_in_doubt_that_is_sent_back_is_a_row_though_a_longer_one_begins_with_it(run, kind):
+@pytest.mark.parametrize(
+    "short",
+    [
+        "read",
+        "abandoned",
+        pytest.param(
+            "lost", marks=pytest.mark.xfail(strict=True, reason="A cut of the longer one sends the same.")
+        ),
+    ],
+)
+def test_a_draw_in_doubt_with_which_a_longer_one_begins_is_a_row_just_if_it_was_read(run, kind, short):
     said(run, kind, "long", ["q"], "look, and I see a key")
     said(run, kind, "short", ["q"], "look", outcome=CUT)
+    run.declare(abandon=short == "abandoned")
     assert said(run, kind, "next", ["q", "look", "A table."], "take").reason == "ambiguous"
-    assert set(run.fates().values()) == {"delivered"}
+    assert (run.fates()["short"] == "delivered") == (short == "read")
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])

@@ -6,6 +6,7 @@ from rollbook.core import limits
 from rollbook.core.asked import shared_proofs
 from rollbook.core.call import DELIVERED, NO_ROOM, Call
 from rollbook.core.commands import DISCARDED_HISTORY, NOT_YET_REPLAYED, Refused
+from rollbook.core.epochs import is_set
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.book import Book
@@ -46,7 +47,8 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
     returned = [id for id in matched if _may_have_read(book, request, branch.calls[id], sole)]
     if link.candidates and not matched:
         fitted = (branch.calls[id] for id in _fitted(branch, request, link.candidates))
-        returned = [c.id for c in fitted if c.as_restored or _may_have_read(book, request, c, sole)]
+        doubtful = (call for call in fitted if call.sending or is_set(call.unconfirmed, None))
+        returned = [c.id for c in doubtful if c.as_restored or _may_have_read(book, request, c, sole)]
     if not (request.marks or request.echoes):
         return Shown(quoted, matched=matched, returned=tuple(returned))
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
