@@ -326,3 +326,16 @@ def test_a_first_call_that_was_open_at_the_checkpoint_is_served_past_the_budget(
     run.call("a again", "a", key=b"a", retry=1)
     assert run.arrive("c").code == "budget_spent"
     assert isinstance(run.arrive("b again", "b", key=b"b", retry=1), commands.Generate)
+
+
+ONE_KEY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a tree search.")
+
+
+@pytest.mark.parametrize("whose", ["its own", pytest.param("a clone's", marks=ONE_KEY)])
+def test_a_second_branch_is_trained_on_just_if_it_is_the_rewarded_agents(run, whose):
+    run.call("root")
+    run.call("branch", after="root")
+    run.call("leaf", after="branch")
+    run.call("last", after="root")
+    run.declare(ending="finished", ack="last")
+    assert ("branch" in run.trained()) == (whose == "its own")
