@@ -20,5 +20,9 @@
 | A client that stayed has its row, and no call waits over 30 s | Open: [likely causes are fixed](lost-packets.md), but the largest runs were not repeated |
 | Overload is refused within 2 s | Open for bursts of 20 to 30 s of work |
 | No reply of the main line is masked | Open for equal replies and long edits |
+| No new generation goes to an unlisted server | It holds: the pool checks the list at every request. A worker that is frozen or cut off learns of the change late |
+| A call's id is unique for ever | It holds, by reading: an id has 64 random bits beside its counters |
+| One cut link is routed through a third host | It holds, by reading `protocol/routes.py` |
+| Nothing from a socket or a disk is unpickled | It holds: the source never imports `pickle` |
 
-Not examined: whether a new generation can still go to an unlisted server, and seven properties that the manual no longer states, such as that a call's id is unique for ever.
+Not examined: four more that the manual no longer states. They are about a dead worker's kernel, memory and restart time, limits across a continued reply's seam, and what the doctor contacts.

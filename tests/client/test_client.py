@@ -116,10 +116,12 @@ def silent(stack):
     return f"http://127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
 
 
-def test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well(worker):
-    *cut_off, sound = [worker(STATUS, probes_first=count) for count in (20, 20, 0)]
+@pytest.mark.parametrize("ask", [Rollbook.status, lambda book: book.hold("step", ["r"], epoch=7)])
+def test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well(worker, ask):
+    *cut_off, sound = [worker(STATUS | {"rollouts": []}, probes_first=count) for count in (20, 20, 0)]
     sound.health = 200
-    assert Rollbook([each.url for each in (*cut_off, sound)], TOKEN).status() and sound.requests
+    ask(Rollbook([each.url for each in (*cut_off, sound)], TOKEN))
+    assert sound.requests
     for each in cut_off:
         each._probes_left = 0
 

@@ -79,6 +79,8 @@ async def gives_up_its_own(archive: Archive, run: Run) -> bool:
     """
     if not (origin := next((each for each in reversed(run.origins) if each.date), None)):
         return False
+    if not origin.name:  # A fresh start may be another run's, with other archives.
+        return False
     if {each.date for each in run.origins} & {each.date for each in (await restores(archive)).values()}:
         return True  # Or its earlier mark would stand.
     manifests = await archive.manifests()
