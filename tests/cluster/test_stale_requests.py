@@ -566,6 +566,22 @@ def test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout
     assert scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish").status == 410
 
 
+@pytest.mark.parametrize("begun", [True, False])
+@pytest.mark.parametrize("proof", ["the timeline", "a new call"])
+def test_a_reward_that_only_discarded_calls_can_have_earned_needs_proof(scene, begun, proof):
+    agent = scene.agent()
+    if begun:
+        agent.turn()
+    checkpoint, restored = scene.checkpoint().take(), agent.snapshot()
+    agent.turn()
+    body, path = checkpoint.restore().ok(), f"/v1/rollouts/{agent.rollout}/finish"
+    assert scene.cluster.post(path, metadata={"reward": 1}).error == (409, "timeline_changed")
+    if proof == "a new call":
+        restored.turn()
+        body = {}
+    assert scene.cluster.post(path, **body).ok()["state"] == "finished"
+
+
 def test_a_guard_in_the_query_is_not_ignored(scene):
     cluster, checkpoint, agent, timeline = scene.cluster, scene.checkpoint(), scene.agent(), present(scene)
     epoch = checkpoint.prepare().ok()["epoch"]
