@@ -98,4 +98,17 @@ I tried refusing both: a 400 for any change to a rollout that names no timeline,
 programs that models had written from the manual to test other things, each at an ordinary request after its own restore, and failed 6 of the 34 tests in `test_restore.py`.
 Such a trainer would work until its first restore, and then fail on the day that it is needed. So it was taken out again.
 
-Serving a request whose `last_call` is of the present timeline would spare some of them. It was not tried, and would not spare a `cancel`, an `abandon` or a `finish` with no last call.
+So the ledger asks for the timeline only where it has a doubt of its own.
+
+| A request with no timeline | What the ledger knows | Answer |
+| --- | --- | --- |
+| Names a discarded call | It is the old trainer's | 404, as before |
+| Names a call of this timeline | Its reward is for a history that the run has | Served |
+| Finishes a rollout whose last calls the restore discarded, with no request since | Only the old agent can have come to an end. A new trainer sends this only for an agent that failed before its first call | 409, until it names the timeline |
+| Finishes one that has called since | Nothing. It is every restored rollout's ordinary end | Served |
+| Cancels or abandons | Nothing. The guide has the new trainer cancel each rollout whose old sandbox may live | Served |
+
+The last two rows cannot be closed. Take a run in which the new trainer sends such a request, and let the old trainer send it at that moment instead. Every server has had the same bytes, with the same token.
+A connection's age or address is no proof: a new trainer's pool may predate its restore, and an old one may connect afresh from the same machine.
+
+The same holds for a refused `commit` with no `request_id`. The manual's flow is to commit, hear of uncut rollouts, cut them, and send the same bytes again. A late copy of the first is those bytes at that moment.

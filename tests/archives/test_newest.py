@@ -279,6 +279,15 @@ def test_a_requeued_branch_that_names_its_parent_gives_up_nothing(new_scene, tmp
     assert client(new_scene()).resume(own).checkpoint.name == "mine"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A branch's first checkpoint looks the same.")
+def test_a_job_s_only_checkpoint_is_the_run_s_own_when_it_comes_from_a_backup(new_scene, tmp_path, parents):
+    (lost := client(new_scene())).resume(parents)
+    lost.save(checkpoint(lost, "last").name, tmp_path / "backup")
+    (book := client(scene := new_scene(options=["--archive", parents]))).load("last", tmp_path / "backup")
+    await_saves(scene)
+    assert book.resume().checkpoint.name == "last"
+
+
 async def test_an_earlier_release_s_restore_is_marked_after_the_upgrade(tmp_path):
     archive, base = Archive(str(tmp_path)), Checkpoint("good", "committed", 1, 1, committed_at=10.0)
     await archive.store.write(manifest_file("good"), encode(Manifest(base, "c", 11.0, [])))

@@ -126,6 +126,14 @@ def test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well(worker, a
         each._probes_left = 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After a 503, it asks the next in the list.")
+def test_a_change_waits_for_only_one_worker_of_a_rack_that_is_cut_off(worker):
+    first, second, sound = workers = worker(NOT_NOW), worker(NOT_NOW), worker(checkpoint("rolling"))
+    sound.health = 200
+    Rollbook([each.url for each in workers], TOKEN).open("step")
+    assert not (first.requests and second.requests)
+
+
 def test_a_key_names_its_timeline_though_the_first_worker_is_cut_off(worker, stack):
     async def cut_off(request):
         while request.path != "/healthz" and request.transport:
