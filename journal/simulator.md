@@ -145,12 +145,13 @@ A failure names one of these checks, and its message gives the details.
 - **What the trainer has deleted.** A moved copy may lack the replies of a deleted rollout. That includes one whose id was deleted and used again, once a checkpoint from between the two is restored.
 - **What an archive does not keep.** In another cluster, a quote of a call that the checkpoint lacks is `unresolved`.
 
-Three broken [assumptions](../docs/assumptions.md) are detected. A sweep counts the first two as `known_bug.NAME`, and fails on the third. A script fails on all, and `tests/sim/test_known_bugs.py` has one for each.
+Four broken [assumptions](../docs/assumptions.md) are detected. A sweep counts the first three as `known_bug.NAME`, and fails on the last. A script fails on all.
 
 | name | what is wrong |
 | --- | --- |
 | `anothers_retry` | A keyless retry replaces an abandoned try that was open beside its own, and so generates where it could adopt. |
 | `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. If that reply left and was lost, an old agent's quote also makes it a row. |
+| `quoted_while_owed` | A held reply had also left before the snapshot. An old agent with the restored one's key and URL quotes it first, so the restored one gets a new reply. |
 | `sent_twice` | A row is `held`, though its agent read it before the close. Neither that send nor its replay at the reopening was acknowledged. |
 
 ## The steps of one run
@@ -176,7 +177,7 @@ The test suite runs 250 seeds for each core, up to 3,000. `python -m tests.sim.g
 The oracle (`src/rollbook/sim/oracle`) judges [the promises](../docs/promises.md) by what clients and trainers saw, what disks held, and when the control store's record changed.
 An import rule keeps it from using the core's rules. Each sandbox lists the replies that it acted on, so the oracle can demand that nothing which the rewarded agent lacked is trained on, and that every reply with a proof is.
 
-[The journal](simulator.md#the-rules-in-full) lists the faults, each check by name, and what the oracle excuses. A sweep counts two broken [assumptions](../docs/assumptions.md) as `known_bug.NAME`, and does not fail on them.
+[The journal](simulator.md#the-rules-in-full) lists the faults, each check by name, and what the oracle excuses. A sweep counts three broken [assumptions](../docs/assumptions.md) as `known_bug.NAME`, and does not fail on them.
 
 The simulator does not run HTTP, the dialects, the real sockets, files or control stores. It cannot freeze a worker
 between its last check of a permission and the write, since both are in one callback.

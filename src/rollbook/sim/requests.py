@@ -345,6 +345,7 @@ class Requests:
             used=word.used,
             latest=bool(word.latest),
             one_agent=word.one_agent,
+            agent=word.agent,
         )
         if word.ends:
             command.ending = "cancelled" if word.kind == "cancel" else "finished"

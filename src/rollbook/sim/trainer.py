@@ -248,6 +248,8 @@ class Trainer:
         world, requests = self._world, self._requests
         word = replace(requests.word(kind, sandbox.rollout), life=sandbox.life)
         word.one_agent = sandbox.alone and world.tends("one_agent", 0.7)
+        if sandbox.sender and len(world.history.words) % 2:
+            word.agent = sandbox.sender.name
         bare = replace(word)
         if sandbox.has_exited and world.tends("latest", 0.6):
             word.latest = sandbox.last_call

@@ -20,11 +20,11 @@ from rollbook.sim.oracle import (
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
-_COUNTED = "anothers_retry", "equal_parent", "discarded_echo"
+_COUNTED = "anothers_retry", "equal_parent", "discarded_echo", "quoted_while_owed"
 
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:
-    """With `count_known_bugs`, three bugs that the manual lists only show in the counts."""
+    """With `count_known_bugs`, some bugs that the manual lists only show in the counts."""
     history, shape, known_bugs = world.history, world.shape, list[Violation]()
     try:
         lives.place(history, world.logs)
