@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from rollbook.core.commands import Step
 from rollbook.core.lineage import Link
-from rollbook.core.worker.samples import Builder, Delta
+from rollbook.core.worker.samples import Builder, Delta, Medium, Origin
 
 TOKENS = st.lists(st.sampled_from([0, 1, 256, 2**32 - 1]), max_size=4)
 seeded = settings(derandomize=True, max_examples=400, deadline=None)
@@ -133,3 +133,20 @@ def test_whole_prompts_are_let_go_as_their_samples_come_out():
         tracemalloc.stop()
     assert count == turns
     assert peak < 10 * prompt_bytes
+
+
+def test_redone_turns_make_one_sample_that_keeps_each_token_and_image_once():
+    """Their links are ambiguous, so each row has its whole history."""
+    link, turns = Link("unresolved", reason="ambiguous"), range(20)
+    steps = [Step(f"c{n}", link, "delivered", matched=f"c{n - 1}" if n else None) for n in turns]
+    builder, found = Builder(steps), []
+    for n, step in enumerate(steps):
+        origin = Origin(media=tuple(Medium(k, b"image %d" % k) for k in range(n + 1)), turns=n + 1)
+        found += builder.add(
+            step, Delta(0, packed(range(2 * n + 1)), packed([2 * n + 1]), bytes(4), (), origin)
+        )
+    (sample,) = found
+    assert (sample.token_ids, sample.media) == (packed(range(40)), [b"image %d" % n for n in turns])
+    assert [(span.start, span.trained) for span in sample.spans] == [(2 * n + 1, True) for n in turns]
+    assert sum(len(span.delta.prompt) for span in sample.spans) == 4 * len(turns)
+    assert len({id(each.part) for span in sample.spans for each in span.delta.origin.media}) == len(turns)

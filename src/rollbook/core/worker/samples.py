@@ -223,6 +223,8 @@ def _attach(node: _Node, parent: _Node) -> None:
         node.extended = parent
         node.split = Split("fork", node.step.id, parent.step.id) if parent.has_heir else None
         parent.has_heir = True
+        if node.step.matched:
+            _rebase(node, parent)
         return
     agreed = bisect_left(range(len(theirs)), True, key=lambda size: not ours.startswith(theirs[: size + 1]))
     token = node.delta.shared + agreed // TOKEN_BYTES
@@ -234,6 +236,14 @@ def _attach(node: _Node, parent: _Node) -> None:
         if earlier.reply_start <= token < earlier.end:
             node.split = Split("reply_rewritten", node.step.id, parent.step.id, token, earlier.step.id)
             return
+
+
+def _rebase(node: _Node, parent: _Node) -> None:
+    """Its row has its whole history. A run of such rows would take memory by the square of its length."""
+    origin, held = node.delta.origin, {each: each for each in parent.delta.origin.media}
+    origin = origin._replace(media=tuple(held.get(each, each) for each in origin.media))
+    rest = node.delta.prompt[(parent.end - node.delta.shared) * TOKEN_BYTES :]
+    node.base, node.delta = parent, node.delta._replace(shared=parent.end, prompt=rest, origin=origin)
 
 
 def _sample(leaf: _Node) -> Sample:
