@@ -148,6 +148,15 @@ class TestARedoneTurnWhoseSendIsInDoubt:
         run.call("next", **shows)
         assert run.unconfirmed(run.seal()) == ["again"]
 
+    def test_nor_does_that_sender_by_going_on_from_two_equal_draws(self, run, shows):
+        do_a_turn_again(run, UNKNOWN, Sender(2, 1, "new"))
+        for id in "a", "b":
+            run.arrive(id, "draw", key=id.encode(), **shows)
+            run.record(id, Stamp(run.epoch), reply="same")
+            run.settle(id, TAKEN)
+        run.call("next", after="same")
+        assert run.unconfirmed(run.seal()) == ["again"]
+
     def test_nobody_has_it_if_its_end_never_left(self, run, shows):
         do_a_turn_again(run, CUT, None, NO_ROOM)
         run.call("next", **shows)

@@ -141,7 +141,7 @@ def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
     if not all(call.asked for call in twins):
         return Shown()
     first, *others = (asked.with_parent(call.parent.id) for call in twins for asked in call.asked)
-    kinds = first.quoted, first.marked, first.echoed, first.matched, first.echoed
+    kinds = first.quoted, first.marked, first.echoed, first.matched
     return Shown(*(tuple(id for id in ids if all(each.proves(id) for each in others)) for ids in kinds))
 
 
