@@ -1,11 +1,34 @@
-"""`last_call="latest"` beside requests that never reach the ledger."""
+"""`last_call="latest"` beside a request that made no call, and beside another agent."""
 
 import pytest
 
+from rollbook import RequestRejected, Rollbook
+from tests.support.http import bearer
 
-@pytest.mark.xfail(strict=True, reason="A worker tells no shard of a request that it rejects.")
+
 def test_latest_is_refused_if_a_worker_rejected_the_agents_last_request(own_scene):
     agent = own_scene.agent()
     agent.delivered()
     assert agent.ask(n=2).status == 400
     assert agent.tell("finish", last_call="latest").error == (409, "latest_unknown")
+
+
+def test_latest_is_the_reply_to_a_request_that_was_mended(own_scene):
+    agent = own_scene.agent()
+    agent.turn()
+    assert agent.ask(n=2).status == 400
+    agent.turn()
+    assert agent.tell("finish", last_call="latest").ok()["unproven"] == 0
+
+
+def test_latest_is_no_reply_of_the_new_agent_if_the_old_ones_key_is_named(own_scene):
+    agent = own_scene.agent()
+    book = Rollbook(own_scene.cluster.hosts[0].workers, own_scene.cluster.token)
+    agent.take(agent.delivered(bearer(old := book.key(agent.rollout))))
+    book.restore(own_scene.checkpoint().take().name)
+    agent.delivered(bearer(new := book.key(agent.rollout)))
+    with pytest.raises(RequestRejected, match="is no API key"):
+        book.cancel(agent.rollout, key=book.key("another"))
+    with pytest.raises(RequestRejected, match="more than one agent"):
+        book.finish(agent.rollout, last_call="latest", key=old)
+    assert book.finish(agent.rollout, last_call="latest", key=new).unproven == 0

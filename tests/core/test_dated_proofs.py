@@ -41,3 +41,23 @@ def test_a_log_of_format_8_keeps_its_requests_in_the_places_that_its_cuts_name()
         book.apply(facts.Claimed("r", "x", "replay", A, None, 0, asked), 0)
     book.apply(facts.ProofPostponed("r", [], [], 2, asked=[("x", 1)]), 0)
     assert [(each.key, each.epoch) for each in call.asked] == [(None, 1), ("in the hold", 2)]
+
+
+@pytest.mark.parametrize("proof", ["ack", "quote"])
+def test_no_checkpoint_has_an_ending_without_a_proof_that_came_before_it(run, proof):
+    """The proof goes through a worker that has closed, and the ending through one that has yet to."""
+    run.call("a")
+    if proof == "ack":
+        run.declare(run.epoch + 1, ack="a")
+    else:
+        run.arrive("b", after="a", epoch=run.epoch + 1)
+    run.declare(ending="finished", ack="a" if proof == "ack" else None, life=1)
+    assert [each.rollout for each in run.listed(run.seal())] == ["r"]
+    assert (run.listed(later := run.seal()), run.trained(later)) == ([], {"a"})
+
+
+def test_a_checkpoint_has_the_cancel_that_it_makes_itself(run):
+    run.call("a")
+    run.arrive("b", after="a", epoch=run.epoch + 1)
+    run.declare(ending="cancelled")
+    assert run.listed(run.seal()) == []

@@ -1,0 +1,82 @@
+"""An ending that names the rewarded agent's key, and a worker's word that it rejected an agent's request."""
+
+import pytest
+
+from rollbook.core.call import TAKEN, UNKNOWN
+from rollbook.core.lineage import Fingerprint
+from rollbook.core.request import CallRequest, Sender
+
+OLD = Sender(1, 1, "old")
+
+
+def thread(run, name):
+    sender = Sender(run.run.timeline, 1, name)
+    run.call(f"{name}1", sender=sender)
+    run.call(f"{name}2", after=f"{name}1", sender=sender)
+
+
+@pytest.mark.parametrize("rewarded", ["old", "new"])
+@pytest.mark.parametrize("acked", ["in the snapshot", "unconfirmed", "sent to both"])
+def test_the_new_agent_counts_just_if_its_key_is_named(run, acked, rewarded):
+    outcome = UNKNOWN if acked == "unconfirmed" else TAKEN
+    run.call("x", "q", key=b"key", sender=OLD, outcome=outcome, held=acked == "sent to both")
+    run.round_trip()
+    run.declare(ack="x")
+    if acked != "in the snapshot":
+        run.call("the old agent's", "q", key=b"key", sender=OLD)
+    if acked == "sent to both":
+        run.call("the new agent's", "q", key=b"key", sender=Sender(2, 1, "new"))
+    thread(run, "new")
+    run.declare(ending="finished", agent=rewarded)
+    for _ in range(2):
+        assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
+        run.round_trip()
+
+
+def test_it_chooses_between_two_new_keys(run):
+    run.call("first")
+    run.round_trip()
+    for name in "ab":
+        thread(run, name)
+    run.declare(ending="cancelled", agent="a")
+    assert run.trained() == {"a1"}
+
+
+def test_latest_is_no_reply_of_another_key(run):
+    run.call("first", sender=OLD)
+    run.round_trip()
+    thread(run, "new")
+    assert run.declare(ending="finished", latest=True, agent="old").code == "latest_unknown"
+    run.declare(ending="finished", latest=True, agent="new")
+    assert run.trained() == {"new1", "new2"}
+
+
+def test_it_changes_nothing_in_a_first_life(run):
+    thread(run, "a")
+    run.declare(ending="cancelled", agent="b")
+    assert run.trained() == {"a1"}
+
+
+def reject(run, **sender):
+    run.declare(rejected=CallRequest("r", Fingerprint(b"", None), **sender))
+
+
+def test_rejected_requests_leave_one_note_that_lasts_through_a_restore(run):
+    reject(run)
+    assert not run.book.find("r")
+    run.call("a")
+    for _ in range(3):
+        reject(run)
+    assert len(run.book.branch("r").unkept) == 1
+    run.round_trip()
+    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
+
+
+@pytest.mark.parametrize("old", [{"sender": OLD}, {"timeline": 1}, {}], ids=["key", "URL", "token"])
+def test_an_old_agents_rejected_request_costs_the_new_one_nothing(run, old):
+    run.call("first")
+    run.round_trip()
+    thread(run, "new")
+    reject(run, **old)
+    run.declare(ending="finished", latest=True)
+    assert run.trained() == {"new1", "new2"}
