@@ -6,6 +6,6 @@
 
 **Cause.** Any request to save cleared `guest`, a resume did not, and a resume from another archive counted as a deliberate restore.
 
-**Fix.** A repair leaves `guest` as it is. The save that follows a resume clears it. A resume from an archive leaves no mark.
+**Fix.** No request to save clears `guest`. At first only repairs left it, but a repair's repeat finds nothing to repair. The save that follows a resume clears it. A resume from another archive leaves a mark only if that moves the run forward.
 
 **Test.** `tests/archives/test_newest.py`, `test_repairing_a_checkpoint_that_was_only_loaded_leaves_it_the_oldest` and the next two.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the `archive` setting's archive got the mark.
 
-**Fix.** The run remembers the last four archives that it saved to, and marks those in which the restore gives up its own checkpoints and no other run's. At first a fresh start did so too, and a model testing the fix found that this spoiled backups.
+**Fix.** The run remembers the last four archives that it saved to, and marks those in which the restore gives up its own checkpoints and no other cluster's. Models testing a wider rule found that a fresh start spoiled backups, and that an evaluation gave up the training run's checkpoints.
 
 **Cost.** Such a restore reads those archives' manifests, for up to 5 s.
 

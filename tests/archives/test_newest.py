@@ -86,6 +86,7 @@ def test_an_export_takes_no_checkpoint_that_was_given_up(new_scene, tmp_path):
         ("restore good, save good, save bad", "good"),
         ("save bad, restore good, save good", "good"),
         ("restore good, save bad", "bad"),
+        ("save good, save bad, evaluate good, share result, evaluate good", "result"),
         ("save good, save bad, start afresh", "bad"),
         ("save good, save bad, restore good, restore bad", "bad"),
         ("save good, save bad, share theirs, restore good", "theirs"),
@@ -200,7 +201,7 @@ def test_another_run_s_checkpoint_counts_only_once_it_is_restored(new_scene, tmp
     assert saved(own) == {"theirs", "debug"}
 
 
-@pytest.mark.parametrize("how", ["it was here", "a request saves it"])
+@pytest.mark.parametrize("how", ["it was here", "it is restored"])
 def test_a_checkpoint_from_a_backup_is_the_run_s_own(new_scene, tmp_path, how):
     own, backup, old = tmp_path / "own", tmp_path / "backup", client(new_scene())
     checkpoint(book := client(new_scene(options=["--archive", own])), "first", wait_saved=True)
@@ -211,8 +212,8 @@ def test_a_checkpoint_from_a_backup_is_the_run_s_own(new_scene, tmp_path, how):
         rollbook("archive", "prune", own, "--drop", "second")
     book.load("second", backup)
     until(lambda: "second" in saved(own), "its save")
-    if how == "a request saves it":
-        book.save("second")
+    if how == "it is restored":
+        book.restore("second")
     rollbook("archive", "prune", own, "--keep", 1)
     assert saved(own) == {"second"}
 
@@ -251,13 +252,15 @@ def await_saves(scene):
     until(lambda: not scene.cluster.status()["archive"]["saving"], "the saves to end")
 
 
-def test_repairing_a_checkpoint_that_was_only_loaded_leaves_it_the_oldest(new_scene, tmp_path, parents):
+@pytest.mark.parametrize("file", ["data/*.pack", "checkpoints/later.manifest"])
+def test_repairing_a_checkpoint_that_was_only_loaded_leaves_it_the_oldest(new_scene, tmp_path, parents, file):
     book = client(scene := new_scene(options=["--archive", own := tmp_path / "own"]))
     checkpoint(book, "mine", wait_saved=True)
     book.load("later", parents)
     await_saves(scene)
-    rot(*files(own, "data/*.pack"))
-    assert book.save("later").new_bytes
+    rot(*files(own, file))
+    for _ in range(2):
+        book.save("later")
     assert asyncio.run(Archive(str(own)).manifest("later")).guest
 
 
@@ -268,6 +271,17 @@ def test_a_loaded_checkpoint_is_the_run_s_own_once_it_is_resumed(new_scene, tmp_
         await_saves(scene)
     rollbook("archive", "prune", own, "--keep", 1)
     assert saved(own) == {"base"}
+
+
+def test_a_resume_from_another_archive_outdates_an_earlier_restore(new_scene, tmp_path, parents):
+    book, other = client(scene := new_scene(options=["--archive", parents])), client(new_scene())
+    book.restore(book.load("base").name)
+    other.save(checkpoint(other, "newer").name, tmp_path / "other")
+    book.restore("base")
+    await_saves(scene)
+    client(scene := new_scene(options=["--archive", parents])).resume(tmp_path / "other")
+    await_saves(scene)
+    assert rollbook("archive", "list", parents).splitlines()[-1].startswith("newer")
 
 
 def test_a_requeued_branch_that_names_its_parent_gives_up_nothing(new_scene, tmp_path, parents):

@@ -66,7 +66,6 @@ class Save:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
         archive, name, self._wary = self._archive, self._checkpoint.name, not trusting
         await self._errands.require_shared(archive.location, self._marker)
-        adopting = not trusting  # A request makes a guest the run's own, unless it has come to repair it.
         for _ in range(_ROUNDS):
             try:
                 present = await self._own_manifest()
@@ -79,7 +78,7 @@ class Save:
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
             there = present and present.files.items() <= sizes.items()
             if present and there and await self._is_sound(present):
-                if present.guest and (adopting or not is_guest(self._view.run, self._checkpoint)):
+                if present.guest and not is_guest(self._view.run, self._checkpoint):
                     with suppress(Damaged):
                         await _publish(archive, replace(present, guest=False), repairing=True)
                     continue
@@ -89,11 +88,11 @@ class Save:
                 return Moved(written=self._written, total=sum(present.files.values()))
             if repairing:
                 self._distrust()
-                adopting = False
             parts, trust = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
-            guest = present.guest if present else trusting and not repairing and await self._is_stranger()
+            was_here = repairing and name in self._view.run.loaded_unsaved  # Before it was loaded.
+            guest = present.guest if present else not was_here and await self._is_stranger()
             manifest = Manifest(
                 self._checkpoint,
                 self._view.run.cluster,
@@ -112,7 +111,8 @@ class Save:
 
     async def _is_stranger(self) -> bool:
         """An earlier job's checkpoint, as from a backup, is the run's own."""
-        if not is_guest(self._view.run, self._checkpoint):
+        own = (self._worker.archive or "").rstrip("/") == self._archive.location.rstrip("/")
+        if not own or not is_guest(self._view.run, self._checkpoint):
             return False
         manifests, _ = await survey(self._archive)
         note = await self._archive.prune_note(self._checkpoint.name)

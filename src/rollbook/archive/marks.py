@@ -52,8 +52,6 @@ async def standing(archive: Archive, manifests: Iterable[Manifest]) -> Manifest 
 
 def _date_of(origin: Origin) -> float | None:
     """An earlier release gave a restore only its clock's time."""
-    if origin.resumed == "archive":  # It may be a requeued job's, which has not looked at its own.
-        return None
     return origin.at if origin.date is None and not origin.resumed else origin.date
 
 
@@ -68,12 +66,26 @@ async def note_restore(archive: Archive, run: Run) -> None:
                 base_date = base.checkpoint.age[0]
     file = f"{MANIFESTS}/{float(_date_of(origin) or 0)}_{float(base_date)}_{origin.name}.restored"
     present = await archive.store.entries(MANIFESTS)
-    if file not in present and any(map(_MANIFEST.fullmatch, present)):
+    if file in present or not any(map(_MANIFEST.fullmatch, present)):
+        return
+    if origin.resumed != "archive" or await _moves_forward(archive, run, origin):
         await archive.store.write(file, b"")
 
 
+async def _moves_forward(archive: Archive, run: Run, origin: Origin) -> bool:
+    """A resume from another archive may be a requeued job's, which has not looked at its own."""
+    if run.committed_at > (origin.date or 0):  # Then that commit says where the run stands.
+        return False
+    manifests = list[Manifest]()
+    for name in await archive.names():
+        with suppress(*DAMAGE):
+            manifests += await archive.manifests_of([name])
+    point = await standing(archive, manifests)
+    return not point or point.checkpoint.age[0] <= origin.base_date
+
+
 async def gives_up_its_own(archive: Archive, run: Run) -> bool:
-    """Whether the latest restore gave up what this cluster saved there, and nothing of another run's.
+    """Whether the latest restore undid this cluster's saves or marks there, and no other's saves.
 
     One that was saved since, to where the restored one is not, is only a copy for somebody to look at.
     """
@@ -81,8 +93,6 @@ async def gives_up_its_own(archive: Archive, run: Run) -> bool:
         return False
     if not origin.name:  # A fresh start may be another run's, with other archives.
         return False
-    if {each.date for each in run.origins} & {each.date for each in (await restores(archive)).values()}:
-        return True  # Or its earlier mark would stand.
     manifests = await archive.manifests()
     bases = [
         each
@@ -93,7 +103,8 @@ async def gives_up_its_own(archive: Archive, run: Run) -> bool:
     own = [
         each for each in later if each.writer == run.cluster and (bases or each.saved_at < (origin.at or 0))
     ]
-    return bool(own) and {each.writer for each in later} <= {run.cluster, *(each.writer for each in bases)}
+    marked = {each.date for each in run.origins} & {each.date for each in (await restores(archive)).values()}
+    return bool(own or marked) and all(each.writer == run.cluster for each in later)
 
 
 async def latest_date(archive: Archive) -> float:
