@@ -13,6 +13,7 @@ from rollbook.protocol.waiting import now, resolve, running_loop
 from rollbook.protocol.workers.scheduler import MOST_PER_TURN, TURN_S
 
 _LONGEST_REST_S = 0.5
+_LEASE_S = 3.0
 
 T = TypeVar("T")
 
@@ -20,8 +21,12 @@ T = TypeVar("T")
 class Lane:
     """Requests of one kind take room in it, in the order in which they came."""
 
-    def __init__(self, room: int, what: str, patience_s: float = timing.OVERLOADED) -> None:
+    def __init__(
+        self, room: int, what: str, patience_s: float = timing.OVERLOADED, lease_s: float = 0
+    ) -> None:
+        """With `lease_s`, a request gives its room up after that long, so stalled readers keep out nobody."""
         self._room = self._free = room
+        self._lease_s = lease_s
         self._what, self._patience_s = what, patience_s
         self._line: deque[tuple[int, set[asyncio.Task[Any]], asyncio.Future[None]]] = deque()
 
@@ -47,13 +52,20 @@ class Lane:
 
     def _grant(self, size: int, tasks: set[asyncio.Task[Any]], turn: asyncio.Future[None]) -> None:
         def note_end(task: asyncio.Task[Any]) -> None:
-            tasks.remove(task)
-            self._admit(0 if tasks else size)
+            if task in tasks:
+                tasks.remove(task)
+                self._admit(0 if tasks else size)
+
+        def expire() -> None:
+            for task in [*tasks]:
+                note_end(task)
 
         if not turn.done():
             self._free -= size
             for task in tasks:
                 task.add_done_callback(note_end)
+            if self._lease_s:
+                running_loop().call_later(self._lease_s, expire)
             turn.set_result(None)
 
 
@@ -128,3 +140,5 @@ class Bulk:
         self.readings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large metadata")
         self.samples = Lane(limits.WORKER_CONTROL_BYTES, "readings of large samples")
         self.changes = Lane(limits.WORKER_CONTROL_BYTES, "answers with large metadata")
+        self.endings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large endings", lease_s=_LEASE_S)
+        self.transcripts = Lane(limits.WORKER_CONTROL_BYTES, "large transcripts", lease_s=_LEASE_S)
