@@ -80,7 +80,10 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
     """It was unconfirmed, and an equal request may have discarded it, for good, before this came."""
-    return any(call and _may_be_redrawn(evidence, call, quote, at) for at in range(1, quote.timeline + 1))
+    if not call:
+        return False
+    first = quote.timeline if evidence.may_have(call, quote.timeline) else 1
+    return any(_may_be_redrawn(evidence, call, quote, at) for at in range(first, quote.timeline + 1))
 
 
 def _may_be_redrawn(evidence: Evidence, call: str, quote: Exchange, timeline: int) -> bool:
@@ -268,7 +271,21 @@ def _check_owed(evidence: Evidence, timeline: int, row: Row) -> None:
     if not repeats or not (first := repeats[0]).call or first.replay:
         return
     if all(other.sent_at > first.admitted_at for other in repeats[1:]):
-        raise Violation("owed", f"{first} was generated afresh, though {row.id} was owed to it.")
+        message = f"{first} was generated afresh, though {row.id} was owed to it."
+        if not _its_double_quoted(evidence, first, row):
+            raise Violation("owed", message)
+        evidence.known_bugs.append(Violation("quoted_while_owed", message))
+
+
+def _its_double_quoted(evidence: Evidence, repeat: Exchange, owed: Row) -> bool:
+    """An old agent with the same key and URL came first, and the reply had also left before the snapshot."""
+    closed_at = evidence.history.starts[repeat.timeline].base.closed_at(owed.rollout)
+    return any(e.written_at < closed_at and not e.never_left for e in evidence.sends[owed.id]) and any(
+        owed.id in evidence.shown_by(each) and each.arrived_at < repeat.admitted_at
+        for each in evidence.by_rollout[repeat.timeline, owed.rollout]
+        if each.stale and (each.credential, each.pinned) == (repeat.credential, repeat.pinned)
+        if each.refusal not in ("agent_replaced", "discarded_history")
+    )
 
 
 def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
