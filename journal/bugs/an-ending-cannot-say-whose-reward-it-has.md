@@ -8,4 +8,6 @@
 
 **Fix.** `finish` and `cancel` take the rewarded agent's `key`. The new agent then counts just if that is its own, and `"latest"` names no other key's reply. The client cannot fill it in: the key that it made last is the new agent's in both runs. With no `key`, the assumptions stand.
 
+A tester found that a key which had no call left to make masked its whole snapshot, and that a bare key was ignored. So a key rules out only agents of the ending's life, and one that any agent may have is refused.
+
 **Test.** `tests/core/test_named_agents.py` and `tests/cluster/test_latest.py`.

@@ -29,6 +29,8 @@ def test_latest_is_no_reply_of_the_new_agent_if_the_old_ones_key_is_named(own_sc
     agent.delivered(bearer(new := book.key(agent.rollout)))
     with pytest.raises(RequestRejected, match="is no API key"):
         book.cancel(agent.rollout, key=book.key("another"))
+    with pytest.raises(RequestRejected, match="names no one agent"):
+        book.cancel(agent.rollout, key=own_scene.cluster.token)
     with pytest.raises(RequestRejected, match="more than one agent"):
         book.finish(agent.rollout, last_call="latest", key=old)
     assert book.finish(agent.rollout, last_call="latest", key=new).unproven == 0

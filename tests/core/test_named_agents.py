@@ -51,6 +51,16 @@ def test_latest_is_no_reply_of_another_key(run):
     assert run.trained() == {"new1", "new2"}
 
 
+@pytest.mark.parametrize("latest", [False, True])
+def test_a_key_that_had_no_call_left_to_make_keeps_its_snapshots_replies(run, latest):
+    run.call("first")
+    run.round_trip()
+    thread(run, "a")
+    run.round_trip()
+    run.declare(ending="finished", agent="b", latest=latest, one_agent=latest)
+    assert run.trained() == ({"a1", "a2"} if latest else {"a1"})
+
+
 def test_it_changes_nothing_in_a_first_life(run):
     thread(run, "a")
     run.declare(ending="cancelled", agent="b")
