@@ -164,16 +164,18 @@ def test_saves_go_on_when_the_steps_begin_again(launch, tmp_path):
 @pytest.mark.parametrize("replaced", [False, True], ids=["the same weights", "other weights"])
 def test_timed_saves_go_on_after_a_resume_from_elsewhere_with_no_file(launch, tmp_path, replaced):
     (folder := tmp_path / "other" / "1").mkdir(parents=True)
-    (folder / "weights").write_text("first")
+    (linked := tmp_path / "other" / "disk").mkdir()
+    (folder / "actor").symlink_to(linked)
+    (linked / "weights").write_text("first")
     (runner := launch(agent := Chatter(stuck=["a"]), save_every_s=0.1)).restore(folder, 1)
     get_stuck(runner, agent, "a")
     (call,) = agent.calls["a"]
     until(lambda: any(call in each.read_text() for each in tmp_path.glob("*/rollbook.json")), "a timed save")
     runner.close()
     if replaced:
-        (folder / "weights").write_text("second")
+        (linked / "weights").write_text("second")
     assert launch(Chatter()).restore(folder, 1) == (set() if replaced else {"a"})
-    assert [each.name for each in folder.iterdir()] == ["weights"]
+    assert [each.name for each in folder.iterdir()] == ["actor"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roll lacks what began after it opened.")

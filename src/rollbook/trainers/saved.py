@@ -102,8 +102,17 @@ def start_folder(directory: Path, origin: Any) -> Path:
 
 def listing(folder: Path) -> list[tuple[str, int, int]]:
     """Each file's path, size and time, which other weights in the same folder would not have."""
-    files = {each: each.stat() for each in folder.rglob("*") if paths.is_file(each)}
-    return sorted((digest(bytes(each)), stat.st_size, stat.st_mtime_ns) for each, stat in files.items())
+    found, seen, left = [], set(), [folder]
+    while left:
+        path = left.pop().resolve()
+        if path in seen:
+            continue
+        seen.add(path)
+        if paths.is_directory(path):
+            left += paths.inside(path)
+        elif status := paths.status(path):
+            found.append((digest(bytes(path)), status.st_size, status.st_mtime_ns))
+    return sorted(found)
 
 
 def forget_starts(directory: Path, but: Path | None = None) -> None:
