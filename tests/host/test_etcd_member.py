@@ -19,6 +19,7 @@ from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import Note, last_seen
 from rollbook.config import ConfigError
+from rollbook.core.cluster.hosts import register
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.versions import set_weights
 from rollbook.host import etcd_member, moves
@@ -405,6 +406,24 @@ async def test_an_old_machine_that_starts_in_an_outage_stops_once_that_is_over(c
     await put(cluster, "after another")
     async with open_control(config) as store:
         assert (await View(store, Random(0)).read()).run.sites == sites
+
+
+async def test_a_node_stops_once_its_host_has_started_elsewhere(cluster, tmp_path):
+    with port_block() as port, closing(Groups()) as groups, (log := tmp_path / "old.log").open("w") as output:
+        theirs = {"etcd": list(cluster.urls.values()), "etcd_certificates": cluster.config.certificates}
+        config = make_config(tmp_path / "old", port, 1, **theirs)
+        (file := tmp_path / "old.toml").write_bytes(msgspec.toml.encode(config))
+        file.chmod(0o600)
+        node = groups.start(ROLLBOOK, "node", "--config", file, "--host", "h0", stderr=output)
+        async with open_control(config) as store, asyncio.timeout(120):
+            view = View(store, Random(0))
+            while node.poll() is None:
+                with suppress(ControlUnavailable):
+                    await view.refresh()
+                    if view.run.sites:
+                        await view.update(lambda run, _: register(run, "h0", ("127.0.0.2", port), ()))
+                await asyncio.sleep(0.1)
+    assert "at another address" in log.read_text()
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):
