@@ -1,8 +1,10 @@
 """How the drill judges that a damaged segment is back."""
 
+from pathlib import Path
+
 import pytest
 
-from rollbook.drill.matrix.disks import holds
+from rollbook.drill.matrix.disks import holds, mended
 
 
 @pytest.mark.parametrize(
@@ -21,3 +23,14 @@ def test_a_segment_is_back_once_its_bytes_are(tmp_path, files, back):
     for start, data in {**files, ".6": b"g"}.items():
         (tmp_path / f"shard-0000{start}.log").write_bytes(data)
     assert holds(tmp_path / "shard-0000.3.log", b"def") == back
+
+
+@pytest.mark.parametrize("compacting", [True, False])
+def test_a_segment_may_be_dropped_while_it_is_compared(tmp_path, monkeypatch, compacting):
+    first, second = tmp_path / "shard-0000.log", tmp_path / "shard-0000.3.log"
+    first.write_bytes(b"aXc")
+    second.write_bytes(b"def")
+    if compacting:
+        read = Path.read_bytes
+        monkeypatch.setattr(Path, "read_bytes", lambda path: first.unlink() or read(path))
+    assert mended(first, b"abc") == compacting

@@ -11,7 +11,7 @@ from rollbook.drill.deleting import keep_last, while_deleting
 from rollbook.drill.errors import DrillError
 from rollbook.drill.faults import fault, revive_host
 from rollbook.drill.matrix import harms, probes
-from rollbook.drill.matrix.disks import Disk, Spans, dropped, holds
+from rollbook.drill.matrix.disks import Disk, Spans, mended
 from rollbook.drill.trainer import Trainer
 
 LIMIT_S = 180.0
@@ -124,8 +124,7 @@ async def verify(trainer: Trainer) -> None:
             os.truncate(logs[2], logs[2].stat().st_size // 2)
         disk.garble_index()
         report = await _verify(trainer, harmed=rotten)
-    kept = [log for log in sound if not dropped(log)]
-    if left := [log.name for log in kept if not holds(log, sound[log])]:
+    if left := [log.name for log, data in sound.items() if not mended(log, data)]:
         raise DrillError(f"These files are not as they were before the damage: {', '.join(left)}")
     if not report.findings:
         raise DrillError("Verifying named no damage.")

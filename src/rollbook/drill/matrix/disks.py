@@ -40,6 +40,14 @@ def holds(log: Path, data: bytes) -> bool:
     return False
 
 
+def mended(log: Path, data: bytes) -> bool:
+    """Or dropped. Compaction may do that at any moment, so it is asked last."""
+    with suppress(FileNotFoundError):
+        if holds(log, data):
+            return True
+    return dropped(log)
+
+
 class Flip(NamedTuple):
     log: Path
     at: int
