@@ -6,6 +6,6 @@
 
 **Cause.** Only the present life was asked whether a second draw had discarded the call, and only if nothing else matched.
 
-**Fix.** Every life is asked. A request that names such a call is `unresolved`. One that has only its `previous_response_id` still gets 410 after the second restore, since the history has gone.
+**Fix.** Earlier lives are asked too, if this one has that second request. Without that condition, the simulator found an old agent that was served. A request that names such a call is `unresolved`. One that has only its `previous_response_id` still gets 410 after the second restore, since the history has gone.
 
 **Test.** `tests/core/test_twins.py`: `test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to`, and the test after it.

@@ -61,6 +61,17 @@ def test_a_request_that_names_its_unconfirmed_first_draw_is_not_verified_to_an_e
     assert run.rows()[-1].parent.link == "unresolved"
 
 
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+@pytest.mark.parametrize("shows", [{"after": "x"}, {"parent": "x"}], ids=str)
+def test_a_first_draw_is_refused_once_a_restore_has_gone_back_before_both(run, shows):
+    scope = run.seal()
+    run.call("x", "q", outcome=CUT)
+    run.round_trip()
+    run.call("again", "q")
+    run.restore(scope)
+    assert run.arrive("next", **shows).code == "discarded_history"
+
+
 def do_a_turn_again(run, outcome, sender, cause="test", **url):
     """A restore discards `x`, and the same request then gets the same reply."""
     run.call("first")

@@ -40,7 +40,7 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
         and fingerprint.follows not in branch.calls
         and (
             _may_be_own(branch, fingerprint, matched, sole)
-            or book.was_asked_again(request.rollout, fingerprint.follows or "")
+            or book.has_second_draw(request.rollout, fingerprint.follows or "")
         )
     ):
         return Link("unresolved", reason="no_match")
@@ -115,7 +115,7 @@ def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], 
     named = {request.parent, *(mark.name for mark in request.marks[-1:])}
     gone = {call.id for call in matches} - {call.id for call in present}
     return any(
-        book.was_asked_again(request.rollout, id) for id in gone if not present or named & {id, mark_name(id)}
+        book.has_second_draw(request.rollout, id) for id in gone if not present or named & {id, mark_name(id)}
     )
 
 
