@@ -290,7 +290,17 @@ def test_a_slow_prune_spares_a_new_checkpoint_of_a_name_that_it_had_chosen(new_s
     assert names(location) == ["odd", "even"]
 
 
-def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(new_scene, location, monkeypatch):
+NO_BIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It can then only delete by name.")
+
+
+@pytest.mark.parametrize(
+    ("location", "full"),
+    [("directory", False), ("s3", False), pytest.param("directory", True, marks=NO_BIN)],
+    indirect=["location"],
+)
+def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(
+    new_scene, location, full, monkeypatch
+):
     book, archive = client(new_scene()), Archive(location)
     deleting, suspensions = archive.store.deleting, [1]
 
@@ -314,6 +324,9 @@ def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(new_scene
     take("even")
     take("odd")
     monkeypatch.setattr(archive.store, "deleting", suspended)
+    if full:
+        no_room = Mock(side_effect=OSError(errno.ENOSPC, "No space left"))
+        monkeypatch.setattr("rollbook.archive.stores.make_directory", no_room)
     assert not asyncio.run(upkeep.prune(archive, 1, ())).dropped
     assert names(location) == ["odd", "even"]
     verify(location, "even")
