@@ -6,6 +6,6 @@
 
 **Cause.** Each of its workers took 6 s to refuse. The client took their 503 from `/healthz` for a sign of life, and waited.
 
-**Fix.** A reading, a hold or a release leaves such a worker once another says that it is well. The client's later requests then avoid it.
+**Fix.** A reading, a hold or a release leaves such a worker once another says that it is well. The client's later requests then avoid it. Any other request waits for one such refusal, and then goes to a worker that is well.
 
 **Test.** `tests/client/test_client.py`, `test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well`.

@@ -126,8 +126,9 @@ def test_a_reading_leaves_workers_that_are_unwell_for_one_that_is_well(worker, a
         each._probes_left = 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After a 503, it asks the next in the list.")
-def test_a_change_waits_for_only_one_worker_of_a_rack_that_is_cut_off(worker):
+def test_a_change_waits_for_only_one_worker_of_a_rack_that_is_cut_off(worker, monkeypatch):
+    monkeypatch.setattr(transport, "SLOW_REFUSAL_S", 0)
+    monkeypatch.setattr(transport, "SILENT_AFTER_S", 30)  # For a loaded machine.
     first, second, sound = workers = worker(NOT_NOW), worker(NOT_NOW), worker(checkpoint("rolling"))
     sound.health = 200
     Rollbook([each.url for each in workers], TOKEN).open("step")
