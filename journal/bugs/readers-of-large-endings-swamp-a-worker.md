@@ -10,4 +10,6 @@
 
 **Cost.** One more round trip for such a page.
 
+**What failed.** At first a reader kept its room until it had read all, in the lane of checkpoints' metadata. A model testing that stopped both kinds with two frozen readers. The room now lapses after 3 s, in a lane of its own, and the second read skips a shard that missed the first.
+
 **Test.** `test_readers_of_large_endings_take_turns` in `tests/limits/test_crowds.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Listings were bounded by their number. And such rows are small until they are decompressed.
 
-**Fix.** A transcript takes room for its largest row, as stored and as opened.
+**Fix.** A transcript takes room for its first large row, as opened. It keeps that for at most 3 s, so that a stalled reader keeps out nobody.
 
 **Test.** `tests/limits/test_every_route.py`.

@@ -84,3 +84,14 @@ def test_readers_of_large_endings_take_turns(start_scene):
             time.sleep(2)
             sizes = {*pool.map(lambda each: len(each.answer().body) // 10**6, readers)}
         assert max(sizes) >= 3  # On a busy machine, some may be refused.
+
+
+def test_stalled_readers_of_large_endings_keep_out_no_other(start_scene):
+    with start_scene(hosts=1, workers=1, options=["--shards", 8]) as scene:
+        for agent in scene.agents(40):
+            agent.tell("finish", metadata="x" * 1_000_000).ok()
+        url, key = f"{scene.cluster.workers[0]}/v1/endings", bearer(scene.cluster.token)
+        for _ in range(2):
+            scene.exchanges.append(stalled := Exchange("GET", url, None, key, narrow=True))
+            assert stalled.has_bytes(60)
+        assert send(scene, "GET", "/v1/endings").answer().status == 200

@@ -33,15 +33,21 @@ class Endings(NamedTuple):
     """The cursor has not moved in these shards, so their endings come later."""
     forked_from: dict[str, ForkedFrom]
     withheld: int
-    """The size of the largest page that was left out for lack of room."""
+    """The size of the pages that were left out for lack of room."""
 
 
 async def read(
-    shards: Shards, text: str, part: Part, timeline: int | None, wait_s: float, room: int = 0
+    shards: Shards,
+    text: str,
+    part: Part,
+    timeline: int | None,
+    wait_s: float,
+    room: int = 0,
+    silent: Sequence[int] = (),
 ) -> Endings:
     """The part's endings after that cursor, if there is one. It waits up to `wait_s` for the first.
 
-    `room` is as in `ListEndings`.
+    `room` is as in `ListEndings`. The `silent` shards have just failed to answer, and are not asked again.
     """
     run = shards.session.view.run
     cursor = Cursor.parse(text) if text else Cursor(run.cluster, 0, part, [Reached() for _ in shards.numbers])
@@ -53,26 +59,30 @@ async def read(
     if cursor.part != part:
         raise invalid(f"That cursor is for {cursor.part}, and not for {part}. See `repartition`.")
     await shards.require_timeline(timeline or cursor.timeline)
-    return await _Reading(shards, cursor, wait_s, room).run()
+    return await _Reading(shards, cursor, wait_s, room, silent).run()
 
 
 class _Reading:
     """Each shard is asked by itself, so that a dead one holds up no other."""
 
-    def __init__(self, shards: Shards, cursor: Cursor, wait_s: float, room: int) -> None:
+    def __init__(
+        self, shards: Shards, cursor: Cursor, wait_s: float, room: int, silent: Sequence[int]
+    ) -> None:
         self._shards, self._cursor, self._wait_s, self._room = shards, cursor, wait_s, room
         self._read_in, cursor.timeline = cursor.timeline, shards.timeline
         self._most = max(1, min(PAGE_ROLLOUTS, _CURSOR_BYTES // len(str(cursor)) // len(cursor.shards)))
         self._pages: list[list[commands.EndingPage]] = [[] for _ in shards.numbers]
         self._ready = False
-        self._unanswered = dict.fromkeys(shards.numbers)
+        self._silent = silent if len(silent) < len(shards.numbers) else ()
+        self._asked = [shard for shard in shards.numbers if shard not in self._silent]
+        self._unanswered = dict.fromkeys(self._asked)
         self._asking = 0
         self._changed = Signal()
 
     async def run(self) -> Endings:
         began, changed = now(), self._changed
         with ExitStack() as stack:
-            tasks = [stack.enter_context(beside(self._follow(shard))) for shard in self._shards.numbers]
+            tasks = [stack.enter_context(beside(self._follow(shard))) for shard in self._asked]
             for task in tasks:
                 self._shards.session.followed.add(task)
                 task.add_done_callback(self._shards.session.followed.discard)
@@ -103,7 +113,7 @@ class _Reading:
             try:
                 page = await self._shards.ask(shard, query, self._shards.timeline)
             except LedgerUnavailable as error:
-                if isinstance(error, CutOff) or len(self._unanswered) == len(cursor.shards):
+                if isinstance(error, CutOff) or len(self._unanswered) == len(self._asked):
                     raise
                 self._unanswered[shard] = None
                 continue
@@ -124,6 +134,7 @@ class _Reading:
 
     def _answer(self) -> Endings:
         """In the order of the shards, so that asking again from any of its cursors gives the same order."""
+        self._unanswered |= dict.fromkeys(self._silent)
         found, more = list[tuple[Ended, str]](), bool(self._unanswered)
         origins: dict[str, ForkedFrom] = {}
         for reached, pages in zip(self._cursor.shards, self._pages, strict=True):
@@ -134,7 +145,7 @@ class _Reading:
                 reached.move_to(page.next)
                 more |= page.more
                 origins |= page.forked_from
-        withheld = max((page.withheld for pages in self._pages for page in pages), default=0)
+        withheld = sum(page.withheld for pages in self._pages for page in pages)
         return Endings(found, str(self._cursor), more, sorted(self._unanswered), origins, withheld)
 
 

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from rollbook.core import limits
+from rollbook.core.batches import batches
 from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
@@ -17,6 +18,8 @@ from rollbook.server.control_api import forms, sample_forms
 from rollbook.server.control_api.request import Request, bulky
 
 MAX_WAIT_S = 25
+_COPIES = 3
+"""Of a page, as it is received, decoded and written."""
 GroupUntil = Annotated[
     str,
     Meta(pattern=r"^[ -~]?\Z", description="Ids that are equal up to this character have one rank."),
@@ -52,15 +55,16 @@ async def listing(request: Request) -> web.StreamResponse:
     before = request.view.run  # The load may end after a shard has answered.
     read = partial(feed.read, shards, query.cursor, query.own_part(), query.timeline)
     if (found := await read(query.wait_s, limits.LARGE_CONTROL_BYTES)).withheld:  # Waiting takes no room.
-        await request.take_room(request.worker.bulk.readings, found.withheld * len(shards.numbers))
-        found = await read(0)
+        await request.take_room(request.worker.bulk.endings, _COPIES * found.withheld)
+        found = await read(0, silent=found.unanswered)
 
     async def lines() -> AsyncIterator[list[dict[str, Any]]]:
-        yield [
-            sample_forms.rollout_json(ended.rollout, ended, found.forked_from.get(ended.rollout))
-            | {"timeline": shards.timeline, "cursor": cursor}
-            for ended, cursor in found.items
-        ]
+        for batch in batches(found.items, lambda each: len(each[0].metadata), limits.MIB, len(found.items)):
+            yield [
+                sample_forms.rollout_json(ended.rollout, ended, found.forked_from.get(ended.rollout))
+                | {"timeline": shards.timeline, "cursor": cursor}
+                for ended, cursor in batch
+            ]
 
     end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
     if before.timeline != shards.timeline:  # It knew nothing of that one's load.

@@ -74,14 +74,11 @@ async def transcript(request: Request) -> web.StreamResponse:
     end: dict[str, Any] = {"rollout": rollout, "state": ended.ending if ended else "live"}
     end |= {"timeline": shards.timeline, "metadata": Raw((ended and ended.metadata) or b"null")}
     end["forked_from"] = outline.forked_from
-    await request.take_room(
-        request.worker.bulk.samples, max((each.size for each in outline.steps), default=0)
-    )
 
     async def turns() -> AsyncIterator[list[dict[str, Any]]]:
         async for page in records.calls(shards, rollout, with_data=True):
             opened = max((_opened_size(row.data) for row in page if row.data), default=0)
-            await request.take_room(request.worker.bulk.readings, opened)
+            await request.take_room(request.worker.bulk.transcripts, opened)
             for row in page:
                 if step := steps.pop(row.id, None):
                     line = forms.row_json(row, shards.restored_rolls, with_kind=False)
