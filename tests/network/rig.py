@@ -238,11 +238,14 @@ class Rig:
     def call(self, host):
         return self.send(host).answer()
 
-    def send(self, host, **fields):
+    def send(self, host, headers=None, **fields):
         """The first call of a new rollout, with a row of several packets."""
         body = {"model": "m", "messages": [{"role": "user", "content": os.urandom(2000).hex()}]} | fields
         return Exchange(
-            "POST", f"{host.worker}/r/r{next(self._numbers)}/v1/chat/completions", body, self._key
+            "POST",
+            f"{host.worker}/r/r{next(self._numbers)}/v1/chat/completions",
+            body,
+            self._key | (headers or {}),
         )
 
     def pause(self, host):

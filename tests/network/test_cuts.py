@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from rollbook.client.records import Status
+from rollbook.server.calls import receipts
 from tests.network.rig import BRIDGE, FAULTS, PORT, running_rig
 from tests.support.cluster import health
 from tests.support.http import fetch
@@ -119,8 +120,12 @@ def test_a_watcher_that_alone_loses_the_model_servers_says_so_in_an_idle_cluster
 def test_open_calls_leave_a_host_that_loses_the_other_hosts_and_the_model_servers(rig):
     rig.wait_until_whole()
     victim = rig.hosts[2]
-    with closing(rig.send(victim, stub={"latency_s": 600})) as call:
-        until(lambda: any(each["generating"] for each in rig.status(victim)["workers"]), "the generation")
+    call, plain = (
+        rig.send(victim, each, stub={"latency_s": 600}) for each in ({receipts.HEADER: "none"}, {})
+    )
+    with closing(call), closing(plain):
+        until(lambda: any(each["generating"] == 2 for each in rig.status(victim)["workers"]), "both calls")
         with rig.rule("output", f'oifname "eth0" tcp sport != {PORT} drop', victim):
             assert call.has_bytes(30)
             assert call.answer().error == (503, "ledger_unavailable")
+            assert not plain.has_bytes(0.5)  # It has nowhere else to go, and the outage may pass.
