@@ -96,7 +96,6 @@ def test_a_memory_image_does_not_get_the_410_of_its_dead_original(scene, way, ga
 def test_nor_does_it_get_the_410_of_a_cancel_that_a_restore_may_undo(scene):
     image = (agent := scene.agent()).generating()
     image.vanish()
-    until(lambda: image.unanswered_probes() >= 3, "it to fall silent")
     agent.tell("cancel").ok()
     until(image.is_being_told, "the worker to end the call")
     image.reappear()

@@ -14,7 +14,7 @@ from rollbook.protocol.waiting import now
 
 SILENCE_S = 30.0
 _LOOK_S = 1.0
-UNANSWERED_S, _LISTEN_S = 1.5, 0.1
+_UNANSWERED_S, _LISTEN_S = 1.5, 0.1
 """The kernel probes a client after a second of quiet."""
 _TICK_S = 0.01
 """It dates packets no more finely."""
@@ -24,7 +24,7 @@ async def is_heard_again(socket: ClientSocket) -> bool:
     """Whether the client answers its next probe."""
     began = now()
     while now() - began <= (silent_s := socket.silent_s()) + _TICK_S:
-        if silent_s > UNANSWERED_S:
+        if silent_s > _UNANSWERED_S:
             return False
         await asyncio.sleep(_LISTEN_S)
     return True
