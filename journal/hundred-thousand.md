@@ -115,6 +115,21 @@ so congested links to the agents would explain it, and the restore's tail too. T
 **It failed the drill,** on promise 1. The roll named two calls as unconfirmed whose clients had not reset or gone silent, by their record. We did not trace them, and changed no check.
 The other five promises held. Five waits of over 30 s were excused by their own sockets' lost packets.
 
+## A rack's loss on four cores
+
+We tried to reproduce the long waits on one machine: eight hosts of two workers in four racks of network namespaces, with etcd, the stub and the agents, all on four cores that other work shared.
+The drill had one restore and six pauses of 7 s, and the first rack was cut off for good after the second. Each column is one run.
+
+| Rollouts | 1,000 | 4,000 |
+| --- | --- | --- |
+| Replies | 16,568 | 50,029 |
+| Prepare and commit before the cut, s | 0.8, 1.9 | 7.3, 9.2 |
+| After it | 0.7 to 3.3 | 9.2, 14.0, 14.1, 31.7 |
+| Restore, until every first call is admitted, s | 2.4 | 10.3 |
+| Waits that the drill found within 30 s | 18,893 | 60,999 |
+
+All six promises held in both, so no wait over 30 s was reproduced. In the second, one checkpoint was refused as `in_doubt` just after the cut. Its own generator was up to 4 s late, and we did not trace its stalls.
+
 ## What 250,000 on 64 hosts would need
 
 These are estimates from the second run, and from the barrier alone. We did not run the simulator at that size.

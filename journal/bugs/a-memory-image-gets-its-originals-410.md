@@ -6,7 +6,7 @@
 
 **Cause.** The worker wrote that on the dead connection, and its kernel repeats it for 16 minutes. The image has the same connection.
 
-**Fix.** Such a 410 is written only once the client has answered a probe since. After 1.5 s of silence the worker closes, so whoever has the connection retries, and its key or URL decides. So it does for a cancel's 410, which a later restore may undo. An image that runs again within 1.5 s of its original's last packet cannot be told from it.
+**Fix.** Such a 410 is written only once the client has answered a probe since. After 1.5 s of silence the worker closes, so whoever has the connection retries, and its key or URL decides. So it does for a cancel's 410, which a later restore may undo, and for that of a count of tokens. An image that runs again within 1.5 s of its original's last packet cannot be told from it.
 
 **Cost.** An open call's 410 comes up to 1.1 s later, after a cancel, a rewind, or a restore if its URL names no timeline.
 

@@ -8,6 +8,6 @@
 
 **Fix.** While it is cut off, it tries a new connection to each server that has its calls, and takes them back if that fails. A try that gets no answer then sends its agent elsewhere. The same calls were answered 11 s after the cut.
 
-**What failed.** Doing so for every client. A model testing that killed all stock SDKs with an outage of 12 s, which they had ridden out before. Now only rollbook's own clients are moved.
+**What failed.** Doing so for every client. A model testing that killed all stock SDKs with an outage of 12 s, which they had ridden out before. Now only rollbook's HTTP client is moved early. Any other is told that the worker is cut off once its tries are spent, after about 40 s, and `rollbook exec` moves then.
 
 **Test.** `test_open_calls_leave_a_host_that_loses_the_other_hosts_and_the_model_servers` in `tests/network/test_cuts.py`.

@@ -6,7 +6,9 @@ from http.client import HTTPException
 import pytest
 
 from rollbook import Rollbook
+from rollbook.adapters.net.client_socket import unacknowledged
 from tests.cluster.http_roll import Roll
+from tests.support.http import Exchange, bearer
 from tests.support.scene import RETRY
 from tests.support.waiting import until
 
@@ -98,6 +100,23 @@ def test_nor_does_it_get_the_410_of_a_cancel_that_a_restore_may_undo(scene):
     image.vanish()
     agent.tell("cancel").ok()
     until(image.is_being_told, "the worker to end the call")
+    image.reappear()
+    with pytest.raises((HTTPException, ConnectionError)):
+        image.answer()
+
+
+def test_nor_that_of_a_count_of_tokens(scene):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    checkpoint.prepare().ok()
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1/messages/count_tokens"
+    body = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
+    image = Exchange("POST", url, body, bearer(scene.cluster.token))
+    until(lambda: not unacknowledged(image._socket), "the request to arrive")
+    image.vanish()
+    until(image.unanswered_probes, "it to fall silent")
+    agent.tell("cancel").ok()
+    checkpoint.commit().ok()
+    until(image.is_being_told, "the worker to end the count")
     image.reappear()
     with pytest.raises((HTTPException, ConnectionError)):
         image.answer()

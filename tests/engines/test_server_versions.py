@@ -175,6 +175,7 @@ async def test_a_pinned_adapter_that_is_being_reloaded_is_waited_for(pin):
 
     engine.routes = {"/v1/models": about, "/server_info": about}
     async with asking(engine.serve(), model=pin) as upstreams:
+        upstreams.role = Role("lora", True, True)
         await ask(upstreams, "chat", {})
     assert [each["model"] for each in engine.requests] == ["m:lora"]
 
@@ -193,7 +194,7 @@ async def test_a_tables_name_is_waited_for_only_while_the_server_is_paused(pin, 
 
     engine.routes = {"/v1/models": about, "/server_info": about, "/ready": ready}
     async with asking(engine.serve(), model=pin, update_patience_s=3) as upstreams:
-        upstreams.role = Role("policy", True, True)
+        upstreams.role, upstreams.goes_by_table = Role("policy", True, True), True
         await ask(upstreams, "chat", {"model": "policy"})
         loaded.append({"id": "policy", "parent": "m"})
         await ask(upstreams, "chat", {"model": "policy"})

@@ -77,6 +77,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     made.role, made.served_as = role, lambda: now_set.served_as
     made.were_labelled = lambda: role.name in view.run.labelled
     made.require_reach = partial(require_reach, worker.process)
+    made.goes_by_table = role.name in config.models and not config.models[role.name].model
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
