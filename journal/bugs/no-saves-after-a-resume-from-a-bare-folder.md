@@ -6,6 +6,6 @@
 
 **Cause.** The stand-in folder was named after the ledger's checkpoint in that file, so without one there was no stand-in.
 
-**Fix.** The paths, sizes and times of the folder's files name it instead. If any changes, the saved rollouts start again.
+**Fix.** The paths, sizes and times of the folder's files name it instead. If any changes, the saved rollouts start again. A tester found that the first version entered no linked directory, and that the second raised on an unreadable one.
 
 **Test.** `tests/trainers/test_resumes.py`, `test_timed_saves_go_on_after_a_resume_from_elsewhere_with_no_file`.

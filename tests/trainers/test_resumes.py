@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import os
 from dataclasses import replace
 
 import pytest
@@ -176,6 +177,17 @@ def test_timed_saves_go_on_after_a_resume_from_elsewhere_with_no_file(launch, tm
         (linked / "weights").write_text("second")
     assert launch(Chatter()).restore(folder, 1) == (set() if replaced else {"a"})
     assert [each.name for each in folder.iterdir()] == ["actor"]
+
+
+def test_a_subfolder_that_the_job_cannot_read_does_not_stop_a_resume(launch, tmp_path, monkeypatch):
+    def listdir(path, real=os.listdir):
+        if path == closed:
+            raise PermissionError(path)
+        return real(path)
+
+    (closed := tmp_path / "other" / "1" / "lost+found").mkdir(parents=True)
+    monkeypatch.setattr(os, "listdir", listdir)
+    assert launch(Chatter()).restore(closed.parent, 1) == set()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roll lacks what began after it opened.")

@@ -108,10 +108,11 @@ def listing(folder: Path) -> list[tuple[str, int, int]]:
         if path in seen:
             continue
         seen.add(path)
-        if paths.is_directory(path):
-            left += paths.inside(path)
-        elif status := paths.status(path):
-            found.append((digest(bytes(path)), status.st_size, status.st_mtime_ns))
+        with suppress(PermissionError):  # What the job cannot read is no part of its weights.
+            if paths.is_directory(path):
+                left += paths.inside(path)
+            elif status := paths.status(path):
+                found.append((digest(bytes(path)), status.st_size, status.st_mtime_ns))
     return sorted(found)
 
 
