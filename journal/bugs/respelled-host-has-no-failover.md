@@ -6,6 +6,6 @@
 
 **Cause.** They believe a list of workers only if it has their own, and compared names.
 
-**Fix.** One address of the URL's name counts too. Listed names are still not looked up for this, since behind a proxy they may mean anything.
+**Fix.** One address of the URL's name counts too, over plain HTTP. At first it did with HTTPS as well, and a model testing the fix found that a certificate for names alone then made a short outage final. Listed names are still not looked up for this, since behind a proxy they may mean anything.
 
 **Test.** `tests/agent/test_failover.py`, `test_a_list_that_has_the_urls_worker_by_its_address_is_believed`.

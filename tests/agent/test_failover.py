@@ -235,6 +235,14 @@ def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
     assert sdk(own.url.replace("127.0.0.1", "localhost")).chat.completions.create(**ASK).id == other.url
 
 
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_needed(scheme):
+    cluster = rollbook_exec.Cluster(f"{scheme}://localhost:1/r/r", "k", "", None)
+    cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
+    cluster._learn()
+    assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")
+
+
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):
     """It came through a proxy, and its addresses may be anybody's here."""
     own, other = workers

@@ -201,7 +201,7 @@ class Route:
                     urls = list(map(URL, (await self._listing(worker)).workers))
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
                 own = [origin]
-                if origin not in urls:
+                if origin not in urls and origin.scheme == "http":  # A certificate may lack addresses.
                     places = {
                         (each.address, origin.port) for each in await network.workers_at(origin, self.ca)
                     }
