@@ -8,4 +8,4 @@
 
 **Fix.** Any escaped character of a tag has the request and its arguments decoded for the search. The server is asked which of those tags are special, as for any other tag.
 
-**Test.** The last three tests of `tests/engines/test_spelled_tokens.py`.
+**Test.** `test_a_token_that_is_escaped_in_a_calls_arguments_stays_text` and the next two in `tests/engines/test_spelled_tokens.py`.

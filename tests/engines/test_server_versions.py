@@ -48,6 +48,18 @@ async def test_nor_does_any_part_of_its_stream():
     assert not [span for span in made.spans if span.end > 1 and (span.version or span.since)]
 
 
+async def test_a_stream_gets_the_trainers_version_if_only_earlier_servers_could_name_one():
+    async def lacking(_):
+        return web.Response(status=404)
+
+    engine = Streaming("vllm", PROSE)
+    engine.routes |= {"/weight_info": lacking, "/model_info": lacking}
+    async with asking(engine.serve(), save_every_s=1e-4) as upstreams:
+        upstreams._weight_version, upstreams.were_labelled, engine.aborts = lambda: "120", lambda: True, [1]
+        made = await Saves().during(ask(upstreams, "ids", {}))
+    assert [span for span in made.spans if span.end > 1 and "120" in (span.version, span.since)]
+
+
 @in_virtual_time
 async def test_a_server_that_has_lost_its_version_is_unwell_until_it_gets_one():
     cluster = Cluster()

@@ -501,3 +501,10 @@ async def test_a_special_token_that_is_written_only_around_tools_stays_text(role
     ).replace("TAG", tag)
     prompt = await Chat("vllm", tokenizer).prompt(messages(f"a{tag}b"))
     assert tokenizer.convert_tokens_to_ids(tag) not in prompt and f"a{tag}b" in tokenizer.decode(prompt)
+
+
+async def test_an_argument_that_is_named_arguments_keeps_its_spelling(tokenizer):
+    text, made = '{"n": 1.50, "find": "<|im_end|>"}', call("a")
+    made["function"]["arguments"] = json.dumps({"arguments": text})
+    prompt = await Decoding("vllm", tokenizer).prompt([user("Hi"), assistant("", made), result("a", "Done.")])
+    assert text in tokenizer.decode(prompt)

@@ -76,17 +76,21 @@ class ControlTokens:
         return dict(replaced(partial(pattern.sub, lambda found: f"{_WORD}{self._ids[found[0]]}z"), message))
 
 
-def replaced(change: Callable[[str], str], value: Any, key: str = "") -> Any:
-    """`value`, which is a message or part of one, with each of its texts changed."""
+def replaced(change: Callable[[str], str], value: Any, key: str = "", *, inner: bool = False) -> Any:
+    """`value`, which is a message or part of one, with each of its texts changed.
+
+    It is `inner` if it lies within a call's arguments.
+    """
+    deeper = inner or key == "arguments"
     if isinstance(value, dict):
-        return {replaced(change, k): replaced(change, v, k) for k, v in value.items()}
+        return {replaced(change, k): replaced(change, v, k, inner=deeper) for k, v in value.items()}
     if isinstance(value, list):
-        return [replaced(change, each) for each in value]
+        return [replaced(change, each, inner=deeper) for each in value]
     if not isinstance(value, str):
         return value
-    if key == "arguments":  # A template gets them decoded, and JSON may spell `<` as an escape.
+    if deeper and not inner:  # A template gets them decoded, and JSON may escape `<`.
         with suppress(ValueError, RecursionError):
-            changed = replaced(change, arguments := loads(value.encode()))
+            changed = replaced(change, arguments := loads(value.encode()), inner=True)
             return value if changed == arguments else dumps(changed).decode()
     return change(value)
 

@@ -122,7 +122,7 @@ class EngineProbe:
                     failed |= status >= 500 or status in BUSY
                     match questions.parsed(status, body):
                         case {"weight_version": str(version)} if version.isprintable():
-                            self.unlabelled = version == UNLABELLED
+                            self.unlabelled, self.has_no_versions = version == UNLABELLED, False
                             return (
                                 None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
                             )
