@@ -226,3 +226,19 @@ def test_a_retry_that_finds_a_late_twin_of_a_redone_turn_keeps_the_line_before_i
     assert isinstance(run.call("retry", "next", after="x", retry=1), commands.Replay)
     run.declare(ending="finished", ack="next")
     assert run.trained() == {"first", "next"}
+
+
+def test_equal_draws_with_a_verified_and_an_ambiguous_link_keep_the_line_before_them(run):
+    def draw(id, request, after):
+        run.arrive(id, request, after=after, key=id.encode())
+        run.record(id, Stamp(run.epoch), reply=request)
+        run.settle(id, TAKEN)
+
+    run.call("first")
+    run.round_trip()
+    for n in 1, 2:
+        draw(f"a{n}", "a", "first")
+        draw(f"b{n}", "b", "a")
+    run.call("next", after="b")
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"first", "next"}

@@ -140,7 +140,14 @@ def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
         return Shown((parent,))
     if not all(call.asked for call in twins):
         return Shown()
-    first, *others = (asked.with_parent(call.parent.id) for call in twins for asked in call.asked)
+    # One twin's parent may itself have had a twin by the time that the other came.
+    first, *others = (
+        asked.with_parent(call.parent.id).with_parent(
+            call.parent.id and branch.calls[call.parent.id].parent.id
+        )
+        for call in twins
+        for asked in call.asked
+    )
     kinds = first.quoted, first.marked, first.echoed, first.matched
     return Shown(*(tuple(id for id in ids if all(each.proves(id) for each in others)) for ids in kinds))
 
