@@ -6,8 +6,9 @@
 
 **Cause.** The worker answered 400 by itself, so no shard knew that the agent had asked again.
 
-**Fix.** Before a 400 or 413 for a body that it has begun to read, the worker tells the shard. That keeps one note after each call, if the sender is that call's, and `"latest"` then gets 409. A 404 for an unknown model is not noted, since some agents get one for every title.
+**Built, and undone.** Before a 400 or 413, the worker told the shard, and `"latest"` then got 409. Testers showed two plain runs that this broke. An agent sent its reply back with a tool's output that was too large, so it lost that reply, and its job stopped.
+Another's side request was rejected while its last call was generating.
 
-**Cost.** Such a refusal waits for the shard, for at most 3 s, and is given unnoted after that. An agent that did read its last reply needs its id as `last_call`.
+**Still open.** A worker cannot read what such a request quotes. And one that quotes nothing may be a side request of an agent that did read its reply. So any refusal takes a last reply from some plain agent.
 
-**Test.** `tests/cluster/test_latest.py` and `tests/core/test_named_agents.py`.
+**Test.** `tests/cluster/test_latest.py` has both runs. This one is expected to fail.

@@ -6,19 +6,21 @@ from rollbook import RequestRejected, Rollbook
 from tests.support.http import bearer
 
 
+def test_latest_is_the_reply_that_a_rejected_request_went_on_from(own_scene):
+    agent = own_scene.agent()
+    agent.turn()
+    assert agent.ask(n=2).status == 400
+    assert agent.tell("finish", last_call="latest").ok()["unproven"] == 0
+
+
+@pytest.mark.xfail(
+    strict=True, reason="An agent that read its reply, and whose side request failed, sends the same."
+)
 def test_latest_is_refused_if_a_worker_rejected_the_agents_last_request(own_scene):
     agent = own_scene.agent()
     agent.delivered()
     assert agent.ask(n=2).status == 400
     assert agent.tell("finish", last_call="latest").error == (409, "latest_unknown")
-
-
-def test_latest_is_the_reply_to_a_request_that_was_mended(own_scene):
-    agent = own_scene.agent()
-    agent.turn()
-    assert agent.ask(n=2).status == 400
-    agent.turn()
-    assert agent.tell("finish", last_call="latest").ok()["unproven"] == 0
 
 
 def test_latest_is_no_reply_of_the_new_agent_if_the_old_ones_key_is_named(own_scene):

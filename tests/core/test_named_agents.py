@@ -1,10 +1,9 @@
-"""An ending that names the rewarded agent's key, and a worker's word that it rejected an agent's request."""
+"""An ending that names the rewarded agent's key."""
 
 import pytest
 
 from rollbook.core.call import TAKEN, UNKNOWN
-from rollbook.core.lineage import Fingerprint
-from rollbook.core.request import CallRequest, Sender
+from rollbook.core.request import Sender
 
 OLD = Sender(1, 1, "old")
 
@@ -65,28 +64,3 @@ def test_it_changes_nothing_in_a_first_life(run):
     thread(run, "a")
     run.declare(ending="cancelled", agent="b")
     assert run.trained() == {"a1"}
-
-
-def reject(run, **sender):
-    run.declare(rejected=CallRequest("r", Fingerprint(b"", None), **sender))
-
-
-def test_rejected_requests_leave_one_note_that_lasts_through_a_restore(run):
-    reject(run)
-    assert not run.book.find("r")
-    run.call("a")
-    for _ in range(3):
-        reject(run)
-    assert len(run.book.branch("r").unkept) == 1
-    run.round_trip()
-    assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
-
-
-@pytest.mark.parametrize("old", [{"sender": OLD}, {"timeline": 1}, {}], ids=["key", "URL", "token"])
-def test_an_old_agents_rejected_request_costs_the_new_one_nothing(run, old):
-    run.call("first")
-    run.round_trip()
-    thread(run, "new")
-    reject(run, **old)
-    run.declare(ending="finished", latest=True)
-    assert run.trained() == {"new1", "new2"}

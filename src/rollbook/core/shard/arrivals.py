@@ -13,7 +13,6 @@ from rollbook.core.call import (
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
-from rollbook.core.request import CallRequest
 from rollbook.core.shard import adoption, receipts, redraws, rolling, saving, senders, starts
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
@@ -177,22 +176,6 @@ def _keep_refused(entry: Ruling, rollout: str, asked: Asked, parent: Link) -> No
     earlier = branch.unkept[-_KEPT_REFUSALS : 1 - _KEPT_REFUSALS]
     if not earlier or earlier[0].life_name != asked.life_name:
         entry.add(facts.OverBudget(rollout, asked))
-
-
-def note_rejected(entry: Ruling, request: CallRequest, epoch: int) -> commands.Declared:
-    """It shows only that the latest call's agent asked for more, so no other sender's is kept."""
-    branch = entry.book.branch(request.rollout)
-    latest = next(reversed(branch.calls.values()), None)
-    if branch.ended or not latest or request.timeline not in (None, entry.book.summary.timeline):
-        return commands.Declared(branch.ended.ending if branch.ended else "live")
-    if roll := entry.book.summary.roll:
-        epoch = rolling.epoch_of_arrival(entry.book, roll, request.rollout)
-    epoch = max(epoch, entry.book.open_epoch_of(branch))
-    asked = senders.asked(entry.book, commands.Arrive("", request, epoch), epoch, proofs.Shown())
-    own = [each.tick for each in latest.asked if each.sender == asked.sender]
-    if own and not any(each.tick > max(own) and not each.shown for each in branch.unkept[-1:]):
-        _keep_refused(entry, request.rollout, asked, Link("root"))
-    return commands.Declared("live")
 
 
 def unclaimed(entry: Ruling, rollout: str, attempt: str) -> Refused:

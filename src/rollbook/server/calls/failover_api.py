@@ -1,14 +1,9 @@
 """What lets an agent's client leave a worker: the others' list, whether it is behind, and receipts."""
 
-import asyncio
-from contextlib import suppress
-
 from aiohttp import web
 
 from rollbook.config import Config
 from rollbook.core.commands import Declare
-from rollbook.core.errors import ApiError
-from rollbook.core.request import CallRequest
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import now
@@ -17,16 +12,6 @@ from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls import receipts
 from rollbook.server.calls.model_api import BASES, rollout_handler
 from rollbook.server.calls.signpost import worker_urls
-
-_REPORT_S = 3.0
-
-
-async def report_rejected(worker: Worker, request: CallRequest) -> None:
-    """Before the agent hears of it, since it may then exit. A failure changes no answer."""
-    with suppress(ApiError, TimeoutError):
-        async with asyncio.timeout(_REPORT_S):
-            word = Declare(request.rollout, 0, rejected=request)
-            await records.declare(Shards(await worker.enrolled()), word)
 
 
 def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
