@@ -11,7 +11,7 @@
 On vLLM 0.32 with one of two ranks frozen, its calls were answered elsewhere within 100 s. So were those of a rank that was frozen while idle, which a model testing from outside found to be missed when only ranks that showed requests were asked.
 SGLang's `/v1/loads` dates each rank's last steps, which serves as those counts. On SGLang 1.0.1 with one of two ranks frozen, the check named it in 33 s, and cleared it once thawed. Routers are open.
 
-**Cost.** One read of `/metrics` every 30 s for each server that has calls, and a token from each of its idle ranks. No worker knows which rank has a call, so the sound ranks' calls move too.
+**Cost.** One read of `/metrics` every 30 s for each server that has calls, and a token from each of its idle ranks. No worker knows which rank has a call, so the sound ranks' calls move too. With no other server they keep their ranks, or each would soon land on the hung one.
 
 **What failed.** On paper. A time limit would train on short replies. So would a deadline for progress behind a router, since a reply that cannot be saved shows none, and a queued one looks the same. The counts alone would not do, since an idle rank's gauge of requests is as old as its last step.
 

@@ -253,3 +253,13 @@ async def test_calls_leave_a_server_whose_other_ranks_go_on_replying():
     cluster = Cluster()
     cluster.servers[0].sighting = lambda: Sighting("s0", 0.01, 0.0, 0.0)
     assert await cluster.after(1000, "stuck") == ["moved", "ok"]
+
+
+async def test_rollouts_keep_their_ranks_on_the_only_server_though_one_rank_has_hung():
+    pool = engine_pool.Pool([url := "http://127.0.0.1:1/v1"], Engine())
+    ranks = []
+    for state in "ok", "hung":
+        pool.obey([Health(url, state, ranks=2)])
+        ranks.append([pool.rank_at(url, rollout) for rollout in "abcdefgh"])
+    pool.close()
+    assert ranks[0] == ranks[1] and set(ranks[0]) == {0, 1}

@@ -43,7 +43,9 @@ async def test_a_call_does_not_insist_on_a_rank_that_may_be_broken(start_engine)
     engine = await start_engine()
     engine.script = [web.Response(status=500), web.Response(status=500)]
     assert await ranks_asked(engine, 3) == ["3", "3", None]
-    assert await ranks_asked(engine, 3, state="hung") == await ranks_asked(engine, 3, retry=2) == [None]
+    assert await ranks_asked(engine, 3, retry=2) == [None]
+    assert await ranks_asked(engine, 3, state="hung", retry=2) == [None]
+    assert await ranks_asked(engine, 3, state="hung") == ["3"]  # Or every rollout would meet the hung rank.
 
 
 async def test_a_worker_that_has_not_heard_of_the_ranks_trusts_the_rollouts(start_engine):

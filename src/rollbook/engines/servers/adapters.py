@@ -44,7 +44,10 @@ class Adapters(Memory):
             return found
         match await self._setup.sglangs_options(server):
             case {"enable_lora": True} if of_table:
-                await questions.ask(server, b"/ready", root=True)  # It raises `Paused` during an update.
+                try:
+                    await questions.ask(server, b"/ready", root=True)
+                except Paused:  # In an update, or since a failed check, which only a good one clears.
+                    await questions.ask(server, b"/health_generate", root=True)
                 return await self._as_sent(server, name)
             case {"enable_lora": True}:
                 raise Paused(
