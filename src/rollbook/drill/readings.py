@@ -7,6 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
+from rollbook.client.records import Parent
 from rollbook.drill.record import (
     JUDGE,
     Catalogue,
@@ -168,7 +169,7 @@ def _row(call: Call) -> Row:
         call.id,
         call.rollout,
         call.fate,
-        Link(call.parent.link, call.parent.id, call.parent.reason),
+        _link(call.parent),
         call.kind,
         judged=call.served_by == JUDGE,
         train=call.train,
@@ -184,3 +185,8 @@ def _row(call: Call) -> Row:
         row.tokens = tokens_digest(call.prompt_token_ids or [], call.token_ids, call.logprobs or [])
         row.lengths = len(call.prompt_token_ids or []), len(call.token_ids)
     return row
+
+
+def _link(parent: Parent) -> Link:
+    candidates = parent.candidates or []
+    return Link(parent.link, parent.id, parent.reason, candidates[0] if len(candidates) == 1 else None)

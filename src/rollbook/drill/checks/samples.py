@@ -84,30 +84,37 @@ def _play_again(history: History, rollout: str) -> Truth:
 
 class _Rollout:
     def __init__(self, name: str, rows: list[Row], truth: Truth, verdict: Verdict) -> None:
-        self._name, self._truth, self._verdict = name, truth, verdict
-        judged = {row.id for row in rows if row.judged}
-        self._extends = {
-            row.id: row.parent.id
-            for row in rows
-            if row.id in truth
-            and (row.id in judged) == (row.parent.id in judged)
-            and (parent := truth.get(row.parent.id or ""))
-            and truth[row.id].rendered_prompt.startswith(parent.rendered_prompt + parent.rendered_reply)
-        }
+        self._name, self._rows, self._truth, self._verdict = name, rows, truth, verdict
+
+    def _extensions(self, listed: set[str]) -> dict[str, str]:
+        """The call that each goes on from. A redone turn's link is ambiguous, but its sample is whole."""
+        truth, judged, found = self._truth, {row.id for row in self._rows if row.judged}, {}
+        for row in self._rows:
+            redone = row.parent.only_candidate
+            above = row.parent.id or (redone if redone in listed else None) or ""
+            if (
+                row.id in truth
+                and (row.id in judged) == (above in judged)
+                and (parent := truth.get(above))
+                and truth[row.id].rendered_prompt.startswith(parent.rendered_prompt + parent.rendered_reply)
+            ):
+                found[row.id] = above
+        return found
 
     def check(self, samples: list[SampleDigest]) -> None:
         listed = {call for sample in samples for call in sample.calls}
         if strangers := listed - self._truth.keys():
             self._violate("undelivered call in a sample", strangers)
             return
-        continued = {self._extends.get(call) for call in listed}
+        extends = self._extensions(listed)
+        continued = {extends.get(call) for call in listed}
         trained = Counter(call for sample in samples for call in self._check_tokens(sample))
         if wrong := [call for call in listed if trained[call] != 1]:
             self._violate("not trained on exactly once", wrong)
         leaves = Counter(sample.calls[-1] for sample in samples)
         for sample in samples:
             calls = sample.calls
-            whole = [self._extends.get(call) for call in calls] == [None, *calls[:-1]]
+            whole = [extends.get(call) for call in calls] == [None, *calls[:-1]]
             if not whole or calls[-1] in continued or leaves[calls[-1]] > 1:
                 self._violate("sample is no longest run", calls)
 
