@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
+from unittest.mock import AsyncMock, Mock
 
 import openai
 import pytest
@@ -241,6 +242,17 @@ def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_ne
     cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
     cluster._learn()
     assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")
+
+
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
+async def test_over_https_a_list_must_have_the_urls_very_name(host, monkeypatch):
+    listed = route._Listing([f"https://127.0.0.1:{port}" for port in (1, 2)])
+    monkeypatch.setattr(route.Route, "_listing", AsyncMock(return_value=listed))
+    monkeypatch.setattr(route.Route, "_everyone", AsyncMock())
+    known = Mock(siblings={}, asked={}, workers_at=AsyncMock(return_value=[Mock(address="127.0.0.1")]))
+    route.Route(known, origin := route.URL(f"https://{host}:1"), "/r/r", (), (), None)._learn_siblings(None)
+    await known.keep.call_args[0][0]
+    assert bool(known.siblings[origin]) == (host == "127.0.0.1")
 
 
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):

@@ -200,7 +200,7 @@ class Route:
                 async with asyncio.timeout(LISTING_S):
                     urls = list(map(URL, (await self._listing(worker)).workers))
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
-                own = [origin]
+                own = [origin] if origin in urls else []
                 if origin not in urls and origin.scheme == "http":  # A certificate may lack addresses.
                     places = {
                         (each.address, origin.port) for each in await network.workers_at(origin, self.ca)
