@@ -1,6 +1,7 @@
 """The course of one run: start, trouble, healing, a demand for progress, and the audit."""
 
 import asyncio
+from collections.abc import Awaitable
 
 from rollbook.core.cluster.placement import host_of
 from rollbook.sim.agents import Fleet
@@ -39,6 +40,7 @@ class Story:
         self._trainer = Trainer(world, self._cluster, self._requests, self._fleet, self._archives)
         self._goal = ""
         self._deadline: Timer | None = None
+        self._due_at = NEVER
 
     async def run(self) -> None:
         world, shape = self._world, self._world.shape
@@ -75,7 +77,6 @@ class Story:
             self._set_deadline()
             await self._lose_host()
         await self._progress()
-        self._set_deadline()  # Reading everything back is no part of the recovery.
         await self._audit()
         judge(world, count_known_bugs=True)
         check_books(world, self._cluster)
@@ -93,9 +94,20 @@ class Story:
 
     def _set_deadline(self, paced_s: float = 0, spent_s: float = 0) -> None:
         """With tiny chunks, one lap of the scrub over a long log can outlast everything else."""
-        self._lift_deadline()
         seconds = max(_RECOVERY_S, _RECOVERY_S / 3 + max(paced_s, 2 * self._faults.vandal.scrub_s()))
-        self._deadline = self._world.loop.call_later(seconds - spent_s, self._give_up)
+        self._give_up_in(seconds - spent_s)
+
+    def _give_up_in(self, seconds: float) -> None:
+        self._lift_deadline()
+        self._due_at = self._world.now + seconds
+        self._deadline = self._world.loop.call_later(seconds, self._give_up)
+
+    async def _timed_apart(self, reading: Awaitable[object]) -> None:
+        """Reading back is no part of the recovery, whose clock stops meanwhile."""
+        left_s = self._due_at - self._world.now
+        self._give_up_in(max(left_s, _RECOVERY_S))
+        await reading
+        self._give_up_in(left_s)
 
     def _lift_deadline(self) -> None:
         if self._deadline:
@@ -203,7 +215,7 @@ class Story:
             if pause.committed and epoch not in listed and pause.deleted_at == NEVER:
                 world.fail("immutable", f"{pause.name} was committed, and is no longer listed so.")
             elif pause.committed:
-                await requests.read_checkpoint(pause)
+                await self._timed_apart(requests.read_checkpoint(pause))
                 world.counts["checkpoint.held_rows"] += pause.committed.counts.held
                 world.counts["checkpoint.carried_calls"] += pause.committed.counts.carried
         while unsettled := [row for row in await requests.calls(None) if row.fate in ("open", "in_doubt")]:
@@ -213,9 +225,9 @@ class Story:
         world.history.final = Listing(requests.timeline, world.history.listings[-1].rows)
         harvests = len(world.history.harvests)
         while len(world.history.harvests) == harvests:  # A late deletion may cut a reading short.
-            await requests.read_samples(None)
+            await self._timed_apart(requests.read_samples(None))
         if "follows" in world.shape.habits:
-            await Readers(world, requests).catch_up()
+            await self._timed_apart(Readers(world, requests).catch_up())
         for row in world.history.final.rows:
             world.counts[f"row.{row.fate}"] += 1
             world.counts[f"parent.{row.parent.reason or row.parent.link}"] += 1
