@@ -39,6 +39,18 @@ def growing_by_less_than(mib, scene):
     assert health(worker) == before
 
 
+def end_with_large_metadata(scene):
+    for agent in scene.agents(40):
+        agent.tell("finish", metadata="x" * 1_000_000).ok()
+
+
+def stall_readers(scene, count):
+    url, key = f"{scene.cluster.workers[0]}/v1/endings", bearer(scene.cluster.token)
+    for _ in range(count):
+        scene.exchanges.append(stalled := Exchange("GET", url, None, key, narrow=True))
+        assert stalled.has_bytes(60)
+
+
 def test_refused_calls_leave_no_bodies_behind(scene):
     body = json.dumps({"model": "m", "previous_response_id": "resp_0", "input": "word " * 2 * MIB}).encode()
     with growing_by_less_than(200, scene):
@@ -86,12 +98,16 @@ def test_readers_of_large_endings_take_turns(start_scene):
         assert max(sizes) >= 3  # On a busy machine, some may be refused.
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each keeps its page once its room lapses.")
+def test_stalled_readers_of_large_endings_take_little_memory(start_scene):
+    with start_scene(hosts=1, workers=1, options=["--shards", 8]) as scene:
+        end_with_large_metadata(scene)
+        with growing_by_less_than(100, scene):
+            stall_readers(scene, 10)
+
+
 def test_stalled_readers_of_large_endings_keep_out_no_other(start_scene):
     with start_scene(hosts=1, workers=1, options=["--shards", 8]) as scene:
-        for agent in scene.agents(40):
-            agent.tell("finish", metadata="x" * 1_000_000).ok()
-        url, key = f"{scene.cluster.workers[0]}/v1/endings", bearer(scene.cluster.token)
-        for _ in range(2):
-            scene.exchanges.append(stalled := Exchange("GET", url, None, key, narrow=True))
-            assert stalled.has_bytes(60)
+        end_with_large_metadata(scene)
+        stall_readers(scene, 2)
         assert send(scene, "GET", "/v1/endings").answer().status == 200

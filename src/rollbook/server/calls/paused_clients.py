@@ -14,18 +14,19 @@ from rollbook.protocol.waiting import now
 
 SILENCE_S = 30.0
 _LOOK_S = 1.0
-_UNANSWERED_S, _LISTEN_S = 1.5, 0.1
-"""The kernel probes a client after a second of quiet."""
+_UNANSWERED_S, _LISTEN_S = 3.0, 0.1
+"""The kernel probes a client after a second of quiet, and the first few probes may be lost."""
 _TICK_S = 0.01
 """It dates packets no more finely."""
 
 
 async def is_heard_again(socket: ClientSocket) -> bool:
-    """Whether the client answers its next probe."""
+    """Whether the client answers one of its next probes."""
     began = now()
     while now() - began <= (silent_s := socket.silent_s()) + _TICK_S:
         if silent_s > _UNANSWERED_S:
             return False
+        socket.presence()  # That repeats a lost probe sooner.
         await asyncio.sleep(_LISTEN_S)
     return True
 
