@@ -11,6 +11,7 @@ from rollbook.core.errors import ApiError, Elsewhere
 from rollbook.core.models import Role
 from rollbook.core.worker.engines import Case, Health, Judge, Sighting
 from rollbook.engines.servers import pool
+from rollbook.engines.servers.engine_http import Answer
 from rollbook.engines.upstream import Upstreams
 from tests.engines.reciter import PROSE, Reciter, ask, either_engine
 from tests.engines.saves import Saves
@@ -58,6 +59,21 @@ async def test_a_stream_gets_the_trainers_version_if_only_earlier_servers_could_
         upstreams._weight_version, upstreams.were_labelled, engine.aborts = lambda: "120", lambda: True, [1]
         made = await Saves().during(ask(upstreams, "ids", {}))
     assert [span for span in made.spans if span.end > 1 and "120" in (span.version, span.since)]
+
+
+@either_engine
+@pytest.mark.parametrize("has_route", [False, True])
+async def test_so_does_a_whole_reply(name, has_route, monkeypatch):
+    async def lacking(*_):
+        return Answer(404, {}, b"")
+
+    monkeypatch.setattr("rollbook.engines.servers.probe.VERSION_S", 60)
+    if not has_route:
+        monkeypatch.setattr(pool.EngineProbe, "_get", lacking)
+    with running_engine(name) as engine:
+        async with Upstreams([engine.url], Engine(), lambda: "120") as upstreams:
+            upstreams.were_labelled = lambda: True
+            assert (await upstreams.generate("r", BODY)).weight_version == (None if has_route else "120")
 
 
 @in_virtual_time

@@ -73,7 +73,9 @@ class EngineProbe:
         self._server, self._model = server, model
         self._token_in = token_in
         self.models: tuple[str, ...] = ()
-        self.unlabelled = self.has_no_versions = False
+        self.unlabelled = False
+        self.has_no_versions: bool | None = None
+        """None until it has answered that question."""
         self._ranks: dict[bytes, list[bytes]] = {}
         self._hung_ranks: set[bytes] = set()
 
