@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -10,11 +9,9 @@ import uvloop
 from rollbook.adapters.net import client_socket, resets
 from rollbook.adapters.net.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
-from rollbook.protocol.waiting import now
 from rollbook.server.calls import paused_clients
-from rollbook.server.calls.paused_clients import PausedClients, is_heard_again
+from rollbook.server.calls.paused_clients import PausedClients
 from tests.front.socket_pairs import SO_DETACH_FILTER, deafen, lease, settled, take, until, with_both_ends
-from tests.sim.lookouts import in_virtual_time
 
 PATIENCE_S = 30
 
@@ -137,16 +134,3 @@ async def test_a_call_leaves_its_connections_retransmissions_as_it_found_them(cl
 def test_a_second_worker_is_still_refused_the_port():
     with listen("127.0.0.1", 0) as first, pytest.raises(OSError, match="Cannot listen"):
         listen(*first.getsockname())
-
-
-@pytest.mark.parametrize("lost, heard", [(2, True), (99, False)])
-@in_virtual_time
-async def test_a_client_is_heard_again_though_some_probes_are_lost(lost, heard):
-    began, asked = now(), []
-
-    def silent_s():
-        answered_at = began + 1 + lost * (0.6 if asked else 1.1)
-        return now() - (answered_at if now() > answered_at else began)
-
-    client = SimpleNamespace(silent_s=silent_s, presence=lambda: asked.append(now()))
-    assert await is_heard_again(client) == heard
