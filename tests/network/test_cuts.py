@@ -10,8 +10,8 @@ import pytest
 
 from rollbook.client.records import Status
 from rollbook.server.calls import receipts
-from tests.network.rig import BRIDGE, FAULTS, PORT, running_rig
-from tests.support.cluster import health
+from tests.network.rig import BRIDGE, FAULTS, PORT, process, running_rig
+from tests.support.cluster import ROLLBOOK, health
 from tests.support.http import fetch
 from tests.support.waiting import until
 
@@ -129,3 +129,31 @@ def test_open_calls_leave_a_host_that_loses_the_other_hosts_and_the_model_server
             assert call.has_bytes(30)
             assert call.answer().error == (503, "ledger_unavailable")
             assert not plain.has_bytes(0.5)  # It has nowhere else to go, and the outage may pass.
+
+
+UNDER_EXEC = """
+import json, os, urllib.request
+body = {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "stub": {"latency_s": 600}}
+headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"]}
+url = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
+opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+opener.open(urllib.request.Request(url, json.dumps(body).encode(), headers))
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Nothing tells a worker that it can move."
+)
+def test_a_call_under_exec_leaves_such_a_host_as_soon(rig):
+    def generates(host):
+        return any(each["generating"] for each in rig.status(host)["workers"] if "generating" in each)
+
+    rig.wait_until_whole()
+    victim = rig.hosts[2]
+    given = [f"ROLLOUT_URL={victim.worker}/r/relayed", f"ROLLOUT_KEY={rig.config.token}"]
+    with process(["env", *given, ROLLBOOK, "exec", "--", sys.executable, "-c", UNDER_EXEC]):
+        until(lambda: generates(victim), "the call")
+        with rig.rule("output", f'oifname "eth0" tcp sport != {PORT} drop', victim):
+            time.sleep(18)
+            if not generates(rig.hosts[0]):
+                pytest.fail("It has not moved.")
