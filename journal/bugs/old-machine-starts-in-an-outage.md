@@ -6,7 +6,7 @@
 
 **Cause.** A node looked at the run's record only as it started, and went on if there was no answer. It has to, since the store may be waiting for that very host.
 
-**Fix.** Such a node goes on looking, and stops if the record has the host elsewhere. Its keeper overwrites no address, and it removes no member. A model testing the fix froze the old machine instead, and the two then evicted each other's workers without end. So a running node also stops once the record has its host elsewhere.
+**Fix.** Such a node goes on looking, and stops if the record has the host elsewhere. Its keeper overwrites no address, and it removes no member. A model testing the fix froze the old machine instead, and the two then evicted each other's workers without end. So a running node also stops once the record has its host elsewhere. That let an emptied old machine, or its restarted keeper, stop the replacement. So only a node's first registration changes an address, and without `--moved` only if nothing listens at the other.
 
 **Cost.** Its workers may still join for a moment, which restarts the moved host's.
 

@@ -7,7 +7,7 @@ import socket
 import subprocess
 from contextlib import aclosing, closing, nullcontext, suppress
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 from urllib.parse import urlsplit
 
 import msgspec
@@ -28,6 +28,7 @@ from rollbook.host.etcd_recovery import recover_etcd
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
+from rollbook.server import keeper
 from tests.control.support import put_when_up, read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
 from tests.host.support import ROLLBOOK, Groups, eventually, is_listening, make_config
@@ -424,6 +425,23 @@ async def test_a_node_stops_once_its_host_has_started_elsewhere(cluster, tmp_pat
                         await view.update(lambda run, _: register(run, "h0", ("127.0.0.2", port), ()))
                 await asyncio.sleep(0.1)
     assert "at another address" in log.read_text()
+
+
+@pytest.mark.parametrize(
+    ("case", "takes"), [("vacant", True), ("moved", True), ("occupied", False), ("restarted", False)]
+)
+async def test_a_keeper_takes_no_place_from_the_hosts_replacement(tmp_path, monkeypatch, case, takes):
+    config, process = make_config(tmp_path, 8400, 1, etcd=["http://127.0.0.1:1"]), Mock(host="h0")
+    config.host_dir("h0").mkdir()
+    process.view.changed.until = AsyncMock()
+    monkeypatch.setattr(keeper, "os", Mock())
+    monkeypatch.setattr(keeper, "listens", AsyncMock(return_value=case != "vacant"))
+    for node, site in (1, config.site("h0")), (1 if case == "restarted" else 2, ("127.0.0.2", 9000)):
+        process.view.run.sites = {"h0": site}
+        monkeypatch.setattr(keeper, "register", registering := AsyncMock())
+        claim = keeper.Claim(node, settled=True, insists=case in ("moved", "restarted"))
+        await keeper._register(process, Mock(), config, claim)
+    assert registering.called == takes
 
 
 def test_a_node_starts_though_the_host_that_it_swapped_places_with_is_running(tmp_path):

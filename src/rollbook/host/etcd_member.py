@@ -37,6 +37,7 @@ from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import Json
 from rollbook.adapters.control_store.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import last_seen
+from rollbook.adapters.net.listening import listens
 from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
@@ -48,7 +49,6 @@ from rollbook.host.etcd_space import Space
 from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.moves import require_site
 from rollbook.host.process import child, send
-from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View

@@ -28,12 +28,12 @@ from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore, Unopened
 from rollbook.adapters.control_store.etcd_gateway import Json
 from rollbook.adapters.control_store.etcd_peers import Peers
+from rollbook.adapters.net.listening import listens
 from rollbook.config import Config, Site
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Run
 from rollbook.durable import write_private
-from rollbook.host.readiness import listens
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from rollbook import tls
 from rollbook.adapters.control_store.control import open_control
+from rollbook.adapters.net.listening import listens
 from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.durable import make_directory, open_private, sync_directory, write_private
 from rollbook.host import certificates, machine
@@ -22,7 +23,7 @@ from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan
 from rollbook.host.model_servers import note_vetted, vet
 from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
-from rollbook.host.readiness import listens, readiness
+from rollbook.host.readiness import readiness
 from rollbook.protocol.ports import ControlUnavailable
 
 STOP_GRACE_S = 8.0

@@ -1,6 +1,5 @@
 """Whether a host has started, or has stopped, as seen from outside it."""
 
-import asyncio
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -58,12 +57,3 @@ async def readiness(config: Config) -> AsyncIterator[Readiness]:
     connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=tls.https_ca(config)))
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=5)) as session:
         yield Readiness(config, session)
-
-
-async def listens(endpoint: tuple[str, int], *, if_silent: bool = True) -> bool:
-    try:
-        _, writer = await asyncio.wait_for(asyncio.open_connection(*endpoint), 1)
-    except OSError as error:
-        return if_silent and isinstance(error, TimeoutError)
-    writer.close()
-    return True
