@@ -244,15 +244,24 @@ def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_ne
     assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")
 
 
-@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
-async def test_over_https_a_list_must_have_the_urls_very_name(host, monkeypatch):
+async def siblings_over_https(host, monkeypatch):
     listed = route._Listing([f"https://127.0.0.1:{port}" for port in (1, 2)])
     monkeypatch.setattr(route.Route, "_listing", AsyncMock(return_value=listed))
     monkeypatch.setattr(route.Route, "_everyone", AsyncMock())
     known = Mock(siblings={}, asked={}, workers_at=AsyncMock(return_value=[Mock(address="127.0.0.1")]))
     route.Route(known, origin := route.URL(f"https://{host}:1"), "/r/r", (), (), None)._learn_siblings(None)
     await known.keep.call_args[0][0]
-    assert bool(known.siblings[origin]) == (host == "127.0.0.1")
+    return known.siblings[origin]
+
+
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
+async def test_over_https_a_list_must_have_the_urls_very_name(host, monkeypatch):
+    assert bool(await siblings_over_https(host, monkeypatch)) == (host == "127.0.0.1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The certificate may lack the listed names.")
+async def test_over_https_other_workers_are_found_under_another_spelling(monkeypatch):
+    assert await siblings_over_https("localhost", monkeypatch)
 
 
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):

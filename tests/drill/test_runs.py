@@ -46,6 +46,7 @@ def test_every_promise_holds(name, kept, tmp_path):
         assert [reading.unread for reading in record.samples] == [0, 0, 0]
         served = sum(len(each) for reading in record.samples for each in reading.rollouts.values())
         assert found["samples checked"] == served
+        assert found["stale clients turned away"]
     if name == "safe-points":
         assert {hold.in_call for hold in record.holds if hold.outcome == "cut"} == {True}
     if name == "deletions":

@@ -1,16 +1,14 @@
 """Requests that are within the limits, many at once or one after another, on a real worker."""
 
 import json
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
+from rollbook.client import Rollbook, Unavailable
 from rollbook.core.limits import MIB
-from tests.support.cluster import health
+from tests.limits.crowds import growing_by_less_than, send
 from tests.support.http import Exchange, bearer
 
 
@@ -18,25 +16,6 @@ from tests.support.http import Exchange, bearer
 def scene(start_scene):
     with start_scene(hosts=1, workers=1) as scene:
         yield scene
-
-
-def send(scene, method, path, body=None):
-    return Exchange(method, scene.cluster.workers[0] + path, body, bearer(scene.cluster.token))
-
-
-@contextmanager
-def growing_by_less_than(mib, scene):
-    before = health(worker := scene.cluster.workers[0])
-    process = Path(f"/proc/{before['pid']}")
-
-    def peak_mib():
-        return int(re.search(r"VmHWM:\s+(\d+)", (process / "status").read_text())[1]) // 1024
-
-    (process / "clear_refs").write_text("5")
-    start = peak_mib()
-    yield
-    assert peak_mib() - start < mib
-    assert health(worker) == before
 
 
 def end_with_large_metadata(scene):
@@ -94,8 +73,10 @@ def test_readers_of_large_endings_take_turns(start_scene):
         with growing_by_less_than(100, scene), ThreadPoolExecutor(100) as pool:
             readers = [send(scene, "GET", "/v1/endings") for _ in range(100)]
             time.sleep(2)
-            sizes = {*pool.map(lambda each: len(each.answer().body) // 10**6, readers)}
-        assert max(sizes) >= 3  # On a busy machine, some may be refused.
+            answers = pool.map(lambda each: each.answer(), readers)
+            statuses, sizes = zip(*((each.status, len(each.body)) for each in answers), strict=True)
+        assert set(statuses) <= {200, 503}  # On a busy machine, some may be refused.
+        assert max(sizes) >= 3 * 10**6
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each keeps its page once its room lapses.")
@@ -111,3 +92,13 @@ def test_stalled_readers_of_large_endings_keep_out_no_other(start_scene):
         end_with_large_metadata(scene)
         stall_readers(scene, 2)
         assert send(scene, "GET", "/v1/endings").answer().status == 200
+
+
+@pytest.mark.xfail(raises=Unavailable, reason="A worker sends nothing while it builds one sample.")
+def test_a_sample_may_take_longer_to_build_than_its_readers_timeout(start_scene):
+    with start_scene(hosts=1, workers=1) as scene:
+        agent = scene.agent(trace="line\t" * MIB)
+        calls = [agent.turn() for _ in range(30)]
+        agent.ack_all()
+        book = Rollbook(scene.cluster.workers, scene.cluster.token, timeout_s=0.3)
+        assert [each.calls for each in book.samples(agent.rollout)] == [calls]

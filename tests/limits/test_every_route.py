@@ -13,7 +13,7 @@ from rollbook.core import limits
 from rollbook.core.limits import MIB
 from rollbook.server.calls import model_api
 from rollbook.server.control_api import openapi
-from tests.limits.test_crowds import growing_by_less_than, send
+from tests.limits.crowds import growing_by_less_than, send
 from tests.support.cluster import health
 from tests.support.http import fetch
 from tests.support.waiting import until

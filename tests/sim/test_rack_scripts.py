@@ -287,7 +287,9 @@ def test_a_call_whose_leader_and_detour_are_in_the_lost_rack_waits_no_longer_tha
     play(lose_both, "racks", racks="aabbcc", hosts=6)
 
 
-@pytest.mark.xfail(raises=KnownBug, reason="A replay waits until the first try's worker is given up.")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBug, reason="A replay waits until the first try's worker is given up."
+)
 def test_a_retry_of_a_call_that_the_lost_rack_was_sending_waits_no_longer_than_others():
     async def lose_the_sender(stage):
         client = Client(stage)

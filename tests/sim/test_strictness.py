@@ -107,7 +107,9 @@ def test_only_the_right_answer_passes(function, undone, symptom, shape, seed):
     assert perform(function, seed, undone, **shape).check == symptom
 
 
-LOST = pytest.mark.xfail(raises=KnownBug, reason="The echo is dropped before `one_agent` is known.")
+LOST = pytest.mark.xfail(
+    strict=True, raises=KnownBug, reason="The echo is dropped before `one_agent` is known."
+)
 
 
 @pytest.mark.parametrize("key", [SECOND_KEY, pytest.param(FIRST_KEY, marks=LOST)], ids=["new", "old"])
