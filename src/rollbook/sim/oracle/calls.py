@@ -80,10 +80,12 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
     """It was unconfirmed, and an equal request may have discarded it, for good, before this came."""
-    if not call:
-        return False
-    first = quote.timeline if evidence.may_have(call, quote.timeline) else 1
-    return any(_may_be_redrawn(evidence, call, quote, at) for at in range(first, quote.timeline + 1))
+    at = quote.timeline
+    while call and not _may_be_redrawn(evidence, call, quote, at):
+        if evidence.may_have(call, at) or not (start := evidence.history.starts.get(at)):
+            return False
+        at = start.base.timeline
+    return bool(call)
 
 
 def _may_be_redrawn(evidence: Evidence, call: str, quote: Exchange, timeline: int) -> bool:
