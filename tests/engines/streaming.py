@@ -8,6 +8,14 @@ from aiohttp import web
 from tests.engines.hard_reciters import Penalised, Splitting
 
 TOKEN_S = 0.015
+TOKEN_TURNS = 100
+
+
+async def next_token():
+    """The reader shares this loop, and gets as many turns between two tokens however busy the machine is."""
+    await asyncio.sleep(TOKEN_S)
+    for _ in range(TOKEN_TURNS):
+        await asyncio.sleep(0)
 
 
 class Streaming(Splitting):
@@ -47,7 +55,7 @@ class Streaming(Splitting):
             )
             chunks = self.chunks(json.loads(whole.body))
             for chunk in self.mishap(request, chunks) if self.mishap else chunks:
-                await asyncio.sleep(TOKEN_S)
+                await next_token()
                 await response.write(b"data: %b\n\n" % json.dumps(chunk).encode())
             return response
 
