@@ -16,3 +16,9 @@ Each part prints when it ended, which shows the one to shorten next.
 
 The first whole run was on a machine with a load of up to 120. Its main part ended after 1,032 s, and four tests failed.
 The second took 900 s, beside a soak and an outside check. One test failed: the drill of `tests/drill/test_agents.py` held its promises, but provoked no row that is confirmed after a restore. Six more runs of it each did. It still rests on chance.
+
+## Tests that fail now and then
+
+CI failed twice on one commit, each time in another test of the drill. So the main part was run four times at loads of 30 to 260, and the drill's and the faults' tests nine times more.
+That gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
+[a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).

@@ -10,6 +10,6 @@
 
 **Cost.** Three small requests before such a call, which calls that come together share.
 
-**What failed.** At first an explicit `model` that equals the table's name counted too, and a model testing that got the base model in a reload with no pause. And `/ready` alone was believed, which stays 503 after one failed health check.
+**What failed.** At first an explicit `model` that equals the table's name counted too, and a model testing that got the base model in a reload with no pause. And `/ready` alone was believed, which stays 503 after one failed health check. Then a good check was believed, but real SGLang passes it while paused, and a call got the base model. Now `/ready` is asked again after it.
 
 **Test.** `test_a_tables_name_is_waited_for_only_while_the_server_is_paused` in `tests/engines/test_server_versions.py`.

@@ -216,15 +216,13 @@ async def test_a_tables_name_is_waited_for_only_while_the_server_is_paused(pin, 
     async def about(_):
         return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}, *loaded], "enable_lora": True})
 
-    async def unready(_):
-        """As it stays after a failed check."""
-        return web.Response(status=503)
-
     async def ready(_):
-        loaded.extend([{"id": "policy", "parent": "m"}] * (reloading and engine.paths["/ready"] > 1))
-        return web.Response(status=503 if reloading and not loaded else 200)
+        """After a failed check it stays unready until a good one, and a check passes in a pause too."""
+        loaded.extend([{"id": "policy", "parent": "m"}] * (reloading and engine.paths["/ready"] > 2))
+        sound = engine.paths["/health_generate"] and (loaded or not reloading)
+        return web.Response(status=200 if sound else 503)
 
-    engine.routes = {"/v1/models": about, "/server_info": about, "/ready": unready, "/health_generate": ready}
+    engine.routes = {"/v1/models": about, "/server_info": about, "/ready": ready, "/health_generate": about}
     async with asking(engine.serve(), model=pin, update_patience_s=3) as upstreams:
         upstreams.role, upstreams.goes_by_table = Role("policy", True, True), True
         await ask(upstreams, "chat", {"model": "policy"})

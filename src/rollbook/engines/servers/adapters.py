@@ -48,6 +48,7 @@ class Adapters(Memory):
                     await questions.ask(server, b"/ready", root=True)
                 except Paused:  # In an update, or since a failed check, which only a good one clears.
                     await questions.ask(server, b"/health_generate", root=True)
+                    await questions.ask(server, b"/ready", root=True)  # A check passes in a pause too.
                 return await self._as_sent(server, name)
             case {"enable_lora": True}:
                 raise Paused(
