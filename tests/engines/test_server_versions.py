@@ -76,6 +76,20 @@ async def test_so_does_a_whole_reply(name, has_route, monkeypatch):
             assert (await upstreams.generate("r", BODY)).weight_version == (None if has_route else "120")
 
 
+async def test_one_failed_question_does_not_settle_whether_a_server_names_versions(monkeypatch):
+    async def lacking(*_):
+        return Answer(status, {}, b"")
+
+    monkeypatch.setattr("rollbook.engines.servers.probe.VERSION_S", 60)
+    monkeypatch.setattr(pool.EngineProbe, "_get", lacking)
+    with running_engine("vllm") as engine:
+        async with Upstreams([engine.url], Engine(), lambda: "120") as upstreams:
+            upstreams.were_labelled, status = lambda: True, 502
+            assert (await upstreams.generate("r", BODY)).weight_version is None
+            status = 404
+            assert (await upstreams.generate("r", BODY)).weight_version == "120"
+
+
 @in_virtual_time
 async def test_a_server_that_has_lost_its_version_is_unwell_until_it_gets_one():
     cluster = Cluster()

@@ -128,7 +128,7 @@ class EngineProbe:
                             return (
                                 None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
                             )
-                self.unlabelled, self.has_no_versions = False, not failed
+                self.unlabelled, self.has_no_versions = False, None if failed else True
                 return None
         return UNTOLD
 
