@@ -61,9 +61,19 @@ async def test_a_stream_gets_the_trainers_version_if_only_earlier_servers_could_
     assert [span for span in made.spans if span.end > 1 and "120" in (span.version, span.since)]
 
 
-@either_engine
-@pytest.mark.parametrize("has_route", [False, True])
-async def test_so_does_a_whole_reply(name, has_route, monkeypatch):
+HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for one that can name none.")
+
+
+@pytest.mark.parametrize(
+    ("name", "has_route", "version"),
+    [
+        ("vllm", False, "120"),
+        ("vllm", True, None),
+        ("sglang", True, None),
+        pytest.param("sglang", False, None, marks=HIDDEN),
+    ],
+)
+async def test_so_does_a_whole_reply(name, has_route, version, monkeypatch):
     async def lacking(*_):
         return Answer(404, {}, b"")
 
@@ -73,7 +83,7 @@ async def test_so_does_a_whole_reply(name, has_route, monkeypatch):
     with running_engine(name) as engine:
         async with Upstreams([engine.url], Engine(), lambda: "120") as upstreams:
             upstreams.were_labelled = lambda: True
-            assert (await upstreams.generate("r", BODY)).weight_version == (None if has_route else "120")
+            assert (await upstreams.generate("r", BODY)).weight_version == version
 
 
 async def test_one_failed_question_does_not_settle_whether_a_server_names_versions(monkeypatch):
@@ -277,3 +287,21 @@ def test_first_weights_get_no_version_after_every_server_and_worker_has_restarte
         assert label() is None
         checkpoint.restore().ok()
         assert label() is None
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="The pause may yet load an adapter of that name.")
+async def test_a_table_that_was_served_by_the_base_model_is_sent_to_a_paused_server():
+    engine, status = Reciter("sglang", PROSE), 200
+
+    async def about(_):
+        return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}], "enable_lora": True})
+
+    async def ready(_):
+        return web.Response(status=status)
+
+    engine.routes = {"/v1/models": about, "/server_info": about, "/ready": ready, "/health_generate": about}
+    async with asking(engine.serve(), update_patience_s=1) as upstreams:
+        upstreams.role, upstreams.goes_by_table = Role("policy", True, True), True
+        await ask(upstreams, "chat", {"model": "policy"})
+        status = 503
+        assert (await ask(upstreams, "chat", {"model": "policy"})).token_ids
