@@ -146,3 +146,36 @@ def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked
     assert shard.fork("p", y, "c") == "forked"
     assert ask("c", x)[1].unresolved
     assert code(ask("c", lost)[1]) == DISCARDED
+
+
+GRAVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A grave does not say where it forked.")
+
+
+@pytest.mark.parametrize("buried", [False, pytest.param(True, marks=GRAVE)])
+def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix(shard, buried):
+    def ask(rollout, quote):
+        id = f"{next(ids)}-{rollout}"
+        request = CallRequest(rollout, Fingerprint(id.encode(), quote))
+        return id, shard.ask(commands.Arrive(id, request, shard.run.epoch))
+
+    def call(rollout, size):
+        id, _ = ask(rollout, None)
+        draft = commands.Draft(quote := replace(mark(id), size=size), b"", id.encode())
+        shard.ask(commands.Record(rollout, id, draft, Stamp(shard.run.epoch)))
+        shard.ask(commands.Settle(rollout, id, TAKEN, "taken"))
+        return id, quote
+
+    ids = count(1000)
+    source, _ = call("p", 100)
+    before = shard.checkpoint()
+    shard.fork("p", source, "c")
+    base = before if buried else shard.checkpoint()
+    _, compacted = call("c", 10)
+    shard.restore(base)
+    if buried:
+        shard.checkpoint()
+        shard.forget(base)
+        shard.shelve()
+        shard.fork("p", source, "c")
+    answer = ask("c", compacted)[1]
+    assert isinstance(answer, commands.Refused) and code(answer) == DISCARDED
