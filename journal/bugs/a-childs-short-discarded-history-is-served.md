@@ -6,8 +6,8 @@
 
 **Cause.** By reading: [an earlier fix](a-child-is-refused-its-own-history.md) took any history of ids that is shorter than a child's prefix for a part of that prefix. Both agents had begun again from a short prompt.
 
-**Fix.** That holds only if an ended life of the child had another prefix.
+**What failed.** The excuse was kept only for a child whose ended life had another prefix. A tester then got 410 for a part of a child's own prefix, once a discarded draw equalled it, and still got 200 after two rewinds. Ending a right agent is worse than serving an old one unresolved, so that was undone.
 
-**Still open.** It also holds if a restore has freed the child's id, since a grave does not say where that child was forked, and ids have no steps to compare.
+**Still open.** Not tried: have the worker, which has the prefix's tokens, say whether the history is a part of them.
 
 **Test.** `tests/core/test_forks.py`, `test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix`.

@@ -39,7 +39,7 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
         matched
         and fingerprint.follows not in branch.calls
         and (
-            _may_be_own(book, request, fingerprint, matched, sole)
+            _may_be_own(branch, fingerprint, matched, sole)
             or book.has_second_draw(request.rollout, fingerprint.follows or "")
         )
     ):
@@ -98,7 +98,7 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
         return Link("unresolved", reason="no_match")
     if not present:
         assert matches[0].mark
-        served = _may_be_own(book, request, fingerprint, matches[0].mark, sole)
+        served = _may_be_own(branch, fingerprint, matches[0].mark, sole)
         return explain(fingerprint, branch) if served else DISCARDED_HISTORY
     if sole and len(present) > 1:
         present = [call for call in present if not call.beyond_restored_client] or present
@@ -211,28 +211,19 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
     return False
 
 
-def _may_be_own(
-    book: Book, request: CallRequest, fingerprint: Fingerprint, discarded: Mark, sole: bool
-) -> bool:
+def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark, sole: bool) -> bool:
     """This life's agent can have edited a history of its own to equal the discarded one.
 
     Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
     """
-    branch = book.branch(request.rollout)
     edited = branch.beside(discarded) if sole else branch.longer_than(discarded)
     longer = (call for call in edited if _has_reasoning(fingerprint, call))
     again = (call for call in _given_again(branch, discarded) if not call.went_back)
     return (
         any(sole or call.went_back or not all(each.sole for each in call.asked) for call in longer)
         or any(_is_longer(branch, fingerprint, discarded, call) for call in again)
-        or (_may_be_in_prefix(branch, fingerprint) and _once_began_elsewhere(book, request.rollout))
+        or _may_be_in_prefix(branch, fingerprint)
     )
-
-
-def _once_began_elsewhere(book: Book, rollout: str) -> bool:
-    """Whether an ended life of this child had another prefix, or none."""
-    lives = book.branch(rollout), *(life for life in book.served_before(rollout) if life.calls)
-    return len({life.prefix.mark.chain if life.prefix and life.prefix.mark else None for life in lives}) > 1
 
 
 def _given_again(branch: Branch, quoted: Mark) -> Iterator[Call]:
