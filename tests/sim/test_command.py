@@ -3,12 +3,12 @@ import json
 import pytest
 from typer.testing import CliRunner
 
-from rollbook.cli.main import app
+from rollbook.sim.__main__ import app
 from rollbook.sim.story import Story
 
 
 def simulate(*arguments):
-    return CliRunner().invoke(app, ["simulate", *arguments])
+    return CliRunner().invoke(app, arguments)
 
 
 def test_the_summary_is_the_same_on_one_core_and_on_two():
@@ -36,7 +36,7 @@ def test_a_failure_shows_its_last_steps_and_how_to_repeat_it():
     assert result.exit_code == 1
     assert "FAILED" in result.stdout
 
-    again = simulate(*result.stdout.rpartition("rollbook simulate")[2].split())
+    again = simulate(*result.stdout.rpartition("python -m rollbook.sim")[2].split())
     assert again.exit_code == 1
     assert "h0/k     starts" in again.stdout
 

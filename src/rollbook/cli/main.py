@@ -31,7 +31,6 @@ from rollbook.cli import (
     rolling,
     rollout,
     scale,
-    simulate,
     soak,
     status,
     stub,
@@ -96,7 +95,6 @@ app.command()(export.export)
 app.command()(verify.verify)
 app.command()(recover.recover)
 app.command()(stub.stub)
-app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
 checkpoint.app.command()(rolling.roll)
 checkpoint.app.command("open")(rolling.open_roll)

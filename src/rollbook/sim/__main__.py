@@ -1,23 +1,29 @@
-"""`rollbook simulate`: the protocol under seeded faults, in virtual time."""
+"""`python -m rollbook.sim`: the protocol under seeded faults, in virtual time."""
 
+import json
 import os
 import re
 from contextlib import closing
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
+from rich.console import Console
+from rich.progress import Progress
 from typer import Option
 
-from rollbook.cli.output import plain, print_json, print_table
-
-if TYPE_CHECKING:
-    from rollbook.sim.batch import Summary
+from rollbook.sim import run
+from rollbook.sim.batch import Summary, sweep
+from rollbook.sim.plants import PLANTS
+from rollbook.text import plain
 
 _TRACE_TAIL = 40
 _FAILURES_SHOWN = 20
 _MESSAGE_WIDTH = 300
 
+app = typer.Typer(add_completion=False, rich_markup_mode=None)
 
+
+@app.command()
 def simulate(
     seeds: Annotated[str, Option(metavar="A..B", help="Run these seeds, both ends included.")] = "1..200",
     seed: Annotated[int | None, Option(min=0, help="Run this seed only.")] = None,
@@ -25,7 +31,7 @@ def simulate(
     trace: Annotated[bool, Option("--trace", help="With --seed, print every step.")] = False,
     plant: Annotated[str | None, Option(metavar="NAME", help="Plant a bug that should be caught.")] = None,
     first: Annotated[bool, Option("--first", help="Stop at the first failure.")] = False,
-    json: Annotated[bool, Option("--json", help="Print the summary as JSON.")] = False,
+    as_json: Annotated[bool, Option("--json", help="Print the summary as JSON.")] = False,
 ) -> None:
     """Run the protocol through seeded faults in virtual time, and check every promise.
 
@@ -33,24 +39,21 @@ def simulate(
 
     \b
     Examples:
-      rollbook simulate --seeds 1..10000
+      python -m rollbook.sim --seeds 1..10000
       # The same seed always gives the same run.
-      rollbook simulate --seed 42 --trace | less
+      python -m rollbook.sim --seed 42 --trace | less
       # Watch it catch a bug.
-      rollbook simulate --plant send_before_fsync --first
+      python -m rollbook.sim --plant send_before_fsync --first
     """
-    from rollbook.sim import run
-    from rollbook.sim.plants import PLANTS
-
     if plant is not None and plant not in PLANTS:
         raise typer.BadParameter(f"Choose one of {', '.join(PLANTS)}.", param_hint="--plant")
-    if trace and (seed is None or json):
+    if trace and (seed is None or as_json):
         raise typer.BadParameter("It needs --seed, and does not go with --json.", param_hint="--trace")
     chosen = _parse_seeds(seeds if seed is None else str(seed))
     summary = _sweep(chosen, jobs or len(os.sched_getaffinity(0)), plant, first)
 
-    if json:
-        print_json(_as_json(summary))
+    if as_json:
+        print(json.dumps(_as_json(summary)))
     else:
         if trace or summary.failures:
             steps = run.simulate(min(summary.failures, default=chosen[0]), plant=plant, tracing=True).trace
@@ -66,12 +69,7 @@ def _parse_seeds(text: str) -> range:
     return seeds
 
 
-def _sweep(seeds: range, jobs: int, plant: str | None, first: bool) -> "Summary":
-    from rich.console import Console
-    from rich.progress import Progress
-
-    from rollbook.sim.batch import Summary, sweep
-
+def _sweep(seeds: range, jobs: int, plant: str | None, first: bool) -> Summary:
     total, console = Summary(), Console(stderr=True)
     with (
         Progress(console=console, transient=True, disable=not console.is_terminal) as progress,
@@ -89,7 +87,7 @@ def _sweep(seeds: range, jobs: int, plant: str | None, first: bool) -> "Summary"
     return total
 
 
-def _as_json(summary: "Summary") -> dict[str, object]:
+def _as_json(summary: Summary) -> dict[str, object]:
     return {
         "seeds": summary.seeds,
         "cpu_s": round(summary.cpu_s, 3),
@@ -101,9 +99,10 @@ def _as_json(summary: "Summary") -> dict[str, object]:
     }
 
 
-def _print_summary(summary: "Summary", plant: str | None) -> None:
+def _print_summary(summary: Summary, plant: str | None) -> None:
     if not summary.failures:
-        print_table(("event", "count"), ((name, f"{n:,}") for name, n in sorted(summary.counts.items())))
+        for event, count in sorted(summary.counts.items()):
+            print(f"{count:>12,}  {event}")
         print()
     for seed, failure in list(summary.failures.items())[:_FAILURES_SHOWN]:
         print(f"seed {seed}: {failure.check}: {plain(failure.message)}")
@@ -111,4 +110,9 @@ def _print_summary(summary: "Summary", plant: str | None) -> None:
     print(f"{len(summary.failures):,} of {summary.seeds:,} seeds failed ({each_s:.2f} CPU s a seed).")
     if summary.failures:
         planted = f" --plant {plant}" if plant else ""
-        print(f"See the whole run with: rollbook simulate --seed {min(summary.failures)}{planted} --trace")
+        again = f"python -m rollbook.sim --seed {min(summary.failures)}{planted} --trace"
+        print(f"See the whole run with: {again}")
+
+
+if __name__ == "__main__":
+    app()
