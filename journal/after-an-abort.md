@@ -3,7 +3,7 @@
 `abort` is both engines' default for a weight update, and a worker used to start each aborted reply again. Long replies are the likeliest to be hit, so that wasted
 their tokens and kept the short ones. The aim was under 1% for each, with updates at ten times the median reply.
 
-From `benchmarks/aborts.py`, with 3,000 calls a run against the stub, old and new in turn on a busy machine. "Before" is 0.2.0.
+From `journal/experiments/aborts.py`, with 3,000 calls a run against the stub, old and new in turn on a busy machine. "Before" is 0.2.0.
 
 | Calls | Engine time wasted, before | After | Mean length, before | After |
 | --- | --- | --- | --- | --- |

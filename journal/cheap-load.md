@@ -6,7 +6,7 @@ On 16 hosts the stub took 5.9 ms a call, a third of the hosts' CPU, so timed run
 In timed runs, 99 agents of 100 now send an outline of their messages. The stub and the checks both compute the tokens from it, so every row is still checked, and samples of both kinds.
 The price is that damage to a request's messages on the way to the model shows only for the hundredth agent. Drills with faults send no outlines.
 
-All of these are at 250 KB, on a busy machine. The first two are from `benchmarks/plain_proxy.py cost`.
+All of these are at 250 KB, on a busy machine. The first two are from `journal/experiments/plain_proxy.py cost`.
 
 | ms a call | Stub | Agents |
 | --- | --- | --- |
@@ -45,4 +45,4 @@ The default is three workers with 625 rollouts each, as 40,000 have on 16 hosts,
 
 Each host is a network namespace, with etcd, TLS and a round trip of 3 ms. The agents share an uplink that a wave fills, so it drops acknowledgements too.
 It lengthens a plain proxy's waits too. To tell the uplink's part from the CPU's, try `--uplink 0`, or `--calm 3`, which keeps the next requests back. `--steps calls` also times permissions and acknowledgements.
-`benchmarks/acknowledgements.py` has the same wave with only the clients' sockets, for quick trials.
+`journal/experiments/acknowledgements.py` has the same wave with only the clients' sockets, for quick trials.

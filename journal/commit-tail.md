@@ -11,7 +11,7 @@ A commit [waits until every held reply is acknowledged](release-before-the-last-
 It was 0.7 s if agents sent no next request.
 
 Except for [one section](#on-16-hosts), figures are from one busy machine with Linux 7.3: three workers, 1,875 rollouts, and an uplink of 750 Mbit/s with a queue of 200 packets.
-`benchmarks/acknowledgements.py` has only the sockets, so that many variants fit in a minute.
+`journal/experiments/acknowledgements.py` has only the sockets, so that many variants fit in a minute.
 
 ## What the last connections wait for
 

@@ -87,7 +87,7 @@ A reply that is continued after an abort wastes 0.03% of the engine's time, and 
 
 ## Generations that a restore or a kill interrupts
 
-`python -m benchmarks.lost_generations` restores the run or kills a worker at an interval of three times the median reply. With [tokens saved](../docs/reference/saved-tokens.md) at a twelfth
+`python journal/experiments/lost_generations.py` restores the run or kills a worker at an interval of three times the median reply. With [tokens saved](../docs/reference/saved-tokens.md) at a twelfth
 of that interval, mean reply length was within 1.7% of an undisturbed run's in six runs, and 5 to 6% of the engine's time was wasted. With saving off replies were 40% shorter, and 34% was wasted.
 [The journal](saved-tokens.md) has the runs, on the stub.
 

@@ -111,7 +111,7 @@ The window is still no more than what the shard stored in 0.6 s, so a slow shard
 ## A cheaper refusal
 
 After a refusal, the worker reads only the first 8,000 bytes of the next requests. If it refuses one, it has the kernel discard the rest, and sends bytes that were spelled once in that second.
-`benchmarks/refusals.py` ran old and new in turn, at a load of 60 to 80.
+`journal/experiments/refusals.py` ran old and new in turn, at a load of 60 to 80.
 
 | CPU for a refusal of 128 KB, µs | | | |
 | --- | --- | --- | --- |

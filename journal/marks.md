@@ -51,7 +51,7 @@ where reasoning ends, so such a reply now counts one token from its end for each
 
 ### Is 32 bits enough?
 
-`benchmarks/echoes.py` draws 64 replies of up to 40 tokens for each of 18 short agent prompts, from SmolLM2-135M-Instruct, and keeps those that end.
+`journal/experiments/echoes.py` draws 64 replies of up to 40 tokens for each of 18 short agent prompts, from SmolLM2-135M-Instruct, and keeps those that end.
 A cell has the number of replies, then how many were also drawn for that prompt, and for another.
 
 | Bits | Temperature 1 | Temperature 0.6 |
@@ -67,7 +67,7 @@ rollout with the same reply are never echoed, whatever their odds.
 
 ### On real servers
 
-vLLM's default logprobs come before the temperature, so they make a reply look rarer than it is. `benchmarks/echoes_served.py` draws 8 replies for each of 8 prompts, which makes 224 pairs.
+vLLM's default logprobs come before the temperature, so they make a reply look rarer than it is. `journal/experiments/echoes_served.py` draws 8 replies for each of 8 prompts, which makes 224 pairs.
 A second vLLM, with processed logprobs and the same seeds, gives the true odds.
 
 | Temperature | Whole replies that pass: vLLM, SGLang | Equal pairs that pass | Worst true odds on vLLM |

@@ -69,7 +69,7 @@ They are now looked up when the run's record changes.
 | A rollout's 1,000th call with no budget, `max_calls` and `max_tokens` | 16.3, 15.9 and 17.9 ms |
 | A refusal at that length | 5.0 ms |
 
-The times are from one run of `benchmarks/settings.py`, on a machine with more work than cores, so the differences between budgets are within its noise.
+The times are from one run of `journal/experiments/settings.py`, on a machine with more work than cores, so the differences between budgets are within its noise.
 
 On vLLM 0.36 with two random adapters, a call that was queued in a pause got the adapter that was loaded in it, though the old one had been unloaded.
 In token-in mode, one sample spanned both adapters, and the turn after two other models' turns was rendered afresh. Adapters were not tried on SGLang.

@@ -32,7 +32,7 @@ break in the line costs one more. A reference in the last turn names the parent,
 
 ## Costs
 
-`benchmarks/habits.py`, one run on a machine with a load of about 19, where figures differ by a third between runs. These are microseconds of CPU.
+`journal/experiments/habits.py`, one run on a machine with a load of about 19, where figures differ by a third between runs. These are microseconds of CPU.
 
 | History | 4 KB | 256 KB | 4 MB |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 A reply that thinks for ten minutes crosses every checkpoint, and was drawn again after any restore, rewind, lost host or timeout. That wastes the engines, and keeps the replies
 that are short enough to fit between two such events. The aims were to lose at most `save_every_s` of work, to keep mean length within 2%, and to cost short calls at most 3%.
 
-From `benchmarks/lost_generations.py`: 2,000 calls on the stub, with a restore or a killed worker every 6 s and a median reply of 2 s, on a busy machine.
+From `journal/experiments/lost_generations.py`: 2,000 calls on the stub, with a restore or a killed worker every 6 s and a median reply of 2 s, on a busy machine.
 
 | Saving | Mean length | Engine time wasted | Replies longer than 6 s, drawn and delivered |
 | --- | --- | --- | --- |
@@ -54,7 +54,7 @@ If they agree the seed is kept. If not, the reply gets no break. SGLang's seeds 
 ## A full server
 
 The first design put a save off while the server had a queue, since an abort sends the reply to the back of it. So a full server saved nothing.
-From `benchmarks/queued_saves.py`: 24 clients, a stub with 8 slots and cache for as many prompts, and a save every second. Figures are as vLLM and as SGLang.
+From `journal/experiments/queued_saves.py`: 24 clients, a stub with 8 slots and cache for as many prompts, and a save every second. Figures are as vLLM and as SGLang.
 
 | Design | Most work unsaved | Times that a prompt is read | Time in all |
 | --- | --- | --- | --- |

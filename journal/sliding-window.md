@@ -7,7 +7,7 @@ A rank asked for a page of endings, and then for their samples in rounds of eigh
 
 ## With a long tail
 
-`benchmarks/follow_latency.py` has mock workers whose answers take 0.6 s, and 4 s at p99. A page takes the slowest of four such, up to 2 s. A rollout counts as 1 MB.
+`journal/experiments/follow_latency.py` has mock workers whose answers take 0.6 s, and 4 s at p99. A page takes the slowest of four such, up to 2 s. A rollout counts as 1 MB.
 Each design ran three times for 40 s, in turn. The last ran its three at once.
 
 | | Rollouts/s with a backlog | Lag at 47 a second, s: median | Worst |

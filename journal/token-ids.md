@@ -24,7 +24,7 @@ A grave keeps four bytes of each reply's hash, which cannot be found in a prompt
 
 ## Cost
 
-Medians of 20 calls in ms, from one run of `benchmarks/token_ids.py`: three hosts on one machine with a load of about 15, so they are noisy. Replies echo the prompt.
+Medians of 20 calls in ms, from one run of `journal/experiments/token_ids.py`: three hosts on one machine with a load of about 15, so they are noisy. Replies echo the prompt.
 
 | Ids | Calls before it | Through rollbook | The stub alone |
 | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ Where no ids are taken, the invisible character is the last resort, and the work
 
 ## Costs
 
-`benchmarks/habits.py`, one run on a busy machine, in microseconds of CPU. A cluster that pins nothing, with a template that refuses nothing, reads no body for the first two.
+`journal/experiments/habits.py`, one run on a busy machine, in microseconds of CPU. A cluster that pins nothing, with a template that refuses nothing, reads no body for the first two.
 
 | History | 4 KB | 256 KB | 4 MB |
 | --- | --- | --- | --- |

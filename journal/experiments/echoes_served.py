@@ -1,6 +1,6 @@
 """How often two draws of a real model give the very same reply, although its logprobs say that it is rare.
 
-    python benchmarks/echoes_served.py --raw URL --processed URL --sglang URL
+    python journal/experiments/echoes_served.py --raw URL --processed URL --sglang URL
 
 The first two are vLLM, the second with `--logprobs-mode processed_logprobs`. `tests/engines/real/servers.py`
 starts them. A seed gives the same reply on both, so the second tells the true odds of the first's replies.

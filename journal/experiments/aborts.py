@@ -1,6 +1,6 @@
 """What weight updates in `abort` mode cost: engine time thrown away, and the change in the length of replies.
 
-    python -m benchmarks.aborts [chat | tools | ids | token-in] [vllm | sglang] [another release's program]
+    python aborts.py [chat | tools | ids | token-in] [vllm | sglang] [another release's program]
 
 Time is scaled. The median reply takes 0.5 s, lengths are log-normal with a sigma of 1, and the engine is
 aborted after every 5 s of work. Each new request gets a fresh draw, as from a model.

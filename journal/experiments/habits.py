@@ -1,6 +1,6 @@
 """A worker's CPU time for what only some agents or clusters use, on a short and a long history.
 
-uv run python benchmarks/habits.py
+uv run python journal/experiments/habits.py
 """
 
 import argparse

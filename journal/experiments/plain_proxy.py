@@ -1,8 +1,8 @@
 """The latency that a proxy which records nothing adds under a timed run's load, to set beside rollbook's.
 
-    python benchmarks/plain_proxy.py serve 8400 http://127.0.0.1:9000/v1      # in place of each worker
-    python benchmarks/plain_proxy.py load tenfold --urls http://a:8400 ... --part 0 6  # for the agents
-    python benchmarks/plain_proxy.py cost --rollouts 2500   # all of it here, for the stub's and agents' CPU
+    python plain_proxy.py serve 8400 http://127.0.0.1:9000/v1      # in place of each worker
+    python plain_proxy.py load tenfold --urls http://a:8400 ... --part 0 6  # for the agents
+    python plain_proxy.py cost --rollouts 2500   # all of it here, for the stub's and agents' CPU
 
 The proxy asks the model for token ids and logprobs, and leaves them out of its reply, as rollbook does. No
 call streams, and no client gives up. Each machine prints its own agents' figures for the run's second half.

@@ -1,6 +1,6 @@
 """What restores and killed workers cost long generations: engine time, and the length of replies.
 
-    python -m benchmarks.lost_generations [SAVE_EVERY_S] [vllm | sglang]
+    python journal/experiments/lost_generations.py [SAVE_EVERY_S] [vllm | sglang]
 
 Time is scaled. The median reply takes 2 s, and lengths are log-normal with a sigma of 1. After every 6 s the
 run is checkpointed and then restored, or else a worker is killed. Each new request gets a fresh draw, and the
@@ -18,9 +18,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import aborts
 import aiohttp
 
-from benchmarks import aborts
 from rollbook.stub import Model
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import Generation, Request

@@ -1,6 +1,6 @@
 """How often a model writes the same reply twice, by how unlikely that reply is. See journal/marks.md.
 
-It needs `torch` and `transformers`: python benchmarks/echoes.py [MODEL]
+It needs `torch` and `transformers`: python journal/experiments/echoes.py [MODEL]
 """
 
 import math

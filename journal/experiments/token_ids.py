@@ -1,6 +1,6 @@
 """What a call of token ids costs, by the length of its prompt and the number of calls before it.
 
-    python -m benchmarks.token_ids
+    python journal/experiments/token_ids.py
 
 It starts three hosts and the stub. Each figure is the median time of a call through rollbook, beside that of
 the same request sent straight to the stub.

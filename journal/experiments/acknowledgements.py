@@ -1,6 +1,6 @@
 """How long a crowd of held replies waits for its last acknowledgement. See journal/commit-tail.md.
 
-    python benchmarks/acknowledgements.py --releases 20
+    python journal/experiments/acknowledgements.py --releases 20
 
 It has the agents and links of reopening.py, and of rollbook only the code that writes to a client's socket.
 So a release takes 7 s to set up, and little CPU. It needs root, `ip`, `tc` and `cc`.

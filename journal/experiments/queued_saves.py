@@ -1,6 +1,6 @@
 """What saving tokens achieves and costs on a server with a queue.
 
-    python -m benchmarks.queued_saves [vllm | sglang] [SAVE_EVERY_S] [CLIENTS]
+    python journal/experiments/queued_saves.py [vllm | sglang] [SAVE_EVERY_S] [CLIENTS]
 
 Time is scaled: 1 s stands for 30. The stub has 8 slots, and cache for about as many prompts, each of which
 takes 0.3 s to read. Replies take 0.2 to 6 s. The work that a loss would cost is the longest run of a reply's
