@@ -313,6 +313,17 @@ def test_a_retry_ends_a_try_with_no_count_though_an_earlier_reset_was_noticed_la
     assert open_calls(shard) == {"retry"}
 
 
+def test_tries_that_were_seen_are_not_watched_for_though_one_with_no_count_came_between(shard):
+    for count in (0, 1):
+        shard.arrive(f"try {count}", retry=count)
+        shard.settle(f"try {count}", UNSENT)
+    shard.arrive("no count", retry=None)
+    shard.arrive("try 2", retry=2)
+    shard.record("try 2", Stamp(1))
+    shard.settle("try 2", CUT)
+    assert isinstance(shard.arrive("next", retry=1), commands.Replay)
+
+
 @pytest.mark.xfail(strict=True, reason="If the client that left had retried, the requests would be the same.")
 def test_a_retry_ends_its_own_try_though_another_client_has_left_for_good(shard):
     shard.arrive("given up", retry=0)

@@ -77,7 +77,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if not awaited and (after_s := entry.admission(not parent.id, command.kept_back + (not retry))):
         return Refused(503, commands.BUSY, _BUSY, retry_after_s=after_s)
     if repeat:
-        action, earlier, rivals = repeat
+        action, earlier, rivals, _ = repeat
         if action is Action.WAIT:
             return commands.Wait()
         if action is Action.OVERTAKEN:
