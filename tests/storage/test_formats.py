@@ -251,6 +251,9 @@ def test_a_requests_proofs_and_an_endings_life():
     assert decode([39, "r"]) == facts.Rekeyed(rollout="r")
     ended = structs.replace(ENDED, timeline=2, life=3, one_agent=True)
     assert decode([12, "r", "finished", 5, b"{}", False, 2, 3, True]) == ended
+    named = [12, "r", "finished", 5, b"{}", False, 2, 3, True, None, "k"]
+    assert decode(named) == structs.replace(ended, agent="k")
+    assert decode([*named, [4, 5]]) == structs.replace(ended, agent="k", made_for=(4, 5))
 
 
 def test_an_index(tmp_path):
