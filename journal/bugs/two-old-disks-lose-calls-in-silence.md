@@ -10,7 +10,7 @@ So did one host that was restored with its memory, once the leader died. A leade
 **Fix.** Each leader notes under `reached/` how much of the confirmed log each voter has (`protocol/keepers/progress.py`). In a takeover, a copy with less than its note counts as bad, and the chosen
 log must reach every note. `recover` clears the note. A leader that finds a follower with more than it remembers sending stops its keeper.
 
-**Cost.** One write to the control store a second for each busy shard, and 16 a second at most, which nothing waits for or watches. One more read in a takeover.
+**Cost.** One write to the control store a second for [each busy keeper](progress-is-noted-late-with-many-shards.md), which nothing waits for or watches. One more read in a takeover.
 A ledger that is put back behind its control store now needs `recover`.
 
 **What is left.** Two copies that both lose only what came after the last note, if [no worker recalls it](two-disks-lose-their-last-second.md). The same disks and notes result from a power cut just before those entries, which must not stall. Telling them

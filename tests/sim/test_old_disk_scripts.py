@@ -10,8 +10,8 @@ from rollbook.core.shard.storage import frames, takeover
 from rollbook.protocol import timing
 from rollbook.protocol.control.hosts import quarantine_host
 from rollbook.protocol.control.recovery import find_stall, recover
+from rollbook.protocol.keepers import progress
 from rollbook.protocol.keepers.log import Log
-from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.view import View
@@ -93,7 +93,7 @@ async def an_accepted_loss_clears_the_note(stage):
 
 
 @script(UNNOTICED, "did not stall")
-@script(Plant(note_progress, "noted.copies.get(host, 0)", "0"), "every copy ends")
+@script(Plant(progress._reached, "leader.noted.copies.get(host, 0)", "0"), "every copy ends")
 async def a_follower_goes_back_with_its_memory_and_then_its_leader_dies(stage):
     await calls_and_a_note(stage)
     leader, (restored, slow) = stage.leader, followers(stage)
@@ -214,6 +214,28 @@ def test_a_copy_that_comes_back_after_an_accepted_loss_is_set_aside_and_not_dele
 
     with patch.object(Drive, "check_agreement"), patch.object(Cluster, "_witness"):  # The loss is meant.
         assert perform(come_back, 1, hosts=5, churns=False, rebuild_after_s=120) is None
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_many_shards_are_noted_as_soon_as_one_and_in_few_writes(hosts):
+    async def call_and_look(stage):
+        await asyncio.sleep(NOTED_S)
+        store, view = stage.cluster.store, stage.program(stage.workers[0]).process.view
+        with patch.object(store, "swap", wraps=store.swap) as swap:
+            await stage.requests.prepare("c", 0, 28, "refuse")  # Every shard's log grows.
+            await stage.requests.commit("c", store.run.epoch)
+            leaders = {shard: each.leader for shard, each in store.placements.items()}
+            ends = {
+                shard: stage.cluster.replica(leaders[shard], shard).leading.confirmed for shard in leaders
+            }
+            await asyncio.sleep(NOTED_S)
+        notes = [put for (_, put), _ in swap.call_args_list if any("reached/" in key for key in put)]
+        assert len(notes) <= 8 * hosts and max(map(len, notes)) <= 128
+        for shard, end in ends.items():
+            noted = await stage.start(stage.workers[0], view.reached(shard))
+            assert min(noted.copies.values(), default=0) >= end, f"Shard {shard} was not noted."
+
+    assert perform(call_and_look, 1, hosts=hosts, shards=130, churns=False, clock_skew=0) is None
 
 
 NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")

@@ -20,7 +20,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
-from rollbook.protocol.keepers.progress import note_progress, require_recalled
+from rollbook.protocol.keepers.progress import require_recalled
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.rule_failures import LEADING
@@ -160,7 +160,7 @@ class Candidate:
                 process, replica.shard, won.term, replica.log, lambda: process.crew.spawn(replica.refold())
             )
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
-            process.crew.spawn(note_progress(process, replica.leader, reached))
+            replica.leader.noted = reached
             Janitor(process, replica.leader, replica.log).start()
 
     async def _survey(

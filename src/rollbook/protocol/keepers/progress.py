@@ -5,11 +5,13 @@ No call waits for it, so the latest is in no note. The workers remember that, an
 
 import asyncio
 import logging
+from collections.abc import Mapping
 
 from rollbook.core.cluster.placement import Reached, worker_name
 from rollbook.core.shard.storage.takeover import Stalled, Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Recall, Recalled
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
@@ -18,28 +20,42 @@ from rollbook.protocol.waiting import ask, every
 
 logger = logging.getLogger(__name__)
 
-_AT_FULL_RATE = 16
-"""More shards than this note it less often, so that the store's load stays the same."""
+_SHARDS_AT_ONCE = 100
+"""By default, etcd allows a transaction 128 comparisons and 128 writes."""
 
 
-async def note_progress(process: Process, leader: Quorum, noted: Reached) -> None:
+async def note_progress(process: Process, replicas: Mapping[int, Replica]) -> None:
+    """Notes all the shards that a keeper leads in one write, so the store's load follows the keepers' number.
+
+    If one of their placements has just changed, the write fails as a whole, and the next one makes up for it.
+    """
     view = process.view
-    trouble = Trouble(logger, f"Noting how far shard {leader.shard} has come")
+    trouble = Trouble(logger, "Noting how far the shards have come")
     while True:
-        await asyncio.sleep(timing.REACHED * max(1, view.run.shards / _AT_FULL_RATE))
-        if leader.deposed:
-            return
-        # A copy that has gone back must not pass for sound until it has all that again.
-        reached = Reached(
-            {
-                host: max(noted.copies.get(host, 0), min(leader.durable(host), leader.confirmed))
-                for host in leader.placement.voters
-            }
-        )
-        if reached != noted and leader.placement.floor and not view.problem:
-            with trouble.catching(ControlUnavailable):
-                if await view.note_reached(leader.shard, reached):
-                    noted = reached
+        await asyncio.sleep(timing.REACHED)
+        shards = list(replicas)
+        for first in range(0, len(shards), _SHARDS_AT_ONCE):
+            leaders, notes = {}, {}
+            for shard in shards[first : first + _SHARDS_AT_ONCE]:
+                if shard in replicas and (leader := replicas[shard].leading):
+                    noted, reached = leader.noted, _reached(leader)
+                    if reached != noted and leader.placement.floor:
+                        leaders[shard], notes[shard] = leader, reached
+            if notes and not view.problem:
+                with trouble.catching(ControlUnavailable):
+                    if await view.note_reached(notes):
+                        for shard, leader in leaders.items():
+                            leader.noted = notes[shard]
+
+
+def _reached(leader: Quorum) -> Reached:
+    """A copy that has gone back must not pass for sound until it has all that again, so no figure falls."""
+    return Reached(
+        {
+            host: max(leader.noted.copies.get(host, 0), min(leader.durable(host), leader.confirmed))
+            for host in leader.placement.voters
+        }
+    )
 
 
 async def require_recalled(
@@ -54,5 +70,5 @@ async def require_recalled(
     replies = await every(ask(process.network, worker, Recall(shard), timing.SURVEY) for worker in workers)
     most = max((each.end for each in replies if isinstance(each, Recalled) and each.term >= term), default=0)
     if most > end:
-        await process.view.note_reached(shard, Reached(noted.copies | {"": most}))
+        await process.view.note_reached({shard: Reached(noted.copies | {"": most})})
         raise Stalled(f"every copy ends before position {most}, which was confirmed")
