@@ -125,7 +125,7 @@ Each field of `stall` is in seconds, and null until its step has succeeded. `pre
 | `etcd_catching_up`, `etcd_left_out` | The running hosts whose etcd member does not vote yet, and those whose member keeps failing reads while the others have a quorum |
 | `pause`, `roll` | The paused or [rolling](../docs/reference/rolling.md) checkpoint that is under way, or null |
 | `archive` | Null, or its `location`, the checkpoints that it is `saving`, those that have `failed` with the reason, and why the cluster is [`unresumed`](../docs/preemption.md), with any `problem` in reading it |
-| `loads` | Maps each checkpoint whose ended rollouts are [still being loaded](../docs/reference/archives.md#live-rollouts-first) to its `loading` |
+| `loads` | Maps each checkpoint whose ended rollouts are still being loaded to its `loading` |
 | `workers` | Each one's `state` is `open`, `closed` or `missing` |
 | `in_doubt` | A call `refuses` checkpoints only if its worker was lost |
 | `crowded` | Maps each host that is short of disk space to `low` or `full` |

@@ -9,9 +9,7 @@ import pytest
 from rollbook import RequestRejected, Rollbook, Unavailable
 from rollbook.client import follow
 from rollbook.core.cluster.placement import shard_of
-from rollbook.core.shard.state.summary import BLOCK_ROLLOUTS
-from tests.archives.support import checkpoint, client, files, rollbook
-from tests.support.http import bearer, fetch
+from tests.archives.support import checkpoint, client, rollbook
 
 
 def end(book, prefix, groups=12):
@@ -85,32 +83,6 @@ def test_ranks_change_in_number_across_a_restore_and_two_loads(new_scene, tmp_pa
     lines = rollbook("rollout", "endings", "--cursor", only, "--json", *at).splitlines()
     assert sorted(json.loads(line)["rollout"] for line in lines) == sorted(unread)
     assert len(rollbook("rollout", "repartition", "null", "null", "--world", 3, *at).split()) == 3
-
-
-def test_ranks_are_not_divided_before_every_ending_has_been_loaded(new_scene, tmp_path):
-    old, archive = new_scene(), tmp_path / "archive"
-    ended = old.agents(3 * BLOCK_ROLLOUTS)
-    for agent in ended:
-        agent.tell("finish", last_call=agent.turn()).ok()
-    book, cursors = client(old), [None] * 2
-    unread = {agent.rollout for agent in ended} - read(book, cursors, (20, 100))
-    checkpoint(book, "c")
-    book.save("c", archive)
-    old.cluster.stop()
-
-    pack = max(files(archive, "data/*.pack"), key=lambda file: file.stat().st_size)
-    sound = pack.read_bytes()
-    pack.write_bytes(bytes(len(sound)))
-    cluster = (new := new_scene(hosts=3)).cluster
-    cluster.post("/v1/checkpoints/c/load", **{"from": str(archive)}, whole=False).ok()
-    client(new).restore("c")
-    url, body = f"{cluster.workers[0]}/v1/endings/repartition", {"cursors": cursors, "world": 3}
-    assert fetch("POST", url, body, bearer(cluster.token)).error == (503, "still_loading")
-    assert fetch("POST", url, body | {"timeline": 1}, bearer(cluster.token)).error == (410, "timeline_ended")
-
-    pack.write_bytes(sound)
-    book = client(new)
-    assert read(book, book.repartition(cursors, 3, group_until=".")) == unread
 
 
 def test_the_feed_goes_on_past_dead_shards_and_misses_nothing_later(new_scene, monkeypatch):

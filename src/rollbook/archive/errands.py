@@ -12,7 +12,6 @@ from rollbook.archive import parts, readback
 from rollbook.archive.files import Archive, manifest_file
 from rollbook.archive.parts import (
     CheckPart,
-    DescribePart,
     Job,
     ListDamage,
     LoadPart,
@@ -34,7 +33,7 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-_AnyJob = Look | ListDamage | NoteDamage | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
+_AnyJob = Look | ListDamage | NoteDamage | CheckPart | SavePart | SaveGraves | LoadPart | Whole
 _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
@@ -79,8 +78,6 @@ class Errands:
         match job:
             case CheckPart():
                 return await parts.check_part(job, self.tell_damage)
-            case DescribePart():
-                return await parts.describe_part(job, self.tell_damage)
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
             case SaveGraves():
@@ -186,7 +183,7 @@ class Errands:
                 raise each_reply.error()
         raise ApiError(503, "ledger_unavailable", "No other host could look at the archive. Try again.")
 
-    async def share(self, jobs: Sequence[Job], most_workers: int | None = None) -> list[Moved]:
+    async def share(self, jobs: Sequence[Job]) -> list[Moved]:
         """Each worker takes one job at a time. One that fails for a passing reason leaves it to the rest."""
         waiting, done = deque(jobs), list[Moved]()
         refusals, setbacks = list[commands.Refused](), list[commands.Refused]()
@@ -220,9 +217,8 @@ class Errands:
                 if setbacks:
                     raise setbacks[-1].error()
                 raise ApiError(503, "ledger_unavailable", "No worker could reach the ledger. Try again.")
-            employed, others = workers[:most_workers], workers[most_workers or len(workers) :]
-            sound = await every(map(employ, employed))
-            workers = [worker for worker, well in zip(employed, sound, strict=True) if well] + others
+            sound = await every(map(employ, workers))
+            workers = [worker for worker, well in zip(workers, sound, strict=True) if well]
             if refusals:
                 raise refusals[0].error()
         return done

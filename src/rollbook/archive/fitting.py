@@ -15,19 +15,15 @@ _INDEX_GROWTH = 4
 """An archive's indexes are compressed, and the ledger's records are not."""
 
 
-async def require_room(
-    process: Process, archive: Archive, manifest: Manifest, rows_in: int, *, live_first: bool
-) -> None:
+async def require_room(process: Process, archive: Archive, manifest: Manifest, rows_in: int) -> None:
     """`rows_in` have been loaded already. A host that does not answer is not written to either."""
     run, placements = process.view.run, process.view.placements
     copies = Counter(host for placement in placements for host in space.written_to(run, placement))
     a_shard = {host: shard for shard, placement in enumerate(placements) for host in placement.members}
     gauged = await every(gauge(process, host, a_shard[host]) for host in copies)
     spare = {host: max(found.spare, 0) for host, found in zip(copies, gauged, strict=True) if found}
-    # The live rollouts may have few of the rows and most of the bytes.
-    parts = [part for part in manifest.parts if part.ended is not None or not live_first]
-    rows = files.total(parts).rows
-    left = min(1, (files.total(manifest.parts).rows - rows_in) / rows) if rows else 1
+    parts, rows = manifest.parts, files.total(manifest.parts).rows
+    left = 1 - rows_in / rows if rows else 1
     indexes = sum(part.files[part.index] for part in parts)
 
     def shortfall(row_bytes: int) -> str | None:
@@ -38,7 +34,7 @@ async def require_room(
         return None
 
     # Its packs may also have rows that only other checkpoints need, but it takes longer to find out.
-    metadata = manifest.metadata[1] if manifest.metadata and not live_first else 0
+    metadata = manifest.metadata[1] if manifest.metadata else 0
     if shortfall(sum(manifest.files.values())) and (
         what := shortfall(metadata + await _row_bytes(archive, parts))
     ):

@@ -141,7 +141,6 @@ class _Feed:
             run.unsaved,
             run.loaded_unsaved,
             [*run.failing],
-            [*run.leaning],
         )
         return status | {
             "now": process.unix_time(),
@@ -155,8 +154,6 @@ def _saving(run: Run, checkpoint: Checkpoint, archive: str | None) -> str | None
     """What the `archive` setting has done with it. The run keeps no note of a save to anywhere else."""
     if not archive or checkpoint.state != "committed":
         return None
-    if checkpoint.rest:
-        return "loading"
     if checkpoint.name in run.unsaved or checkpoint.name in run.failing:
         return "failed"
     return "saving" if awaits_saving(run, checkpoint, archive) else "saved"

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
 from rollbook.core.cluster.retention import Target
-from rollbook.core.cluster.run import Checkpoint, whole
+from rollbook.core.cluster.run import Checkpoint, committed
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records
 from rollbook.protocol.control.coordinator import Coordinator
@@ -46,7 +46,6 @@ class Archives:
         await asyncio.sleep(self._world.about(self._world.shape.duration_s / times))
 
     async def _finish_rollouts(self) -> None:
-        """A load leaves only ended rollouts for later."""
         history = self._world.history
         while True:
             await self._rest(15)
@@ -105,7 +104,7 @@ class Archives:
         location = self._world.random.choice(_LOCATIONS)
 
         async def save(worker: Worker, session: Session) -> object:
-            checkpoint = whole(await Coordinator(worker.process, session).find(pause.name))
+            checkpoint = committed(await Coordinator(worker.process, session).find(pause.name))
             return (await Archivist(worker).save(checkpoint, location)).written > 0
 
         if pause.rows is None:
@@ -129,21 +128,19 @@ class Archives:
         if rival and world.chance(0.5):
             await rival
 
-    async def _load(self, pause: Pause, *, at_once: bool = False) -> None:
+    async def _load(self, pause: Pause) -> None:
         world = self._world
-        location, at_once = world.random.choice(pause.saved_to), at_once or world.chance(0.3)
+        location = world.random.choice(pause.saved_to)
 
         async def load(worker: Worker, _: Session) -> Checkpoint:
             self._loading.append(asyncio.current_task())
-            loaded = await Loader(worker).load(pause.name, location, at_once)
+            loaded = await Loader(worker).load(pause.name, location)
             await Metadata(worker).fill(loaded)  # It raises unless the shards have what the digest says.
             return loaded
 
         with suppress(Gone):
-            what = f"load {'whole' if at_once else 'live first'} from {location}"
-            loaded = await self._ask(what, pause, load)
-            live.check_loaded(world, pause, loaded, whole=at_once)
-            world.counts["archive.loaded_live_first" if loaded.rest else "archive.loaded_whole"] += 1
+            live.check_loaded(world, pause, await self._ask(f"load from {location}", pause, load))
+            world.counts["archive.loaded_whole"] += 1
 
     async def _delete(self, pause: Pause) -> None:
         assert pause.committed
@@ -156,7 +153,6 @@ class Archives:
         self._world.counts[f"archive.delete.{outcome.reason or outcome.state}"] += 1
 
     async def _compare(self, pause: Pause) -> None:
-        """Its rollouts can be listed at once, and its rows once they are all there."""
         world = self._world
 
         def reader(
@@ -176,11 +172,13 @@ class Archives:
                 world, pause, await self._ask("rollouts of the loaded", pause, listing)
             )
             listing_rows = reader(
-                lambda shards, found: collect(records.checkpoint_calls(shards, whole(found), with_data=True))
+                lambda shards, found: collect(
+                    records.checkpoint_calls(shards, committed(found), with_data=True)
+                )
             )
             live.check_loaded_rows(world, pause, await self._ask("rows of the loaded", pause, listing_rows))
-            doubts = reader(lambda shards, found: unconfirmed_calls(shards, whole(found)))
-            samples = reader(lambda shards, found: checkpoint_samples(shards, whole(found)))
+            doubts = reader(lambda shards, found: unconfirmed_calls(shards, committed(found)))
+            samples = reader(lambda shards, found: checkpoint_samples(shards, committed(found)))
             live.check_loaded_samples(
                 world,
                 pause,
@@ -197,7 +195,7 @@ class Archives:
             await self._compare(pause)
         while store.run.loading:
             pause = self._loads[next(iter(store.run.loading))]
-            await (self._delete(pause) if self._world.chance(0.5) else self._load(pause, at_once=True))
+            await (self._delete(pause) if self._world.chance(0.5) else self._load(pause))
             await self._loads_answered()
             await self._compare(pause)
 

@@ -10,7 +10,6 @@ from msgspec import Meta
 
 from rollbook.core import limits
 from rollbook.core.batches import batches
-from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
 from rollbook.protocol.control import feed
@@ -52,7 +51,6 @@ class Repartition(forms.Body, kw_only=True):
 
 async def listing(request: Request) -> web.StreamResponse:
     query, shards = request.query(FeedQuery), await request.shards()
-    before = request.view.run  # The load may end after a shard has answered.
     read = partial(feed.read, shards, query.cursor, query.own_part(), query.timeline)
     if (found := await read(query.wait_s, limits.LARGE_CONTROL_BYTES)).withheld:  # Waiting takes no room.
         await request.take_room(request.worker.bulk.endings, _COPIES * found.withheld)
@@ -67,16 +65,7 @@ async def listing(request: Request) -> web.StreamResponse:
             ]
 
     end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
-    if before.timeline != shards.timeline:  # It knew nothing of that one's load.
-        end["more"] = True
-    elif _awaits_endings(before):
-        end |= {"more": True, "loading": True}
     return await request.stream(lines(), end | {"unanswered": found.unanswered})
-
-
-def _awaits_endings(run: Run) -> bool:
-    """Whether the timeline descends from a checkpoint whose ended rollouts are still being loaded."""
-    return any((each.source or each.base) in run.loading.values() for each in run.origins[-1:])
 
 
 @bulky
