@@ -96,12 +96,52 @@ set_up_python_clients() {
     UV_PROJECT_ENVIRONMENT=.venv uv sync --quiet --locked --inexact --directory tests/clients/python "$@"
 }
 
+# What the tests of real clusters start, or call them with.
+set_up_test_programs() {
+    set_up_program etcd etcd-server
+    set_up_program nginx nginx
+    set_up_program haproxy haproxy
+    set_up_program curl curl
+    set_up_program jq jq
+    set_up_program prometheus prometheus
+    set_up_program promtool prometheus
+    set_up_python_clients
+    if have_node; then
+        set_up_npm_packages tests/clients/node
+    else
+        echo "There is no Node.js, so the tests of the Node SDKs will be skipped." >&2
+    fi
+    works command -v chromium ||
+        echo "There is no chromium on PATH, so the browser tests of the status page will be skipped." >&2
+}
+
+lint() {
+    ruff check .
+    ruff format --check .
+    mypy
+    lint-imports >/dev/null || lint-imports
+}
+
+# Runs a command in Linux's idle class, which gives up a core the moment that any other process wants it.
+# A cluster takes a process that is starved for 3 s as failed, so work that reads no clock must never compete with one.
+on_spare_cores() {
+    if works chrt --idle 0 true; then chrt --idle 0 "$@"; else nice -n 19 "$@"; fi
+}
+
+# Arguments go to pytest. A runner and its clusters mostly wait, and use about 0.75 of a core, but in bursts.
+# Long tests are side by side, so idle runners must take them from busy ones.
+test_clusters() {
+    local runners=$(($(nproc) >= 12 ? $(nproc) * 5 / 8 : $(nproc) / 3))
+    pytest -n "$((runners < 1 ? 1 : runners > 20 ? 20 : runners))" --dist worksteal "$@"
+}
+
 # These tests start no cluster and read no clock, so each needs one core and can run beside anything.
+# tests/support/cpu_limit.py names the same folders.
 clockless=(tests/{sim,core,wire,fuzz,native})
 
 # test_clockless RUNNERS. The longest go first, and are dealt singly, so that all runners end together.
 test_clockless() {
     # shellcheck disable=SC2046
-    nice pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{seeds,overload}.py \
+    on_spare_cores pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{seeds,overload}.py \
         $(find "${clockless[@]}" -name 'test_*.py')
 }

@@ -18,6 +18,7 @@ def run(folder, source, **options):
     shutil.copy(Path(__file__).with_name("conftest.py"), folder)
     (folder / "test_inner.py").write_text(source)
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    options["env"] = os.environ | {"PYTHONPATH": str(Path(__file__).parent.parent)}  # For its plugins.
     return subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=PATIENCE_S, **options)
 
 

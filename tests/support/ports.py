@@ -11,6 +11,8 @@ from pathlib import Path
 # range, so that no outgoing connection takes a port while its owner restarts.
 OFFSETS = [*range(99), 999]
 FIRST_PORTS = range(10_000, 19_000, 100)  # The drill picks its own ports from 20,000 up.
+# For when many runners hold all of those. They are above Linux's ephemeral range.
+SPARE_FIRST_PORTS = range(61_000, 64_500, 100)
 
 
 @contextmanager
@@ -18,7 +20,7 @@ def port_block():
     """A `--port` for a cluster of up to 99 ports, which no other test process gets until this block ends."""
     locks = Path(tempfile.gettempdir()) / f"rollbook-test-ports-{os.getuid()}"
     locks.mkdir(exist_ok=True)
-    for first in random.SystemRandom().sample(FIRST_PORTS, len(FIRST_PORTS)):
+    for first in [*random.SystemRandom().sample(FIRST_PORTS, len(FIRST_PORTS)), *SPARE_FIRST_PORTS]:
         with open(locks / str(first), "w") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -28,7 +30,7 @@ def port_block():
                 continue
             yield first
             return
-    raise RuntimeError(f"All {len(FIRST_PORTS)} blocks of test ports are taken. Run fewer tests at once.")
+    raise RuntimeError("All blocks of test ports are taken. Run fewer tests at once.")
 
 
 def listening(port):

@@ -1,0 +1,32 @@
+"""A pytest plugin. Tests that read no clock get only spare cores, and may stand still for minutes.
+
+So their time limit counts their own CPU, which no neighbour uses up.
+"""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+CLOCKLESS = {Path(__file__).parent.parent / name for name in ("sim", "core", "wire", "fuzz", "native")}
+STARVED_S = 3600
+"""For a test that waits for ever, or whose work is in another process."""
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if item.path.parent in CLOCKLESS:
+            item.add_marker(pytest.mark.timeout(STARVED_S))
+
+
+@pytest.fixture(autouse=True)
+def _limited_by_cpu(request):
+    if request.path.parent not in CLOCKLESS:
+        yield
+        return
+    limit_s = float(request.config.getini("timeout"))
+    before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail(f"It took over {limit_s:g} s of CPU."))
+    signal.setitimer(signal.ITIMER_PROF, limit_s, 10)
+    yield
+    signal.setitimer(signal.ITIMER_PROF, 0)
+    signal.signal(signal.SIGPROF, before)
