@@ -6,6 +6,7 @@ from itertools import count
 
 import pytest
 
+from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.control import hosts
 from rollbook.protocol.keepers.examination import Chart, Findings
@@ -288,6 +289,26 @@ def test_a_host_that_took_a_starved_keepers_lead_can_be_drained(keeper):
         await stage.health()
 
     assert play(script, keepers=1, move_bytes_per_s=1e9) is None
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_new_host_gets_leads_while_a_keeper_rests(seed):
+    async def script(stage):
+        await asyncio.sleep(15)
+        store, view = stage.cluster.store, stage.program("h0/w0").process.view
+        (end,) = starve(stage, "h1")
+        await stage.until(lambda: "h1" not in leaders(stage))
+        await asyncio.sleep(2)
+        end()
+        await stage.start("h0/w0", hosts.add(view, "h4", ("h4", 1), 1))
+        await asyncio.sleep(60)
+        assert leaders(stage) == {"h0", "h2", "h3", "h4"}
+        assert balance.settled(store.run, [each for _, each in sorted(store.placements.items())])
+        await asyncio.sleep(100)
+        assert sorted(each.leader for each in store.placements.values()) == sorted(2 * stage.cluster.hosts)
+        assert not any(each.is_declined for each in store.placements.values())
+
+    assert play(script, seed, keepers=1, spares=1, shards=10) is None
 
 
 @pytest.mark.parametrize("held_s", [3, 4, 5, 8])

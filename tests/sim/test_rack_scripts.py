@@ -1,6 +1,7 @@
 """Scripts in which several hosts are lost. Each must fail once its fix is undone."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -11,6 +12,7 @@ from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import health_problem, inspect, serving_problem
 from rollbook.protocol.keepers import flow_control, membership
 from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.routes import Routes
 from rollbook.sim.operator import Operator
 from rollbook.sim.plants import Plant
 from rollbook.sim.rack_loss import WAIT_S
@@ -237,6 +239,54 @@ def test_a_dead_shard_stops_only_its_own_rollouts():
 
     for seed in SEEDS[:3]:
         assert perform(story, seed, hosts=6, shards=6, **PATIENT) is None, f"seed {seed}"
+
+
+@script(
+    Plant(
+        Watchdog._watch,
+        "misses = min(misses, 1)",
+        "pass",
+        Plant(Watchdog._others_agree, "process.reach.is_witness", "bool"),
+    ),
+    "was evicted",
+    hosts=6,
+    racks="aabbcc",
+    **PATIENT,
+)
+async def a_rack_that_comes_back_evicts_nobody(stage):
+    """Its knocks and its writes get through at once. Its connections to the others' workers take 2 s more."""
+    cluster = stage.cluster
+    inside = [*cluster.on("h0"), *cluster.on("h1")]
+    outside = [name for name in cluster.processes if name not in inside]
+    sound = {name: number for name, number in cluster.store.run.roster.items() if name in outside}
+    links = [(a, b) for a in inside for b in outside]
+    mend = stage.faults._cut(links + [(b, a) for a, b in links])
+    await asyncio.sleep(8)
+    mend_the_rest = stage.faults._cut([(a, b) for a, b in links if b in sound])
+    with patch.object(
+        Routes, "third_keepers", lambda routes, _: ["h1/k" if routes._host == "h0" else "h0/k"]
+    ):
+        mend()
+        await asyncio.sleep(2)
+    mend_the_rest()
+    await stage.health()
+    assert sound.items() <= cluster.store.run.roster.items(), "A sound worker was evicted."
+
+
+@script(Plant(Watchdog._evict_all, "target not in self._answered and", ""), "was evicted")
+async def a_worker_that_answers_before_its_eviction_is_written_stays(stage):
+    cluster, before = stage.cluster, stage.cluster.store.run.roster
+    judges = [stage.program(f"{host}/k")._watchdog for host in cluster.hosts]
+    for judge in judges:
+        await judge._writing.acquire()  # As behind a write that the control store is slow to take.
+    thaw = stage.faults.freeze("h0/w0")
+    await stage.until(lambda: any(judge._lost for judge in judges))
+    thaw()
+    await asyncio.sleep(0.5)
+    for judge in judges:
+        judge._writing.release()
+    await asyncio.sleep(2)
+    assert cluster.store.run.roster == before, "A sound worker was evicted."
 
 
 @script.each()

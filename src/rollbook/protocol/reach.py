@@ -94,6 +94,10 @@ class Reach:
         """It is cut off, and not on its way back."""
         return bool(self.problem) and not self._streaks.total()
 
+    def is_witness(self, keeper: str) -> bool:
+        """Whether it can tell that a fault is not this process's. One in its rack may be cut off with it."""
+        return keeper in self._witnesses
+
     async def run(self) -> None:
         for turn in itertools.count():
             await self._view.changed.until(self._choose_witnesses)

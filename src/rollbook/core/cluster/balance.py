@@ -143,7 +143,8 @@ def _worthiest(
 
 
 def _handing_over(placements: Sequence[Placement], among: Sequence[str]) -> bool:
-    return any(each.favourite in among and each.favourite != each.leader for each in placements)
+    due = (each for each in placements if each.favourite in among and not each.is_declined)
+    return any(each.favourite != each.leader for each in due)
 
 
 def _lead_move(placements: Sequence[Placement], among: Sequence[str]) -> tuple[int, str] | None:
@@ -151,16 +152,19 @@ def _lead_move(placements: Sequence[Placement], among: Sequence[str]) -> tuple[i
 
     A lead can go only to a voter, so it may take a chain of moves to get from a host with many to one with
     two fewer. This is the last link of the shortest chain.
+
+    A host that declines a lead gets no more. That shard keeps its home, and counts for its leader.
     """
-    homes: dict[str, list[int]] = {host: [] for host in among}
+    declining = {each.declined for each in placements if each.is_declined}
+    homes: dict[str, list[int]] = {host: [] for host in among if host not in declining}
     for shard, placement in enumerate(placements):
-        if placement.favourite in homes:
-            homes[placement.favourite].append(shard)
+        if (host := placement.leader if placement.is_declined else placement.favourite) in homes:
+            homes[host].append(shard)
     sizes = sorted({len(shards) for shards in homes.values()}, reverse=True)
     for size in (size for size in sizes if size > sizes[-1] + 1):
-        reached = [host for host in among if len(homes[host]) == size]
+        reached = [host for host in homes if len(homes[host]) == size]
         for host in reached:
-            for shard in homes[host]:
+            for shard in (each for each in homes[host] if not placements[each].is_declined):
                 for voter in placements[shard].voters:
                     if voter in homes and len(homes[voter]) < size - 1:
                         return shard, voter

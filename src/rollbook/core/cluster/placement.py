@@ -80,11 +80,14 @@ class Placement(Struct, frozen=True):
     leaving: str | None = None
     """In a planned move, the voter that the learner will replace."""
     home: str | None = None
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
+    """Version 2 added `declined`."""
     compacting: bool = False
     """It has the turn to use what little room its hosts have."""
     unfit: dict[str, Unfitness] = {}
     """The hosts that its leader has found unable to take a copy, though they seem to run."""
+    declined: str | None = None
+    """A home that has had the time to take the lead, and has left it to others, as a starved keeper does."""
 
     @property
     def members(self) -> tuple[str, ...]:
@@ -99,6 +102,10 @@ class Placement(Struct, frozen=True):
     def favourite(self) -> str:
         """The host that leads whenever it can."""
         return self.home if self.home and self.home in self.needed else self.leader or self.voters[0]
+
+    @property
+    def is_declined(self) -> bool:
+        return self.declined == self.favourite != self.leader
 
 
 class Reached(Struct, frozen=True):

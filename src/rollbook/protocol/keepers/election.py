@@ -127,9 +127,9 @@ class Candidate:
     async def _take_over(self, old: Placement) -> None:
         replica, process = self._replica, self._process
         reached = self._known(old)
-        won = await process.view.place(
-            replica.shard, old, replace(old, term=old.term + 1, leader=process.host)
-        )
+        declined = None if old.declined == process.host else old.declined
+        new = replace(old, term=old.term + 1, leader=process.host, declined=declined)
+        won = await process.view.place(replica.shard, old, new)
         if not won or replica.term != won.term:
             return
         replica.taking_over = True

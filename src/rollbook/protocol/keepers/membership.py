@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 _CRAMPED_S = 3.0
 """How long a host that had no room for a copy is left alone."""
+_HAND_OVER_S = timing.RETURN_HOME + timing.PEER
+"""A home that wants the lead has taken it by then."""
 
 
 @dataclass
@@ -54,6 +56,8 @@ class _Tending:
     """Those that were passed over only because they did not say what room they have."""
     unfit: dict[str, Unfitness] = field(default_factory=dict)
     """What the placement is to say, so that no other shard's move waits for one of this shard's to them."""
+    awaited: tuple[str | None, float] = None, 0.0
+    """The home that could take the lead from this leader, if any, and since when."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
@@ -64,8 +68,9 @@ async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) 
     due_since = now()
     while not leader.deposed:
         _note_room(tending)
+        _note_home(tending)
         due_since = due_since if _is_replaceable(tending) else now()
-        leader.retiring = now() - due_since > timing.RETURN_HOME + timing.PEER and not process.view.run.pause
+        leader.retiring = now() - due_since > _HAND_OVER_S and not process.view.run.pause
         if _next(tending):
             with trouble.catching(ControlUnavailable):
                 # Find out that the store is up before dropping a voter stops its copy from counting.
@@ -84,6 +89,17 @@ def _is_replaceable(tending: _Tending) -> bool:
         and leader.durable(old.learner)
         and leader.is_whole(old.learner)
     )
+
+
+def _note_home(tending: _Tending) -> None:
+    """No home takes over in a pause, or before it has caught up, so that time does not count."""
+    leader, process = tending.leader, tending.process
+    home = leader.placement.favourite
+    able = home in leader.placement.voters and leader.silence(home) < timing.PEER
+    able = able and leader.durable(home) >= leader.opening and leader.is_whole(home)
+    awaited = home if home != process.host and able and not process.view.run.pause else None
+    if awaited != tending.awaited[0]:
+        tending.awaited = awaited, now()
 
 
 def _pass_over(tending: _Tending, host: str, why: Unfitness) -> None:
@@ -178,6 +194,9 @@ def _next(tending: _Tending) -> Placement | None:
         return old  # Noting a floor once a term lets a takeover see that every disk is old.
     if leader.confirmed and old.unfit != tending.unfit:
         return old
+    home, since = tending.awaited
+    if home and home != old.declined and now() - since > _HAND_OVER_S:
+        return replace(old, declined=home)
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
         return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves, tending.cramped)
     return None

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from itertools import takewhile
+from itertools import compress, takewhile
 from typing import Literal
 
 from rollbook.core.call import Incarnation
@@ -40,6 +40,8 @@ class Watchdog:
         self._warden = Warden(process)
         self._watching: set[Incarnation] = set()
         """Those that have a task. It may outlast a short absence from `_watched`."""
+        self._answered: set[Incarnation] = set()
+        """Those that have answered a ping since they were last judged. That voids an unwritten verdict."""
         self._serial = 0
         self._lost: dict[Incarnation, Callable[[Run], Change | None]] = {}
         self._writing = asyncio.Lock()
@@ -76,8 +78,12 @@ class Watchdog:
             # A busy worker answers late, and an answer to any ping shows that it lives.
             signs = [ping.result() for ping in pings if ping.done()]
             pings, refused = [ping for ping in pings if not ping.done()], "refused" in signs
+            self._answered.discard(target)
             misses = 0 if "alive" in signs else misses + 1
             known |= not misses
+            own = host_of(target.worker) == self._process.host
+            if self._process.reach.problem and not own and not refused:
+                misses = min(misses, 1)  # The silence may be this keeper's, so it counts from its return.
             if not refused:
                 self._warden.note(target.worker, now() - asked)
             since = asked if misses == 1 else since
@@ -89,10 +95,10 @@ class Watchdog:
                     await self._evict(target, "was cut off", known=known)
             elif (silent or (refused and misses >= 2)) and await self._others_agree(target):
                 await self._evict(target, "died" if refused else "went silent", known=known)
-            own = host_of(target.worker) == self._process.host
             period_s = timing.PING * (1 if own else max(1, len(self._watched) / _AT_FULL_RATE))
             await asyncio.sleep(timing.PING if misses else until_tick(period_s))
         self._watching.remove(target)
+        self._answered.discard(target)
 
     async def _ping(self, target: Incarnation) -> _Sign:
         try:
@@ -101,7 +107,11 @@ class Watchdog:
             return "refused" if error.refused else None
         if reply == Alive(target.number, cut_off=True):
             return "cut off"
-        return "alive" if reply == Alive(target.number) else None
+        if reply != Alive(target.number):
+            return None
+        if target in self._watching:
+            self._answered.add(target)
+        return "alive"
 
     async def _others_agree(self, target: Incarnation) -> bool:
         """Keeps a keeper that is itself cut off from evicting workers that the others can reach."""
@@ -113,7 +123,8 @@ class Watchdog:
         witnesses = process.routes.third_keepers(target.worker)
         ping = Relay(target.worker, Ping(), timing.PING_REPLY / 2)
         replies = await every(ask(process.network, witness, ping, timing.PING_REPLY) for witness in witnesses)
-        return any(replies) and Alive(target.number) not in replies
+        answered = compress(witnesses, replies)
+        return any(map(process.reach.is_witness, answered)) and Alive(target.number) not in replies
 
     async def _evict(self, target: Incarnation, how: str, *, known: bool) -> None:
         """One that this keeper has not `known` alive may have been lost with everybody, and is not blamed."""
@@ -132,7 +143,7 @@ class Watchdog:
     def _evict_all(self, run: Run, _: object) -> Change | None:
         """In one write, since a rack's workers go together and all contend for one record."""
         changed, decided = None, None
-        for evict in self._lost.values():
-            if change := evict(changed or run):
+        for target, evict in self._lost.items():
+            if target not in self._answered and (change := evict(changed or run)):
                 changed, decided = change.run, decided or change.decided
         return Change(changed, decided) if changed else None
