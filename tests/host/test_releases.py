@@ -1,10 +1,10 @@
 import os
 import subprocess
-from importlib.metadata import version
 
 import msgspec
 
 from rollbook.adapters.net.rpc import FORMAT
+from rollbook.release import release
 from tests.host.support import ROLLBOOK, is_listening, make_config, until
 
 LATER = f"""
@@ -24,9 +24,9 @@ def test_a_node_refuses_to_start_beside_another_protocol_until_that_has_stopped(
     until(lambda: is_listening(port) and (tmp_path / "h0" / "ledger").exists())
 
     refused = subprocess.run([*node, "h1"], capture_output=True, text=True, timeout=60)
-    said, release = " ".join(refused.stderr.split()), f"rollbook {version('rollbook')}, with protocol"
+    said, named = " ".join(refused.stderr.split()), f"rollbook {release()}, with protocol"
     assert refused.returncode == 1
-    assert f"This is {release} {FORMAT}, but host h0 runs {release} {FORMAT + 1}." in said
+    assert f"This is {named} {FORMAT}, but host h0 runs {named} {FORMAT + 1}." in said
     assert not (tmp_path / "h1").exists()
 
     groups.kill(later)

@@ -66,9 +66,9 @@ app = typer.Typer(
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
+        from rollbook.release import release
 
-        typer.echo(f"rollbook {version('rollbook')}")
+        typer.echo(f"rollbook {release()}")
         raise typer.Exit
 
 

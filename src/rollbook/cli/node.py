@@ -26,6 +26,10 @@ def node(
     moved: Annotated[
         bool, typer.Option("--moved", help="This host has a new address or port, and is no copy of it.")
     ] = False,
+    restart: Annotated[
+        bool,
+        typer.Option("--restart", help="Restart the node that runs here, and wait until it is healthy."),
+    ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Log JSON lines, even to a terminal.")] = False,
 ) -> None:
     """Run one host of a cluster: its workers, its keepers and its etcd member.
@@ -34,17 +38,28 @@ def node(
     and a second one stops them at once. The same command brings a host back, whether its data directory is
     whole, old or empty.
 
+    With --restart, the running node takes up the release and the file that are now on disk. Its agents'
+    ports stay open meanwhile.
+
     \b
-    Example:
+    Examples:
       rollbook node --config /etc/rollbook.toml
+      rollbook node --config /etc/rollbook.toml --restart
     """
-    from rollbook.config import ConfigError
-    from rollbook.host.node import run_node
+    from rollbook.config import ConfigError, load
+    from rollbook.host.node import longest_drain_s, run_node
+    from rollbook.host.restart import restart_node
     from rollbook.logs import FORMAT_VARIABLE
 
     if as_json:
         os.environ[FORMAT_VARIABLE] = "json"
+    if restart and (moved or log):
+        raise typer.BadParameter("It keeps its address and its log.", param_hint="--restart")
+    host = host or socket.gethostname()
     try:
-        run_node(config, host or socket.gethostname(), log, moved=moved)
+        if restart:
+            restart_node(settings := load(config), host, longest_drain_s(settings))
+        else:
+            run_node(config, host, log, moved=moved)
     except ConfigError as error:
         fail(f"rollbook node: {error}", Exit.FAILED)

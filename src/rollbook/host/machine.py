@@ -56,6 +56,14 @@ def _try_lock(descriptor: int) -> bool:
     return True
 
 
+def has_ended(pid: int) -> bool:
+    """Also if its parent has yet to wait for it."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
+    except OSError:
+        return True
+
+
 def host_ports(config: Config, host: str) -> range:
     first = config.http_endpoint(host, 0)[1]
     unused = 0 if config.etcd_members() else 2

@@ -7,9 +7,10 @@ import os
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 STEADY_S = 10.0
 FIRST_DELAY_S = 0.1
@@ -95,10 +96,10 @@ async def keep_running(name: str, run: Callable[[], Awaitable[int]]) -> NoReturn
         await asyncio.sleep(delay_s)
 
 
-def run_until_signalled(main: Coroutine[Any, Any, object], hurry: Callable[[], None] = lambda: None) -> None:
+def run_until_signalled(main: Coroutine[Any, Any, T], hurry: Callable[[], None] = lambda: None) -> T | None:
     """The first SIGINT, SIGTERM or SIGHUP cancels `main`. Later ones only call `hurry`."""
 
-    async def run() -> None:
+    async def run() -> T | None:
         loop, task = asyncio.get_running_loop(), asyncio.create_task(main)
         numbers = [signal.SIGINT, signal.SIGTERM]
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
@@ -106,6 +107,7 @@ def run_until_signalled(main: Coroutine[Any, Any, object], hurry: Callable[[], N
         for number in numbers:
             loop.add_signal_handler(number, lambda: hurry() if task.cancelling() else task.cancel())
         with suppress(asyncio.CancelledError):
-            await task
+            return await task
+        return None
 
-    asyncio.run(run())
+    return asyncio.run(run())

@@ -3,13 +3,13 @@
 import asyncio
 import ssl
 from contextlib import suppress
-from importlib.metadata import version
 
 import msgspec
 
 from rollbook import tls
 from rollbook.adapters.net import rpc
 from rollbook.config import Config, ConfigError
+from rollbook.release import release
 
 _ANSWER_S = 1.5
 _VERSION_S = 5.0
@@ -25,7 +25,7 @@ async def _require(config: Config, hosts: list[str]) -> None:
     others = [host for host, spoken in found.items() if spoken not in (None, rpc.FORMAT)]
     if len(others) > list(found.values()).count(rpc.FORMAT):
         raise ConfigError(
-            f"This is rollbook {version('rollbook')}, with protocol {rpc.FORMAT}, but host {others[0]} runs "
+            f"This is rollbook {release()}, with protocol {rpc.FORMAT}, but host {others[0]} runs "
             f"{await _release(config, others[0])}, with protocol {found[others[0]]}. They cannot work "
             f"together. Start that release here, or first stop all hosts that differ: {', '.join(others)}."
         )

@@ -1,4 +1,4 @@
-"""What a quarantined worker tells an agent, which may know no other worker: a redirect to a sound one.
+"""What a quarantined or draining worker tells an agent that may know no other: a redirect to a sound one.
 
 The agent then has its own connection to a worker of the roster, so its call is like any other there.
 journal/quarantine.md has the alternatives, and what real clients do with a redirect.
@@ -11,16 +11,18 @@ from collections.abc import Mapping
 
 from rollbook.config import Config
 from rollbook.core.cluster import quarantine
-from rollbook.core.cluster.placement import worker_name
+from rollbook.core.cluster.placement import host_of, worker_name
 from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
-from rollbook.protocol.process import Process
 from rollbook.protocol.workers.session import Quarantined
+from rollbook.protocol.workers.worker import Worker, stopping
 from rollbook.server import auth
 from rollbook.server.calls import receipts
 
 _LONGEST_RETRY_AFTER_S = 59
 """Some SDKs ignore a longer one."""
+_START_S = 10
+"""About how long a node takes to start again."""
 _FOLLOWERS = re.compile(r"litellm/|codex|opencode/|aiohttp/|python-requests/|^node$|^undici$")
 """The user agents, beside the official SDKs, that follow a redirect unless they are told not to. Others, such
 as httpx and urllib, would take it for a final error, where a 503 has them try again."""
@@ -45,37 +47,60 @@ def worker_urls(config: Config, run: Run) -> dict[str, str]:
 
 
 class Signpost:
-    def __init__(self, config: Config, process: Process, own_url: str) -> None:
-        self._config, self._process, self._own_url = config, process, own_url.lower()
+    def __init__(self, config: Config, worker: Worker, own_url: str) -> None:
+        self._config, self._worker, self._own_url = config, worker, own_url.lower()
+        self._process = worker.process
         self._listed: Run | None = None
-        self._sound: list[str] = []
+        self._sound: dict[str, list[str]] = {}
 
     def answer(self, headers: Mapping[str, str], target: str, rollout: str) -> ApiError | None:
-        """For a request that has shown its key. None unless it came to a quarantined worker's own address.
+        """For a request that has shown its key. None leaves it to the worker, which serves or refuses it.
 
-        Behind a name or a proxy, the next try may reach another worker, whose address may mean nothing there.
+        Only one that came to the worker's own address is redirected. Behind a name or a proxy, the next try
+        may reach another worker, whose address may mean nothing there.
         """
-        run = self._process.view.run
-        if not run.quarantined or not (case := run.keeps_out(self._process.name)):
+        run, draining = self._process.view.run, self._worker.draining
+        case = run.keeps_out(self._process.name) if run.quarantined else None
+        if not (case or draining) or not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
             return None
-        if not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
+        retry = headers.get("x-stainless-retry-count", "")
+        redirects = _needs_redirect(headers) and bool(self.sound_workers())
+        if case:
+            refusal: ApiError = Quarantined(case)
+            if (
+                retry and case.steady_s
+            ):  # Two retries then span a first quarantine, if it follows no redirect.
+                refusal.retry_after_s = min(math.ceil(2 * case.steady_s), _LONGEST_RETRY_AFTER_S)
+            return self._redirect(refusal, headers, target, rollout) if redirects else refusal
+        if receipts.HEADER in headers:  # It knows the other workers.
+            return stopping()
+        # An SDK that is back may follow no redirect. It is served if that can be, and else told to wait.
+        refusal, is_back = stopping(), retry not in ("", "0")
+        if is_back and not self._worker.refusal:
             return None
-        refusal, retry = Quarantined(case), headers.get("x-stainless-retry-count", "")
-        if retry and case.steady_s:  # Two retries then span a first quarantine, if it follows no redirect.
-            refusal.retry_after_s = min(math.ceil(2 * case.steady_s), _LONGEST_RETRY_AFTER_S)
-        if not _needs_redirect(headers) or not (sound := self._sound_workers(run)):
-            return refusal
-        # A rollout keeps to one worker, but a retry goes to the next, since that one may just have died.
-        step = int(retry[-1]) if retry[-1:].isdecimal() else 0
-        url = sound[(zlib.crc32(rollout.encode()) + step) % len(sound)]
+        if is_back and not self._worker.has_successor:
+            refusal.retry_after_s = min(math.ceil(self._config.drain_s) + _START_S, _LONGEST_RETRY_AFTER_S)
+        # Nobody knows that another worker drains, so two would send a call back and forth.
+        sent_here = auth.has_pass(target)
+        return self._redirect(refusal, headers, target, rollout) if redirects and not sent_here else None
+
+    def _redirect(self, refusal: ApiError, headers: Mapping[str, str], target: str, rollout: str) -> Redirect:
+        """A rollout keeps to one worker, but a retry goes to the next host, as that one may have died."""
+        hosts, retry = self.sound_workers(), headers.get("x-stainless-retry-count", "")[-1:]
+        lap, first = divmod(zlib.crc32(rollout.encode()), len(hosts))
+        urls = hosts[(first + (int(retry) if retry.isdecimal() else 0)) % len(hosts)]
+        url = urls[lap % len(urls)]
         return Redirect(refusal, url + auth.with_pass(headers, target, self._config.token, rollout))
 
-    def _sound_workers(self, run: Run) -> list[str]:
-        if run is not self._listed:
-            serving = set(quarantine.serving(run))
-            self._sound = [url for name, url in worker_urls(self._config, run).items() if name in serving]
-            self._listed = run
-        return self._sound
+    def sound_workers(self) -> list[list[str]]:
+        """Their URLs, by host. A host's workers drain together."""
+        if (run := self._process.view.run) is not self._listed:
+            self._listed, self._sound, serving = run, {}, set(quarantine.serving(run))
+            for name, url in worker_urls(self._config, run).items():
+                if name in serving:
+                    self._sound.setdefault(host_of(name), []).append(url)
+        left_out = self._process.host if self._worker.draining else None
+        return [urls for host, urls in self._sound.items() if host != left_out]
 
 
 def _needs_redirect(headers: Mapping[str, str]) -> bool:

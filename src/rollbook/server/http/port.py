@@ -27,8 +27,9 @@ _TURNS_TO_A_HANDLER = 3
 
 @asynccontextmanager
 async def open_port(
-    runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None
+    runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None, *, at_once: bool = True
 ) -> AsyncIterator["Door"]:
+    """Unless `at_once`, connections wait in the kernel's queue until the door is opened."""
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -36,7 +37,8 @@ async def open_port(
     serve = partial(Connection, site)
     door: Door = Door(sock, partial(ClientTls, tls, serve) if tls else serve)
     note_arrivals(runner.server, site.newcomers)
-    door.open()
+    if at_once:
+        door.open()
     try:
         yield door
     finally:

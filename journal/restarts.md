@@ -1,0 +1,32 @@
+# Restarts that nobody notices
+
+## The problem
+
+A rolling restart of three hosts of eight, under load, gave 4,577 503s. A rolling upgrade killed all 18 agents that had a stock SDK and one URL.
+Such an SDK has two retries, and spends them within 2 s. A host refused new calls for its whole drain, and then refused connections for some seconds more.
+
+## The choice
+
+| Phase | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| The drain | A redirect, as from a quarantined worker | Passing the call on: the acknowledgement that proves delivery would be the relay's |
+| The same, for a client that follows no redirect | It is served, since the worker is still in the roster. If the drain cuts its call, the retry waits for the successor | Holding it until the drain ends: that is up to 30 s for every call |
+| Between two workers | The node holds the listening socket, and connections wait in its queue | |
+| Between two nodes | The node runs its own command again, and keeps the sockets | A new node that takes the sockets from the old one, as HAProxy's does: a service manager would take the old one's exit for the end. A process that holds them after SIGTERM: it would make a real stop hang its clients, and systemd or a container would kill it |
+| The new worker | It accepts once it has joined | At once: the waiting calls would get `not_joined` after 1 s |
+
+Nothing in a request shows whether its SDK follows redirects, since that is up to its HTTP client. So a first try is redirected, with `x-should-retry`, and any later one is served.
+
+No worker knows that another drains. A call that was redirected once is therefore never redirected again, or two draining hosts would pass it back and forth.
+
+A worker that dies twice within 10 s has its port closed. Its successor may never come, and a refusal sends clients with other addresses on at once.
+
+## What is left
+
+- A call that is still open when the drain ends gets a 503. A redirect would show the ledger [two tries with one count](quarantine.md#a-redirect-for-agents-with-one-url).
+- SIGTERM and a new start close the port in between. The worker stays for 2 s after it has cut calls, to redirect their retries.
+
+## Versions
+
+Two builds that both said 0.3.0 refused each other. A version from git's tags needs the tags and the repository at build time, and misses a change that is not committed.
+A digest of the installed source needs neither.

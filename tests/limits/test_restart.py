@@ -1,0 +1,157 @@
+"""Restarts that an agent with one URL and a stock SDK outlives."""
+
+import os
+import signal
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from urllib.parse import urlsplit
+
+import openai
+import pytest
+
+from rollbook.release import release
+from tests.support.cluster import health
+from tests.support.http import bearer, fetch
+from tests.support.waiting import PATIENCE_S, until
+
+HELLO = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
+
+
+@pytest.fixture
+def scene(start_scene):
+    with start_scene(hosts=3, workers=1) as scene:
+        yield scene
+
+
+def restart(host):
+    config = host._command[host._command.index("--config") + 1]
+    words = [*host._command[: host._command.index("node")], "node", "--config", config, "--host", host.name]
+    return subprocess.Popen([*words, "--restart"], stderr=subprocess.PIPE, text=True)
+
+
+def as_an_sdk(cluster, url, retry=0):
+    headers = bearer(cluster.token) | {"x-stainless-lang": "python", "x-stainless-retry-count": str(retry)}
+    return fetch("POST", url, HELLO, headers)
+
+
+def is_draining(worker):
+    return fetch("GET", f"{worker}/healthz").status == 503
+
+
+def refuses(worker):
+    with socket.socket() as sock:
+        return bool(sock.connect_ex((urlsplit(worker).hostname, urlsplit(worker).port)))
+
+
+@contextmanager
+def agents_calling(scene):
+    """At each worker, an SDK that follows redirects and one that does not. Yields their replies' ids."""
+    cluster, over, replies = scene.cluster, threading.Event(), {}
+
+    def call_on(name, url, follows):
+        client = openai.DefaultHttpxClient(follow_redirects=follows, trust_env=False)
+        with openai.OpenAI(base_url=url, api_key=cluster.token, http_client=client) as sdk:
+            while not over.wait(0.05):
+                replies[name].append(sdk.chat.completions.create(**HELLO).id)
+
+    with ThreadPoolExecutor(2 * len(cluster.workers)) as pool:
+        agents = []
+        for worker in cluster.workers:
+            for follows in True, False:
+                replies[name := scene.agent().rollout] = []
+                agents.append(pool.submit(call_on, name, f"{worker}/r/{name}/v1", follows))
+
+        def each_calls_again():
+            before = {name: len(ids) for name, ids in replies.items()}
+            until(
+                lambda: (
+                    any(each.done() for each in agents) or all(len(replies[n]) > before[n] for n in before)
+                ),
+                cluster.logs,
+            )
+
+        try:
+            each_calls_again()
+            yield replies
+            each_calls_again()
+        finally:
+            over.set()
+        for agent in agents:
+            agent.result()
+
+
+def test_a_rolling_restart_fails_no_call(scene):
+    cluster = scene.cluster
+    with agents_calling(scene) as replies:
+        for host in cluster.hosts:
+            before = health(host.workers[0])
+            with restart(host) as command:
+                assert command.wait(4 * PATIENCE_S) == 0, command.stderr.read()
+            after = health(host.workers[0])
+            assert after["pid"] != before["pid"] and after["version"] == release()
+    assert set(scene.checkpoint().take().kinds()) == {id for ids in replies.values() for id in ids}
+    assert "no longer counts" not in cluster.logs()
+
+
+def test_a_restart_sends_new_calls_on_and_serves_those_who_cannot_go(scene):
+    cluster, (agent, plain), [worker] = scene.cluster, scene.agents(2), scene.cluster.hosts[0].workers
+    exchange, url = agent.generating(at=worker), f"{worker}/r/r/v1/chat/completions"
+    with restart(cluster.hosts[0]) as command:
+        until(lambda: is_draining(worker), "the drain")
+        away = as_an_sdk(cluster, url)
+        assert away.error == (307, "worker_stopping") and not away.headers["Location"].startswith(worker)
+        assert fetch("POST", away.headers["Location"], HELLO).ok()
+        assert as_an_sdk(cluster, url, retry=1).ok() and plain.ask(at=worker).ok()
+        agent.let_generate()
+        assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+
+
+def test_a_stop_redirects_once_and_also_the_retries_of_the_calls_that_it_cut(scene):
+    cluster, hosts = scene.cluster, scene.cluster.hosts[:2]
+    exchanges = [
+        agent.generating(at=host.workers[0]) for agent, host in zip(scene.agents(2), hosts, strict=True)
+    ]
+    for host in hosts:
+        os.kill(host.pid, signal.SIGTERM)
+        until(lambda host=host: is_draining(host.workers[0]), "the drain")
+    urls = (f"{hosts[0].workers[0]}/r/r{n}/v1/chat/completions" for n in range(99))
+    redirects = (as_an_sdk(cluster, url).headers["Location"] for url in urls)
+    draining_too = next(url for url in redirects if url.startswith(hosts[1].workers[0]))
+    assert as_an_sdk(cluster, draining_too).error == (503, "worker_stopping")
+    assert exchanges[0].answer().error == (503, "worker_stopping")
+    retry = as_an_sdk(cluster, f"{hosts[0].workers[0]}/r/r/v1/chat/completions", retry=1)
+    assert retry.status == 307 and int(retry.headers["Retry-After"]) > 10
+    for host in hosts:
+        until(lambda host=host: refuses(host.workers[0]), "the port to close")
+        host.state = "stopping"
+
+
+def test_a_call_waits_for_a_dead_workers_successor_unless_that_dies_too(scene):
+    [worker], agent = scene.cluster.hosts[0].workers, scene.agent()
+    os.kill(pid := health(worker)["pid"], signal.SIGKILL)
+    until(lambda: not os.path.exists(f"/proc/{pid}"), "its death")
+    assert agent.ask(at=worker).ok()
+    while not refuses(worker):
+        os.kill(pid := until(lambda: health(worker), "its successor")["pid"], signal.SIGKILL)
+        until(lambda pid=pid: not os.path.exists(f"/proc/{pid}"), "its death")
+        if until(lambda: refuses(worker) or health(worker), "a refusal or a successor") is True:
+            break
+    scene.cluster.wait_until_healthy()
+
+
+def test_a_stop_overrules_a_restart_and_a_stopped_node_cannot_restart(scene):
+    host, agent = scene.cluster.hosts[0], scene.agent()
+    exchange = agent.generating(at=host.workers[0])
+    with restart(host) as command:
+        until(lambda: is_draining(host.workers[0]), "the drain")
+        os.kill(host.pid, signal.SIGTERM)
+        host.state = "stopping"
+        agent.let_generate()
+        assert exchange.answer().ok()
+        assert command.wait(PATIENCE_S) == 1 and "has stopped" in command.stderr.read()
+    assert refuses(host.workers[0])
+    with restart(host) as command:
+        assert command.wait(PATIENCE_S) == 1 and "No node" in command.stderr.read()
