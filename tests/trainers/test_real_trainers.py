@@ -122,6 +122,10 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     job.start(*command, HANG_IN_STEP="3")
     job.wait_for(lambda: len(job.notes(0, "hung")) == 2)
     job.kill()
+    job.start(*trl(job, model, settings | {"per_device_train_batch_size": 4}))
+    job.wait(status=1)
+    assert "inside a batch of rollouts, which 2 ranks" in job.log()
+    shutil.rmtree(job.runs.pop())
     job.start(*command)
     job.wait()
 
@@ -261,6 +265,18 @@ def test_trl_evaluates_before_it_trains_in_a_cluster_that_has_yet_to_resume(new_
     job.start(*trl(job, model, settings), EVALUATE_FIRST="1")
     job.wait()
     assert len(job.notes(0, "agents")) == 2 * GROUP
+
+
+def test_trl_refuses_sampling_that_would_spoil_its_importance_ratios(new_job):
+    program = """
+from trl import GRPOConfig
+from rollbook.trainers.trl import RollbookGRPOTrainer
+settings = GRPOConfig("out", use_cpu=True, bf16=False, use_vllm=True, vllm_mode="server", min_p=0.1)
+RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print)
+"""
+    (job := new_job("trl", 1)).start("python", "-c", program)
+    job.wait(status=1)
+    assert "With min_p, vLLM's logprobs" in job.log()
 
 
 def verl(job, model, *settings):

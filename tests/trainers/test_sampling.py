@@ -29,3 +29,15 @@ def test_verls_rollout_settings_are_sent(ignore_eos, sent):
     rollout = SimpleNamespace(response_length=9, ignore_eos=ignore_eos)
     found = sampling.of_verl({"top_p": 0.5, "logprobs": True}, rollout, {})
     assert found == {"top_p": 0.5, "max_tokens": 9} | sent
+
+
+@pytest.mark.parametrize(
+    ("given", "named"),
+    [
+        ({}, []),
+        ({"min_p": 0.1}, ["min_p"]),
+        ({"top_k": 5, "generation_kwargs": {"top_p": 0.9}}, ["top_p", "top_k"]),
+    ],
+)
+def test_settings_that_truncate_are_named(given, named):
+    assert sampling.truncation(trl_settings(**given)) == named

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollbook.trainers import Outcome
+from rollbook.trainers.sampling import UNCHANGED
 from tests.support.waiting import PATIENCE_S
 from tests.trainers.agents import Chatter, ask, get_stuck, known, run
 
@@ -89,7 +90,7 @@ async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
         assert [0] * before + theirs.rollout_log_probs == ours.logprobs.tolist()
         assert (theirs.rollout_id, theirs.reward, theirs.status) == (5, 2, Sample.Status.COMPLETED)
         assert theirs.loss_mask[0] == theirs.metadata["mine"] == 1
-        assert ours.spans[0].sampling == {"max_tokens": 500}
+        assert ours.spans[0].sampling == UNCHANGED | {"max_tokens": 500}
     (scored,) = await adapter.generate(args, prompt(), {"max_new_tokens": 1}, evaluation=True)
     assert scored.status == Sample.Status.TRUNCATED
 

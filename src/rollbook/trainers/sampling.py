@@ -1,11 +1,56 @@
-"""Each trainer's sampling settings, by the names that a chat request gives them."""
+"""Each trainer's sampling settings, by the names that a chat request gives them, and which are pinned."""
 
 from collections.abc import Mapping
 from typing import Any
 
+import msgspec
+
+from rollbook.config import Sampling
+
+UNCHANGED = {
+    "temperature": 1.0,
+    "top_p": 1.0,
+    "top_k": -1,
+    "min_p": 0.0,
+    "repetition_penalty": 1.0,
+    "presence_penalty": 0.0,
+    "frequency_penalty": 0.0,
+}
+"""The settings that can be pinned, each with the value that leaves the model's distribution as it is."""
+_DROPPED_BY_A_PIN = (
+    *("logit_bias", "use_beam_search", "allowed_token_ids", "bad_words"),
+    *("custom_logit_processor", "custom_params", "logits_processors", "vllm_xargs"),
+)
 _RENAMED = {"max_new_tokens": "max_tokens", "min_new_tokens": "min_tokens", "sampling_seed": "seed"}
 _OF_SLIMES_TEXT = ("skip_special_tokens", "spaces_between_special_tokens", "no_stop_trim")
 """They change no token. slime sets them for its own decoding, and an agent expects a chat reply."""
+
+
+def pins(sampling: Mapping[str, Any], *, on_policy: bool) -> dict[str, float]:
+    """What the cluster is to sample a rollout with, whatever its agent sends.
+
+    An engine takes a setting that nobody gave from the model's own files, such as a top-p of 0.95. A loss
+    knows nothing of that, so with `on_policy` those that the trainer left out are pinned too.
+    """
+    if any(sampling.get(name) for name in _DROPPED_BY_A_PIN):  # Only the agent can send those.
+        return {}
+    given = {name: sampling[name] for name in UNCHANGED if sampling.get(name) is not None}
+    try:
+        checked = msgspec.convert(given, Sampling).given()
+    except msgspec.ValidationError as error:
+        raise ValueError(f"The sampling settings are not valid: {error}") from None
+    return (UNCHANGED if on_policy else {}) | checked
+
+
+def truncation(sampling: Mapping[str, Any]) -> list[str]:
+    """The names of the settings that keep some tokens from being drawn at all."""
+    cuts = {
+        "top_p": (sampling.get("top_p") or 1) < 1,
+        "top_k": (sampling.get("top_k") or 0) > 0,
+        "min_p": (sampling.get("min_p") or 0) > 0,
+        "structured_outputs": bool(sampling.get("structured_outputs")),
+    }
+    return [name for name, applies in cuts.items() if applies]
 
 
 def of_slime(parameters: Mapping[str, Any]) -> dict[str, Any]:

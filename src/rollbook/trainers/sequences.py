@@ -39,16 +39,15 @@ def check_text(result: Result) -> None:
 
 def check_temperature(result: Result, sampling: dict[str, Any]) -> None:
     """A trainer scores tokens at its own temperature, so those drawn at another would bias its gradient."""
-    wanted = sampling.get("temperature", 1)
-    unsaid = None if "temperature" in sampling else 1  # Engines then take it from the model's own files.
+    wanted = 1 if sampling.get("temperature") is None else sampling["temperature"]
     for sample in result.samples:
         for span in _trained(sample):
-            used = span.sampling.get("temperature", unsaid)
+            used = span.sampling.get("temperature")  # With none, engines take it from the model's files.
             if used is None or not math.isclose(used, wanted, rel_tol=1e-6):
                 at = "its server's default temperature" if used is None else f"temperature {used}"
                 raise RollbookError(
                     f"{span.call} was drawn at {at}, and the trainer's loss assumes {wanted}. "
-                    "Have the agent send `episode.sampling`, or pin the temperature in the cluster's file."
+                    "Have the agent send `episode.sampling`."
                 )
 
 

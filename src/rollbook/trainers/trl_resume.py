@@ -13,6 +13,8 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 from rollbook import durable, paths
 
 FILE = "rollbook-trl.msgpack"
+Layout = tuple[int, int, int]
+"""The ranks, each one's rows in a pass, and the passes for each batch of rollouts."""
 
 
 class Extra(msgspec.Struct):
@@ -23,6 +25,16 @@ class Extra(msgspec.Struct):
     """Of each rollout of a batch that is partly learned, under the weights that generated it, as float32."""
     format: int = 1
     """From 2, those are under its id and the digest of its tokens."""
+    layout: Layout | None = None
+    """Earlier releases left it out."""
+
+    def check_layout(self, now: Layout) -> None:
+        """Each rank shuffles its own share of a batch, so other shares would repeat and skip rows."""
+        if self.layout and self.layout != now and self.passes % self.layout[2]:
+            raise ValueError(
+                "This checkpoint is inside a batch of rollouts, which {} ranks with {} rows each learn "
+                "in {} passes. Resume it with those, or resume one at a batch's end.".format(*self.layout)
+            )
 
 
 def write(folder: Path, extra: Extra) -> None:

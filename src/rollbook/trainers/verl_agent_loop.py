@@ -64,9 +64,12 @@ class Worker(_VerlsWorker):
     async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
         """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
         last, groups = outputs[-1], self.config.algorithm.get("filter_groups")
-        if last.reward_score is not None and groups and groups.get("enable") and groups.get("metric"):
-            # No reward function runs, so the agent's reward is also what its group is filtered by.
-            last.extra_fields["reward_extra_info"][groups["metric"]] = last.reward_score
+        if last.reward_score is not None:
+            # No reward function runs. verl takes one's plain number for `acc` too, and a validation counts a
+            # rollout without that as 0. The agent's reward is also what its group is filtered by.
+            filtered_by = groups.get("metric") if groups and groups.get("enable") else None
+            for metric in "acc", filtered_by or "acc":
+                last.extra_fields["reward_extra_info"][metric] = last.reward_score
         await super()._compute_score(outputs[-1:], kwargs)
 
 

@@ -71,6 +71,8 @@ if sys.argv[1] == "dead actor":
 elif sys.argv[1] == "groups":
     filtered = hand_over(2, 0.5, filter_groups={"enable": True, "metric": "acc"})["extra_fields"]
     assert [getattr(each, "data", each)["reward_extra_info"] for each in filtered] == [{"acc": 0.5}] * 2
+    (unfiltered,) = hand_over(1, 0.5)["extra_fields"]  # A validation counts one with no `acc` as 0.
+    assert getattr(unfiltered, "data", unfiltered)["reward_extra_info"] == {"acc": 0.5}
     for name in verl_advantages.BY_GROUP:
         first, *others = advantages(name, 1)
         assert first > 0 and advantages(name, 3) == [first] * 3 + others, name
