@@ -20,6 +20,7 @@ from msgspec import msgpack
 
 from rollbook.adapters.storage import hash_tree
 from rollbook.adapters.storage.hash_tree import Change, Item, Link, Mismatch
+from rollbook.protocol.ports import IndexUnavailable
 
 _CACHE = "PRAGMA cache_size = -256;"  # In KiB. The kernel caches the file anyway.
 _CACHED_NODES = 64
@@ -104,7 +105,7 @@ class Database:
             yield
         except (sqlite3.Error, UnicodeError, OverflowError, FileNotFoundError, Mismatch) as error:
             if getattr(error, "sqlite_errorname", "").startswith(_NO_DAMAGE):
-                raise OSError(f"{self._path} cannot be written: {error}") from error
+                raise IndexUnavailable(f"{self._path} cannot be written: {error}") from error
             remove_index(self._path)
             message = f"{self._path} is unusable, and will be made again from the log: {error}"
             raise OSError(message) from error

@@ -2,8 +2,8 @@
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from hashlib import sha256
 from itertools import pairwise
 from zlib import crc32
@@ -20,6 +20,7 @@ from rollbook.protocol.keepers.log import Damaged, Unreadable
 from rollbook.protocol.keepers.reading import next_sound, read_frames
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Declined, Examine, Examined, Plan, Reply, Wound, WoundState
+from rollbook.protocol.ports import IndexUnavailable
 from rollbook.protocol.waiting import Crew, Signal, now
 
 CALL_BYTES = 4096
@@ -29,6 +30,20 @@ STEP_KEYS = 100
 
 class _Changed(Exception):
     """The copy was cut back and folded afresh, or nobody wants the answer any more."""
+
+
+class _Stuck(Exception):
+    """The disk refuses to read or to mend the log, as when it is full. That says nothing of the index."""
+
+
+@contextmanager
+def _using_the_log() -> Iterator[None]:
+    try:
+        yield
+    except Damaged:
+        raise
+    except OSError as error:
+        raise _Stuck(error) from error
 
 
 class CopyVerifier:
@@ -97,6 +112,8 @@ class _Examination:
             self._result = found
         except _Changed:
             self._result = Declined()
+        except (_Stuck, IndexUnavailable) as error:
+            found.state, found.trouble, self._result = "stuck", str(error), found
         self._news.fire()
 
     async def _caught_up(self) -> bool:
@@ -159,7 +176,8 @@ class _Examination:
     async def _mend(self, segment: int, at: int) -> bool:
         log = self._log
         try:
-            size = len(await log.check(at))
+            with _using_the_log():
+                size = len(await log.check(at))
         except Unreadable:
             self._require_same()
             if at >= log.first and not (log.unmended and log.unmended.position == at):
@@ -195,6 +213,8 @@ class _Examination:
                 await self._pace(len(block) * CALL_BYTES)
         except Damaged:
             raise _Changed from None  # In a frame that was written since. The next try finds it.
+        except IndexUnavailable:
+            raise
         except (WrongIndex, OSError) as error:
             self._require_same()
             self._found.index = str(error)
@@ -237,7 +257,8 @@ class _Examination:
     async def _fetch(self, card: Card) -> Rollout | None:
         book = self._book
         try:
-            (record,) = await self._log.rows([card.record])
+            with _using_the_log():
+                (record,) = await self._log.rows([card.record])
         except Unreadable:
             self._require_same()
             if (latest := book.rollouts.get(card.rollout) or book.shelf.card(card.rollout)) != card:
@@ -254,7 +275,7 @@ class _Examination:
 
     async def _is_lost(self, row: Stored) -> bool:
         """A row has a checksum of its own, so it may be sound in a damaged frame, here or on a peer."""
-        with suppress(Unreadable):
+        with suppress(Unreadable), _using_the_log():
             await self._log.rows([row])
         data = await self._log.raw(row.entry + frames.HEADER_SIZE, row.size)
         return row.entry >= self._log.first and crc32(data) != row.crc
