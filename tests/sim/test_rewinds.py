@@ -3,12 +3,16 @@
 import asyncio
 from functools import partial
 
+import pytest
+
 from rollbook.core.commands import Rewind
 from rollbook.core.shard import rewinding as rule
 from rollbook.protocol.control.rewinding import rewind
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.sim import rewinds
+from rollbook.sim.archives import Archives
+from rollbook.sim.books import check_books
 from rollbook.sim.oracle.evidence import Evidence
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -74,3 +78,32 @@ def test_the_oracle_allows_a_refusal_from_before_a_rewind_only_if_the_two_raced(
     assert perform(raced, 1) is None
     assert "wrongly told" in perform(raced, 1, last_life_only).message
     assert "wrongly told" in perform(later, 1).message
+
+
+async def a_checkpoint_is_deleted_and_loaded_again(stage, *, restored):
+    world, requests = stage.world, stage.requests
+    first = await stage.call(stage.workers[0])
+    await asyncio.sleep(0.3)
+    pause = await checkpoint(stage, "c")
+    await (archives := Archives(world, stage.cluster, requests, stage.fleet)).save(pause)
+    if restored:
+        await requests.restore("c")
+    other = await stage.call(stage.workers[0])
+    await asyncio.sleep(0.3)
+    await archives.load(pause)
+    lives = {each.prompt.rollout: 1 for each in (first, other)}
+    outcomes = await rewinds.rewind(world, requests, pause, lives)
+    assert [each.state for each in outcomes] == ["rewound", "restarted"], outcomes
+    await archives._delete(pause)  # The new life must outlast the load that it was copied from.
+    await asyncio.sleep(3)
+    assert [row.id for row in await requests.calls(None)] == [first.call]
+    await requests.read_checkpoint(later := await checkpoint(stage, "d"))
+    assert [*later.rows] == [first.call]
+    check_books(world, stage.cluster)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_rewind_goes_back_to_a_checkpoint_that_was_loaded_again(restored):
+    script = partial(a_checkpoint_is_deleted_and_loaded_again, restored=restored)
+    for seed in range(1, 5):
+        assert perform(script, seed, churns=bool(seed % 2), habits=("archives",), archive_s=0.05) is None

@@ -70,6 +70,7 @@ async def rewind(
 
 def _base(run: Run, checkpoint: Checkpoint) -> Scope | None:
     """None unless it is this timeline's own, or the one that this timeline was restored from."""
-    scope = checkpoint.scope
-    ours = scope.timeline == run.timeline or any(origin.base == scope for origin in run.origins[-1:])
-    return scope if ours and checkpoint.state == "committed" else None
+    # It may have been deleted and loaded again, which gives it another scope.
+    own = checkpoint.loaded_from in (None, run.cluster) and checkpoint.epoch <= run.epoch
+    ours = (own and checkpoint.timeline == run.timeline) or any(o.is_of(checkpoint) for o in run.origins[-1:])
+    return checkpoint.scope if ours and checkpoint.state == "committed" else None
