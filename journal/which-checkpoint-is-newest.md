@@ -5,10 +5,31 @@
 Three parts answered that in three ways: the cluster's list by epoch, an archive by the dates of commits, and a resume against a date that it remembered.
 So `keep_last` deleted new checkpoints, a prune deleted one that a run had gone back to, and a resume took one that was old or given up.
 
+The first rule, "the last commit, unless a restore gave it up", left about a dozen more. Each came where the checkpoint at which the run stood would not do: it lacked the prefix, had been dropped, or had never been saved.
+The rule then compared dates to guess what else would, and it guessed wrong in both directions.
+
+| Story | The answer was |
+| --- | --- |
+| Restore another run's newer checkpoint, and lose the cluster before it is saved | The old line's last step, which was given up. Or a fresh start, if the archive was empty |
+| Restore `step-2` of three, and drop it | 409, though `step-1` led to it |
+| Two restores while the archive is down | Only the second was noted, so a fallback took what the first gave up |
+| A prune removes a restore's mark, and a given-up checkpoint is saved late | That checkpoint, for a prefix |
+| `keep_last` with no prefix, or with `force` | It deleted the step that the job's prefix would resume |
+
 ## The rule
 
-Checkpoints are ordered by the dates of their commits, everywhere. A run stands at the last commit or deliberate restore. `keep_last` and a prune spare that checkpoint, and a resume takes it.
-Commits and restores draw their dates from one sequence, which a load moves past the archive's.
+A run's *lineage* is the checkpoint at which it stands, then the one from which that was reached, and so on. A resume takes the first of them that is kept and has its prefix. `keep_last` and a prune spare that one, for every prefix that a resume has named.
+A fresh start ends the lineage. So does a checkpoint from another archive, whose own past is unknown here. A checkpoint that was only loaded is in no lineage.
+
+The cluster works its lineage out from its timelines, and an archive from its commits and the marks of restores. `tests/archives/test_lineage.py` holds both against a model that has parents and no dates, under outages, prunes and clocks that are a day off.
+
+| Choice | Why |
+| --- | --- |
+| Fall back on an ancestor if the restored checkpoint is missing | It is what happens to an unsaved commit. Refusing would stop an unattended job, and would need one more mark to tell a drop from a failed save |
+| Never remove a restore's mark | It is an empty file. The rule for when one was spare had a bug, and a late save can make any needed again |
+| Every save first notes the restores that the archive has missed | Only the background saves did, so `wait_saved` could confirm a checkpoint beside a stale history |
+| `keep_last` walks the cluster's own records against one listing | Reading every manifest under a time limit spared nothing in a large archive, or beside a damaged manifest |
+| A new cluster that has loaded a newer checkpoint still refuses to resume | A backup and a parent's later checkpoint look alike. It now goes on where timelines' numbers prove that the loaded one did not follow the archive's |
 
 ## How an archive learns of a restore
 
@@ -19,14 +40,34 @@ These were argued, and only the last was built.
 | Date the manifest again | It races with a prune, which may have dropped that manifest. `--keep 2` and `keep_last=2` would also differ |
 | Delete what was given up | An operator may go forward again |
 | One file that names the latest | A late write undoes a newer one, and a rotten one stops every resume |
-| An empty file for each restore, with both dates in its name (chosen) | A prune has to remove old ones |
+| An empty file for each restore, with both dates in its name (chosen) | They add up, at one for each restore |
 
-With both dates, a mark still says what was given up once its own checkpoint has been dropped. A resume then refuses, and does not fall back.
+## Taking the clock out
+
+Dates were already a logical clock inside one cluster, and a load moved it past the archive's. But a running cluster never looked again. One that was a day behind another dated its commits and restores before the other's for a day.
+
+The plan was a journal of numbered files, each created only if absent, whose order would decide. Worked through on paper, that order is the order of *arrival*, and saves arrive late:
+
+| Story | By arrival | By dates that follow the archive's |
+| --- | --- | --- |
+| A job is cut off from its archive, and the next one resumes and commits `b1` to `b5`. Then the first job's `a2` arrives | `a2` is newest, and `prune --keep 1` deletes the confirmed `b5` | `b5` |
+| Checkpoints of two jobs are copied to a new archive, the newer first | The older is newest | Right |
+| A restore is noted after an outage, when another cluster has gone on | It gives up that cluster's commits | It does not |
+
+Each can be mended by having an entry say which number its cluster had read when the event happened. That is a logical clock again, and it needs the same look at the archive before each commit. The numbers would then add only costs:
+an entry's name must be its number alone, so its facts go in its contents, which can rot, need room on a full disk, and must be read one by one. Numbers also mean nothing in another archive, and released archives would need dates all the same.
+
+So the dates stay, as that logical clock. An archive keeps its latest in the name of an empty file, in a folder of its own. A cluster lists that folder before each checkpoint, beside the look for the name that it already took, and before each restore and resume.
+It writes to the control store only if another cluster has been there since. Whatever could have known of an event is now dated after it.
 
 ## What is left
 
+Clocks still order two events of which neither could know of the other, as in the first story above. If the first job's clock is ahead by more than the gap between the jobs, `a2` is newest until the second job commits again.
+A cluster with no `archive` setting learns an archive's date only as it saves, loads or restores.
+
 An archive is one run's. A second cluster with the same `archive` setting moves the run by a restore, as it would by a commit.
 A cluster with no such setting [notes a restore only where it has saved](bugs/restore-with-no-archive-setting.md): one that only loads and restores may be an evaluation. If the archive is down from a restore until the cluster is lost, the mark is lost as a save would be.
+A cluster remembers 16 timelines, so an outage with more restores than that loses the earliest.
 
 A bare mount point is an empty directory, and so is a new run's archive. With several hosts, the first save finds that they do not share it. These were argued, and none was built.
 

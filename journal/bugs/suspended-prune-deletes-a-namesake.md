@@ -11,3 +11,5 @@
 **Cost.** One more reading of each dropped manifest in a bucket. A server that ignores `If-Match`, or a disk with no room for a directory, still deletes by name.
 
 **Test.** `tests/archives/test_pruning.py`, `test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake`.
+
+**Later.** A store that can only delete by name now [announces the deletion](../stores-that-ignore-conditions.md), which closes the cases that this left open.

@@ -7,6 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from rollbook.archive.stores import announced_deletion, open_store
 from tests.archives.support import loaded, rollbook, save
 from tests.support.scene import Checkpoint
 from tests.support.waiting import until
@@ -22,8 +23,9 @@ def gateway(aws):
             if own := server.instead(self.command, self.path):
                 status, body, headers = *own, {"ETag": '"page"', "Content-Length": len(own[1])}
             else:
+                passed_on = {k: v for k, v in self.headers.items() if k.lower() not in server.drops}
                 bucket = HTTPConnection(aws["AWS_ENDPOINT_URL"].removeprefix("http://"), timeout=60)
-                bucket.request(self.command, self.path, sent, dict(self.headers))
+                bucket.request(self.command, self.path, sent, passed_on)
                 with bucket.getresponse() as got:
                     status, body, headers = got.status, got.read(), dict(got.headers)
                 bucket.close()
@@ -37,6 +39,7 @@ def gateway(aws):
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.instead, server.url = lambda *_: None, f"http://127.0.0.1:{server.server_port}"
+        server.drops = ()
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
         server.shutdown()
@@ -85,3 +88,32 @@ def test_a_bucket_with_no_conditional_deletion_is_pruned(gateway, new_scene, tmp
     gateway.instead = lambda method, _: method == "DELETE" and (501, b"<Code>NotImplemented</Code>")
     rollbook("archive", "prune", location, "--drop", checkpoint.name)
     assert not listed(location)
+
+
+@pytest.fixture
+def behind(gateway, monkeypatch, tmp_path):
+    """An archive that this process reaches through the gateway."""
+    monkeypatch.setenv("AWS_ENDPOINT_URL", gateway.url)
+    return f"s3://runs/{tmp_path.name}"
+
+
+def test_nothing_is_saved_to_a_bucket_that_ignores_if_none_match(gateway, behind, new_scene):
+    gateway.drops = ("if-none-match",)
+    refusal = save(checkpoint := new_scene().checkpoint().take(), behind)
+    assert refusal.error == (424, "archive_unavailable") and b"If-None-Match" in refusal.body
+    assert not listed(behind)
+    gateway.drops = ()
+    save(checkpoint, behind).ok()
+
+
+@pytest.mark.parametrize("server", ["heeds it", "ignores it", "refuses it"])
+async def test_a_deletion_is_announced_unless_the_bucket_heeds_if_match(gateway, behind, server):
+    store, name = open_store(behind), "checkpoints/a.manifest"
+    await store.write(name, b"old")
+    gateway.drops = ("if-match",) * (server == "ignores it")
+    answers = iter([(501, b"<Error><Code>NotImplemented</Code></Error>")] * (server == "refuses it"))
+    gateway.instead = lambda method, _: method == "DELETE" and next(answers, None)
+    async with store.deleting(name) as delete:
+        assert bool(await announced_deletion(store, name)) == (server != "heeds it")
+        assert await delete()
+    assert not await store.entries("checkpoints") and not await store.entries("busy")

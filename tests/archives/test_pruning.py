@@ -11,12 +11,15 @@ from unittest.mock import Mock
 import pytest
 from typer.testing import CliRunner
 
-from rollbook.archive import upkeep
+from rollbook import NotSaved
+from rollbook.archive import stores, upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file, oldest_first
 from rollbook.cli.main import app
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
+from tests.archives.support import checkpoint as commit
 from tests.archives.support import client, files, listing, loaded, rollbook, rot, save
+from tests.support.waiting import until
 
 
 def three_checkpoints(scene):
@@ -205,7 +208,9 @@ def test_a_prune_frees_a_full_disk(new_scene, tmp_path):
     asyncio.run(upkeep.prune(archive, 1, ()))
     needed = asyncio.run(archive.manifest(kept.name)).files
     notes = [f"pruned/{checkpoint.name}.note" for checkpoint in dropped]
-    assert files(location) == {location / file for file in (*needed, *notes, manifest_file(kept.name))}
+    assert files(location) - files(location, "dates/*") == {
+        location / file for file in (*needed, *notes, manifest_file(kept.name))
+    }
     verify(location, kept.name)
 
 
@@ -290,17 +295,7 @@ def test_a_slow_prune_spares_a_new_checkpoint_of_a_name_that_it_had_chosen(new_s
     assert names(location) == ["odd", "even"]
 
 
-NO_BIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It can then only delete by name.")
-
-
-@pytest.mark.parametrize(
-    ("location", "full"),
-    [("directory", False), ("s3", False), pytest.param("directory", True, marks=NO_BIN)],
-    indirect=["location"],
-)
-def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(
-    new_scene, location, full, monkeypatch
-):
+def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(new_scene, location, monkeypatch):
     book, archive = client(new_scene()), Archive(location)
     deleting, suspensions = archive.store.deleting, [1]
 
@@ -324,11 +319,42 @@ def test_a_prune_that_is_suspended_before_a_deletion_spares_a_namesake(
     take("even")
     take("odd")
     monkeypatch.setattr(archive.store, "deleting", suspended)
-    if full:
-        no_room = Mock(side_effect=OSError(errno.ENOSPC, "No space left"))
-        monkeypatch.setattr("rollbook.archive.stores.make_directory", no_room)
     assert not asyncio.run(upkeep.prune(archive, 1, ())).dropped
     assert names(location) == ["odd", "even"]
+    verify(location, "even")
+
+
+def test_a_prune_that_can_only_delete_by_name_keeps_a_namesake_from_counting(
+    new_scene, tmp_path, monkeypatch
+):
+    location = str(tmp_path / "archive")
+    book, archive = client(new_scene(options=["--archive", location])), Archive(location)
+    for name in "even", "odd":
+        commit(book, name, wait_saved=True)
+    until(lambda: not book.status().archive.saving, "the saves to end")
+    make_directory, delete, suspensions = stores.make_directory, archive.store.delete, [1]
+
+    def on_a_full_disk(path):
+        if not path.exists():
+            raise OSError(errno.ENOSPC, "No space left")
+        make_directory(path)
+
+    async def late(file):
+        if file == manifest_file("even") and suspensions and suspensions.pop():
+            rollbook("archive", "prune", location, "--keep", 1)
+            book.delete_checkpoint("even")
+            with pytest.raises(NotSaved, match="may yet delete"):
+                commit(book, "even", wait_saved=True)
+            commit(book, "next")
+            until(lambda: "next" in names(location), "a later checkpoint to be saved all the same")
+        return await delete(file)
+
+    monkeypatch.setattr(stores, "make_directory", on_a_full_disk)
+    monkeypatch.setattr(archive.store, "delete", late)
+    asyncio.run(upkeep.prune(archive, 1, ()))
+    assert not suspensions and not files(location, "checkpoints/*.deleting")
+    until(lambda: not book.status().problems(), "the new one to be saved by itself")
+    assert names(location) == ["odd", "even", "next"]
     verify(location, "even")
 
 

@@ -6,8 +6,8 @@ from rollbook.archive.archivist import Archivist
 from rollbook.archive.custody import find_saved
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
-from rollbook.archive.newest import find_newest
-from rollbook.archive.parts import FindNewest, FindSaved, Moved, SaveWhole, Whole
+from rollbook.archive.newest import find_needed, find_newest
+from rollbook.archive.parts import FindNeeded, FindNewest, FindSaved, Moved, SaveWhole, Whole
 from rollbook.protocol.messages import Reply
 from rollbook.protocol.workers.worker import Worker
 
@@ -21,6 +21,8 @@ async def _do_whole(worker: Worker, job: Whole) -> Moved:
         return await find_saved(worker.process.view.run, job, errands=Errands(worker))
     if isinstance(job, FindNewest):
         return await find_newest(job, worker.process.view.run)
+    if isinstance(job, FindNeeded):
+        return await find_needed(job, worker.process.view)
     if isinstance(job, SaveWhole):
         return await Archivist(worker).save_here(job.checkpoint, job.location)
     return await Loader(worker).do(job)

@@ -11,7 +11,7 @@ import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 from urllib.parse import unquote
@@ -34,7 +34,7 @@ RETRY_S = 20
 REQUEST_S, _SLOWEST_S = 30, 480
 """The first limit on one request to a bucket, and that on a transfer once the link has shown itself slow."""
 _SMALL_BYTES = 2**16
-_BINS = "dropping"
+_BINS, _ANNOUNCED = "dropping", ".deleting"
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 _NO_DIRECTORY = "there is no such directory. Mount it, or create it for a new run"
 _FAILURES = exceptions.BaseError, OSError, ValueError
@@ -106,6 +106,42 @@ async def create_directory(store: Store) -> None:
     """Only for a place that a request names. If the `archive` setting's is missing, so may its mount be."""
     if isinstance(store, Directory):
         await store.create()
+
+
+async def require_exclusive_writes(store: Store) -> None:
+    """Two saves of one name must not both succeed. A directory's hard links see to that."""
+    if isinstance(store, Bucket):
+        await store.require_if_none_match()
+
+
+@asynccontextmanager
+async def _announcing(store: Store, name: str) -> AsyncIterator[Deletion | None]:
+    """For a store that can only delete by name, whichever file has that by then.
+
+    An empty file beside it says that a deletion is coming, and no save of that name counts meanwhile.
+    The deleter looks at the file after it has said so, and a save looks for the announcement after it has
+    written. So one of them sees the other. The announcement stays if the deletion may yet arrive.
+    """
+    await store.write(announcement := f"{name}.{uuid.uuid4().hex[:16]}{_ANNOUNCED}", b"")
+    is_over = True
+
+    async def delete() -> bool:
+        nonlocal is_over
+        is_over = False
+        is_over = await store.delete(name)
+        return is_over
+
+    try:
+        yield None if await store.read(name) is None else delete
+    finally:
+        if is_over:
+            await store.delete(announcement)
+
+
+async def announced_deletion(store: Store, name: str) -> str | None:
+    """The file which says that a deletion of `name` may be coming, if there is one."""
+    pattern = re.compile(rf"{re.escape(name)}\.[0-9a-f]{{16}}{re.escape(_ANNOUNCED)}")
+    return next(filter(pattern.fullmatch, await store.entries(name.partition("/")[0])), None)
 
 
 class BadBlock(ApiError):
@@ -185,21 +221,21 @@ class Directory:
             if not paths.is_directory(self._root):
                 raise unusable(self._root, _NO_DIRECTORY)
             make_directory(path.parent)
-            partial = path.with_name(f"{uuid.uuid4().hex}.partial")
+            unfinished = path.with_name(f"{uuid.uuid4().hex}.partial")
             try:
-                with open(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                with open(os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
                     file.write(data)
                     file.flush()
                     os.fsync(file.fileno())
                 if replace:
-                    os.replace(partial, path)
+                    os.replace(unfinished, path)
                     return True
                 with suppress(FileExistsError):
-                    os.link(partial, path)
+                    os.link(unfinished, path)
                     return True
                 return False
             finally:
-                partial.unlink(missing_ok=True)
+                unfinished.unlink(missing_ok=True)
                 sync_directory(path.parent)
 
         return await self._do(name, write)
@@ -250,16 +286,14 @@ class Directory:
             sync_directory(path.parent)
             return True
 
-        has_bin = False
-
-        async def delete() -> bool:
-            return await (self._do(name, move) if has_bin else self.delete(name))
-
-        with suppress(NoRoom):  # A full disk must be pruned too.
-            await self._do(name, begin)
-            has_bin = True
         try:
-            yield delete if await self._do(name, paths.exists) else None
+            await self._do(name, begin)
+        except NoRoom:  # A full disk must be pruned too.
+            async with _announcing(self, name) as delete:
+                yield delete
+            return
+        try:
+            yield partial(self._do, name, move) if await self._do(name, paths.exists) else None
         finally:
             await self._do(name, lambda _: remove(own))
 
@@ -304,6 +338,8 @@ class Bucket:
         self._url = f"s3://{bucket}/{prefix}".rstrip("/")
         self._bucket, self._prefix, self._limit_s = bucket, prefix, REQUEST_S
         self._store = self._patient = self._client()
+        self._heeds_if_none_match = False
+        """Only success is remembered, so that a server which has been mended needs no restart."""
 
     def _client(self, headers: dict[str, str] | None = None) -> S3Store:
         with self._errors(""):
@@ -421,20 +457,56 @@ class Bucket:
 
     @asynccontextmanager
     async def deleting(self, name: str) -> AsyncIterator[Deletion | None]:
+        if not await self.heeds_if_match():
+            async with _announcing(self, name) as delete:
+                yield delete
+            return
         tag = await self._do(name, lambda: None if (got := self._open(name)) is None else got.meta["e_tag"])
+        yield partial(self._delete, name, partial(self._delete_if, tag)) if tag else None
 
-        def if_unchanged(name: str) -> None:
-            assert tag
+    def _delete_if(self, tag: str, name: str) -> None:
+        try:
+            self._client({"If-Match": tag}).delete(name)
+        except exceptions.PreconditionError:
+            raise Overtaken from None
+
+    # Some servers and gateways drop a condition that they do not know, and answer as if it had been met.
+
+    @asynccontextmanager
+    async def _probe(self) -> AsyncIterator[str]:
+        """A file to try a condition on. One that is left behind lapses with the other files of its folder."""
+        await self.write(name := f"busy/{uuid.uuid4().hex}.probe", b"probe")
+        try:
+            yield name
+        finally:
+            with suppress(ApiError):
+                await self.delete(name)
+
+    async def require_if_none_match(self) -> None:
+        if not self._heeds_if_none_match:
+            async with self._probe() as name:
+                if await self.write(name, b"another", replace=False):
+                    why = "it ignores `If-None-Match` on a put, so one save could silently replace another"
+                    raise unusable(self._url, f"{why}. Use a server that heeds that, or a directory")
+            self._heeds_if_none_match = True
+
+    async def heeds_if_match(self) -> bool:
+        """On a delete."""
+
+        def is_refused(name: str) -> bool:
             try:
-                self._client({"If-Match": tag}).delete(name)
-            except exceptions.PreconditionError:
-                raise Overtaken from None
+                self._delete_if(f'"{"0" * 32}"', name)
+            except Overtaken:
+                return True
             except exceptions.GenericError as error:
-                if _status(error) not in ("400", "501"):
+                if _status(error) not in ("400", "501"):  # By which it says that it has no such condition.
                     raise
-                self._store.delete(name)  # This server has no such condition.
+            except _ABSENT:  # An earlier try has deleted it.
+                pass
+            return False
 
-        yield (lambda: self._delete(name, if_unchanged)) if tag else None
+        async with self._probe() as name:
+            return await self._do(name, partial(is_refused, name))
 
     async def _delete(self, name: str, request: Callable[[str], None]) -> bool:
         tries = 0

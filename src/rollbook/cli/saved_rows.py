@@ -41,7 +41,7 @@ def _open(archive: Archive, name: str | None) -> Offline:
     if not (manifests := asyncio.run(archive.manifests())):
         raise ApiError(404, "unknown_checkpoint", f"There are no checkpoints in {archive.location}.")
     if not (found := asyncio.run(marks.standing(archive, manifests))):
-        what = f"The run has given up the last checkpoint in {archive.location}."
+        what = f"The run has given up every checkpoint in {archive.location}."
         raise ApiError(409, "no_resume_point", f"{what} Choose one with --checkpoint.")
     return Offline(archive, found)
 

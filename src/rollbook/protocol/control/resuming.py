@@ -5,6 +5,8 @@ It may be repeated on any worker, even at the same time.
 
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.resuming import Archived, choose, note_date
@@ -26,7 +28,7 @@ class Saves(Protocol):
 
     async def newest(self, prefix: str) -> Archived: ...
 
-    async def latest_date(self) -> float: ...
+    async def latest_date(self, *, thorough: bool) -> float: ...
 
     async def load(self, name: str, timeline: int) -> Checkpoint: ...
 
@@ -52,7 +54,7 @@ async def resume(
     try:
         guard.require((await view.read(timeline=timeline)).run)
         archived = None if fresh else await saves.newest(prefix) if saves else Archived()
-        if fresh and saves and (date := await saves.latest_date()):
+        if saves and (date := await saves.latest_date(thorough=fresh)):
             await view.update(lambda run, _: note_date(run, date))
         while view.run.timeline == timeline:
             await _try(process, ledger, timeline, guard, saves, archived, prefix)
@@ -113,6 +115,7 @@ async def _try(
         guard.require(run)
         if (run.kept, run.committed_at) != (chosen_in.kept, chosen_in.committed_at):
             return None
+        run = replace(run, prefix=prefix)
         if checkpoint:
             chosen = bool(saves and saves.foreign and source == "archive")
             return barrier.restore(

@@ -5,7 +5,7 @@ from typing import Any
 
 from aiohttp import web
 
-from rollbook.archive.setting import has_name
+from rollbook.archive.setting import before_checkpoint
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import ROLL_OVER, HoldOutcome, Released, Uncut
 from rollbook.core.request import checked_name
@@ -22,7 +22,7 @@ async def begin(request: Request) -> Checkpoint:
     versions = dict(
         zip(lookouts, await every(each.weight_versions() for each in lookouts.values()), strict=True)
     )
-    archived = await has_name(request.config.archive, request.checkpoint)
+    archived = await before_checkpoint(request.worker, request.checkpoint)
     return await roller.open(
         request.checkpoint,
         body.limit_s,

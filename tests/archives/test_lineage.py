@@ -1,0 +1,209 @@
+"""Random jobs on one archive, with wrong clocks, outages and prunes, against a model that has no dates.
+
+The model gives each checkpoint its parent. A resume must take the nearest ancestor of where the run stands
+that has its prefix and is still there. No prune by count may change that answer. The clusters here are
+their records and the real rules, and the archive is a real directory.
+"""
+
+import shutil
+from contextlib import suppress
+from itertools import count
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from rollbook.archive import marks, stores, upkeep
+from rollbook.archive.files import Archive, Manifest, encode, manifest_file
+from rollbook.archive.newest import find_needed, find_newest
+from rollbook.archive.parts import FindNeeded, FindNewest
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.resuming import Archived, choose, note_date
+from rollbook.core.cluster.retention import begin_load, in_order, is_only_loaded
+from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.errors import ApiError
+
+PREFIXES = "", "step-"
+
+
+@pytest.fixture(autouse=True)
+def unsynced(monkeypatch):
+    monkeypatch.setattr(stores.os, "fsync", lambda _: None)
+
+
+class Story:
+    def __init__(self, random, location):
+        self.random, self.archive, self.numbers, self.now = random, Archive(location), count(1), 1.8e9
+        self.parents, self.head, self.told = {}, None, []
+        self.begin_cluster()
+
+    def begin_cluster(self):
+        self.run, self.kept, self.unsaved = Run(f"cluster{next(self.numbers)}", ("h0",), 1), {}, []
+        self.skew, self.down = self.random.choice((-86400, 0, 86400)), False
+
+    def clock(self):
+        self.now += 10
+        return self.now + self.skew
+
+    def ancestors(self):
+        name = self.head
+        while name:
+            yield name
+            name = self.parents[name]
+
+    def expected(self, prefix, among):
+        return next((name for name in self.ancestors() if name.startswith(prefix) and name in among), None)
+
+    async def archived(self, prefix, run=None):
+        try:
+            job = FindNewest(self.archive.location, (), prefix)
+            found = (await find_newest(job, run or Run("next", ("h0",), 1))).archived
+        except ApiError as error:
+            assert error.status == 404
+            found = Archived(used=error.code != "archive_empty")
+        return replace(found, is_own=True)
+
+    async def learn(self):
+        if not self.down and (change := note_date(self.run, await marks.marked_date(self.archive))):
+            self.run = change.run
+
+    async def save(self):
+        """As the `archive` setting does."""
+        await marks.note_history(self.archive, self.run)
+        for each in self.unsaved:
+            await marks.note_date(self.archive, each.age[0])
+            manifest = Manifest(each, self.run.cluster, self.now, [], guest=is_only_loaded(self.run, each))
+            await self.archive.store.write(manifest_file(each.name), encode(manifest), replace=False)
+        self.unsaved = []
+
+    async def commit(self):
+        await self.learn()
+        name = f"{self.random.choice(('step-', 'step-', 'debug-'))}{next(self.numbers)}"
+        attempt = Checkpoint(name, "rolling", self.run.epoch, self.run.timeline, id=name)
+        rolling = replace(self.run, rolling=barrier.Rolling(attempt, 1))
+        self.run, done, _ = barrier.advance(
+            rolling, replace(attempt, state="committed", committed_at=self.clock())
+        )
+        self.kept[name], self.parents[name], self.head = done, self.head, name
+        self.unsaved.append(done)
+
+    def take_in(self, loaded):
+        self.run, self.kept[loaded.name] = begin_load(self.run, loaded).run, loaded
+        self.run = replace(self.run, loading={})
+
+    async def load_another_runs(self):
+        name, date = f"{self.random.choice(('step-', 'debug-'))}{next(self.numbers)}", self.now
+        date += self.random.uniform(-200, 200)
+        self.take_in(Checkpoint(name, "committed", 3, 1, loaded_from="other", id=name, committed_at=date))
+        self.parents[name] = None
+        self.unsaved.append(self.kept[name])
+
+    async def load_an_older(self):
+        if not self.down and (names := sorted(set(await self.archive.names()) - self.kept.keys())):
+            self.take_in((await self.archive.manifest(self.random.choice(names))).loaded)
+
+    async def restore(self):
+        if self.kept and sum(not each.resumed for each in self.run.origins) < 12:
+            await self.learn()
+            self.head = self.random.choice(sorted(self.kept))
+            self.run = barrier.restore(self.run, self.kept[self.head], at=self.clock()).run
+            if self.random.random() < 0.7:  # Otherwise its save keeps failing, as on a full disk.
+                self.unsaved.append(self.kept[self.head])
+            else:
+                self.unsaved = [each for each in self.unsaved if each.name != self.head]
+
+    async def start_afresh(self):
+        await self.learn()
+        self.run, self.head = (
+            barrier.start_afresh(self.run, None, self.clock(), beside_archive=True).run,
+            None,
+        )
+
+    async def outage(self):
+        self.down = not self.down
+
+    async def prune(self):
+        if not self.down:
+            before = [await self.archived(prefix) for prefix in PREFIXES]
+            await upkeep.prune(self.archive, self.random.randint(1, 3), ())
+            assert [await self.archived(prefix) for prefix in PREFIXES] == before
+
+    async def drop(self):
+        if not self.down and (names := sorted(await self.archive.names())):
+            await upkeep.prune(self.archive, None, [self.random.choice(names)])
+
+    async def next_job(self):
+        if self.down:
+            return
+        self.begin_cluster()
+        archived = await self.archived("")
+        if not archived.newest:
+            await self.start_afresh()
+            return
+        await self.learn()
+        source, chosen = choose(self.run, [], archived, "")
+        self.take_in(chosen)
+        self.run = barrier.restore(self.run, chosen, None, self.clock(), source, chosen=False).run
+        # What the last job left unsaved is lost with it.
+        self.head = chosen.name
+
+    async def check(self):
+        names, attempts = set(await self.archive.names()), in_order(self.kept.values())
+
+        async def checkpoints():
+            return attempts
+
+        for prefix in PREFIXES:
+            archived, expected = await self.archived(prefix), self.expected(prefix, names)
+            assert (archived.newest and archived.newest.name) == expected, self.told
+            if expected in self.kept:
+                view = SimpleNamespace(run=self.run, checkpoints=checkpoints)
+                needed = (await find_needed(FindNeeded(self.archive.location, (), ()), view)).needed
+                assert expected in needed.points, self.told
+            chosen = None
+            with suppress(ApiError):
+                chosen = choose(self.run, attempts, archived, prefix)[1]
+            # The cluster may not know how one that it has loaded fits into an earlier cluster's past.
+            allowed = {self.expected(prefix, names | self.kept.keys())}
+            allowed.add(self.expected(prefix, names | {n for n, e in self.kept.items() if not e.loaded_from}))
+            assert (chosen and chosen.name) in allowed | {expected}, self.told
+
+    async def play(self, steps):
+        acts = [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job] * 2
+        acts += [self.load_another_runs, self.load_an_older, self.load_an_older, self.drop, self.start_afresh]
+        await marks.note_prefix(self.archive, "step-")
+        await self.commit()
+        await self.save()
+        for _ in range(steps):
+            await (act := self.random.choice(acts))()
+            self.told.append((act.__name__, self.head))
+            if not self.down:
+                await self.save()
+                await self.check()
+
+
+@pytest.mark.parametrize("first", range(0, 60, 20))
+async def test_a_resume_takes_the_nearest_ancestor_that_is_left(first, tmp_path):
+    for seed in range(first, first + 20):
+        (location := tmp_path / "archive").mkdir()
+        await Story(Random(seed), str(location)).play(30)
+        shutil.rmtree(location)
+
+
+async def test_a_prune_by_count_drops_nothing_while_the_run_may_begin_from_any_loaded_checkpoint(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    for _ in range(3):
+        await story.load_another_runs()
+    await story.save()
+    assert not (await upkeep.prune(story.archive, 1, ())).dropped
+    await story.commit()
+    await story.save()
+    assert len((await upkeep.prune(story.archive, 1, ())).dropped) == 3
+
+
+async def test_an_archive_whose_restored_checkpoint_was_dropped_last_is_as_good_as_new(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    for act in story.commit, story.save, story.restore, story.save, story.drop:
+        await act()
+    assert await marks.restores(story.archive) and not (await story.archived("")).used
