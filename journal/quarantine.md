@@ -81,6 +81,21 @@ One that states none is still redirected, since a 503 killed LiteLLM's `hosted_v
 **The price.** Each request is sent twice, and waits for the slow host to read its head. A sandbox whose firewall allows one worker now spends its retries at once, where it used to outlast a first quarantine.
 A stream that has had a keep-alive still ends in an error event.
 
+## A relay for an SDK that follows none
+
+An SDK that is given a plain `httpx2.Client` sends the same headers as any other, and raised the 307 once its retries were spent. That ended 94 tries in an outside check.
+Only a relay can serve it, so the two objections above had to be met.
+
+| Objection | Answer |
+| --- | --- |
+| The acknowledgement would be the relay's | The serving worker counts one byte as unacknowledged until the relay reports. So its usual rules apply: a prepare waits, and 3 s of silence leave a doubt |
+| A reply could leave during a pause | The two split the lease. The relay dates its part from its kernel's receipt of the reply, so one that was frozen meanwhile sends nothing |
+
+We first meant the way in which the relay closed its connection to be the report. That has only two values, and three are needed: a slow relay that missed its second knows that it sent nothing, which must not leave a doubt that refuses checkpoints.
+
+A try is passed on only if the one before it was redirected. A follower whose call failed at its target looks the same, and is passed on for one try.
+Clients that state no retry count still get a 503: they may know other workers, and a slow relay delays every prepare. The simulator has no relay, so only `tests/limits/test_relay.py` checks it.
+
 ## Not covered
 
 - A slow keeper beside sound workers is not quarantined. It [gives up its leads](starved-hosts.md) by itself.

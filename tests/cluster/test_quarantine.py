@@ -129,18 +129,9 @@ def test_a_redirect_does_not_serve_an_agent_that_a_rewind_replaced(lasting):
 
 def test_a_retry_is_redirected_to_another_worker(lasting):
     cluster, worker = lasting
-    answers = [redirect(worker, "r", cluster.token, retry) for retry in (0, 0, 1)]
+    answers = [redirect(worker, "r", cluster.token, retry) for retry in (0, 0, 3)]
     first, again, retry = (each.headers["Location"].partition("/r/")[0] for each in answers)
     assert first == again and {worker, first, retry} == set(cluster.workers)
-
-
-def test_an_sdk_that_follows_no_redirect_still_retries(lasting):
-    cluster, worker = lasting
-    plain = openai.DefaultHttpxClient(follow_redirects=False)
-    sdk = openai.OpenAI(base_url=f"{worker}/r/r/v1", api_key=cluster.token, http_client=plain, max_retries=1)
-    with sdk, pytest.raises(openai.APIStatusError, match="is quarantined") as raised:
-        sdk.chat.completions.create(**HELLO)
-    assert raised.value.request.headers["x-stainless-retry-count"] == "1"
 
 
 async def test_no_redirect_leads_an_agent_around_nginx(lasting, tmp_path):

@@ -17,7 +17,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.session import Quarantined
 from rollbook.protocol.workers.worker import Worker, stopping
 from rollbook.server import auth
-from rollbook.server.calls import receipts
+from rollbook.server.calls import receipts, relay
 
 _LONGEST_RETRY_AFTER_S = 59
 """Some SDKs ignore a longer one."""
@@ -26,13 +26,15 @@ _START_S = 10
 _FOLLOWERS = re.compile(r"litellm/|codex|opencode/|aiohttp/|python-requests/|^node$|^undici$")
 """The user agents, beside the official SDKs, that follow a redirect unless they are told not to. Others, such
 as httpx and urllib, would take it for a final error, where a 503 has them try again."""
-_FORWARDED = ("forwarded", "via", "x-forwarded-for", "x-forwarded-proto")
+_FORWARDED = ("forwarded", "via", "x-forwarded-for", "x-forwarded-proto", relay.HEADER)
 
 
 class Redirect(ApiError):
     def __init__(self, refusal: ApiError, location: str) -> None:
         super().__init__(307, refusal.code, refusal.message)
         self.location, self.retry_after_s = location, refusal.retry_after_s
+        self.may_be_relayed = isinstance(refusal, Quarantined)
+        """A draining worker would take a call that it had passed on with it."""
 
 
 def worker_urls(config: Config, run: Run) -> dict[str, str]:
@@ -67,11 +69,11 @@ class Signpost:
         redirects = _needs_redirect(headers) and bool(self.sound_workers())
         if case:
             refusal: ApiError = Quarantined(case)
-            if (
-                retry and case.steady_s
-            ):  # Two retries then span a first quarantine, if it follows no redirect.
+            if redirects:
+                return self._redirect(refusal, headers, target, rollout)
+            if retry and case.steady_s:  # Two retries then span a first quarantine.
                 refusal.retry_after_s = min(math.ceil(2 * case.steady_s), _LONGEST_RETRY_AFTER_S)
-            return self._redirect(refusal, headers, target, rollout) if redirects else refusal
+            return refusal
         if receipts.HEADER in headers:  # It knows the other workers.
             return stopping()
         # An SDK that is back may follow no redirect. It is served if that can be, and else told to wait.
