@@ -856,3 +856,58 @@ def test_a_likely_reply_makes_no_other_keys_threads_count_in_any_order(run, orde
     for _ in range(2):
         assert run.trained() == {"x", "quoted", "marked", "last"}
         run.round_trip()
+
+
+@pytest.mark.parametrize("ending", ["finished", "cancelled"])
+@pytest.mark.parametrize("word", [{"ack": "other"}, {"used": ("other",)}])
+def test_a_second_ending_adds_nothing_to_the_samples(run, ending, word):
+    run.call("other")
+    run.call("last")
+    for _ in range(2):
+        assert run.declare(ending="finished", ack="last").state == "finished"
+    assert run.declare(ending=ending, **word).code == "already_ended"
+    assert run.trained() == {"last"}
+
+
+def group_on_one_rollout(run):
+    """Three agents, each with a key of its own, are given the same task under one id."""
+    for name in "abc":
+        run.arrive(f"{name}1", "task", sender=key(run, name))
+    for name in "abc":
+        run.record(f"{name}1", Stamp(run.epoch), reply=f"{name}1")
+        run.settle(f"{name}1", TAKEN)
+        run.call(f"{name}2", after=f"{name}1", sender=key(run, name))
+    for name in "abc":
+        run.call(f"{name}3", after=f"{name}2", sender=key(run, name))
+
+
+@pytest.mark.parametrize("name", "abc")
+def test_agents_that_begin_one_rollout_with_their_own_keys_do_not_share_a_reward(run, name):
+    group_on_one_rollout(run)
+    assert run.declare(ending="finished", latest=True).code == "latest_unknown"
+    run.declare(ending="finished", ack=f"{name}3")
+    for _ in range(2):
+        assert run.trained() == {f"{name}{turn}" for turn in (1, 2, 3)}
+        run.round_trip()
+
+
+def test_none_of_them_is_trained_on_if_the_ending_names_no_reply(run):
+    group_on_one_rollout(run)
+    assert run.declare(ending="finished").unproven == 9
+
+
+def test_a_sub_agent_with_its_own_key_and_prompt_shares_the_reward(run):
+    run.call("main", sender=key(run, "a"))
+    thread(run, "sub", sender=key(run, "b"))
+    run.call("last", after="main", sender=key(run, "c"))
+    run.declare(ending="finished", ack="last")
+    assert run.trained() == {"main", "sub1", "last"}
+
+
+def test_a_first_request_that_failed_may_be_sent_again_with_another_key(run):
+    run.arrive("failed", "task", sender=key(run, "a"))
+    run.settle("failed", UNSENT)
+    run.call("first", "task", sender=key(run, "b"))
+    run.call("last", after="first", sender=key(run, "c"))
+    run.declare(ending="finished", latest=True)
+    assert run.trained() == {"first", "last"}

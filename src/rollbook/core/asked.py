@@ -25,7 +25,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     sole: bool
     """No agent from before this life can have sent it."""
     key: str | None = None
-    """The random part of its API key. It is None in a rollout's first life, where keys are not told apart."""
+    """The random part of its API key. In a rollout's first life it is None, but for a second agent's key."""
     quoted: tuple[str, ...] = ()
     """Here and below, its call's parent is left out, and so is any call that the others lead to."""
     marked: tuple[str, ...] = ()
@@ -42,6 +42,8 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Its key was made for its life, which a restore or a rewind began."""
     matched: tuple[str, ...] = ()
     """Its history is this call's very prompt and reply, though it may have that from another call."""
+    opened_by: str = ""
+    """The random part of its API key, if it has no parent and is of a rollout's first life."""
 
     @property
     def life_name(self) -> LifeName:

@@ -259,7 +259,7 @@ class Trainer:
             share = world.random.choice((0.3, 1))
             word.used = tuple(call for call in sandbox.used if world.chance(share))
         await requests.say(word)
-        if word.refusal in ("latest_unknown", "unknown_call"):
+        if word.refusal in ("latest_unknown", "unknown_call", "already_ended"):
             await requests.say(replace(bare, asked_at=world.now))
 
     async def _manage_rollouts(self) -> None:

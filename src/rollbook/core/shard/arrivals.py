@@ -106,7 +106,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     for id in (parent.id, *certain) if parent.id and not replays else certain:
         entry.prove(branch.calls[id], "quoted")
     _settle_returned(entry, request.rollout, shown)
-    asked = senders.asked(entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked)
+    opens_like = None if parent.id or replays else [call for call in equal if call.id != replaces]
+    asked = senders.asked(
+        entry.book, command, epoch, shown, replay=bool(replays), unlinked=unlinked, opens_like=opens_like
+    )
     if branch.settings and not repeat and (refusal := starts.over_budget(entry.book, request, equal)):
         _keep_refused(entry, request.rollout, asked, parent)
         return refusal

@@ -3,12 +3,18 @@
 A request is *sole* if no agent from before the rollout's present life can have sent it. A memory image keeps
 its old key, so such a key is served, until one that was made for a later life shows that the agent is
 another. A checkpoint keeps that.
+
+In a rollout's first life, one agent may use many keys, such as one for each sub-agent, so they count as one.
+The exception is a key that begins the rollout over again: it opens with the very request that another key
+opened with. That is a second agent, and neither is trained on with the other's reward.
 """
 
 import sys
+from collections.abc import Sequence
 
 from rollbook.core import facts
 from rollbook.core.asked import Asked
+from rollbook.core.call import Call
 from rollbook.core.commands import Arrive, Refused
 from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.inference.proofs import Shown
@@ -26,6 +32,9 @@ _REPLACED = Refused(
 def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None:
     if not sender or _is_present(book, branch, sender):
         return None
+    if sender.timeline > book.summary.timeline:
+        message = f"This key was made for timeline {sender.timeline}, and the run is in an earlier one."
+        return Refused(401, "invalid_api_key", message)
     if sender.timeline == book.summary.timeline and sender.life > branch.life:
         message = f"This key was made for life {sender.life}, and the rollout is in life {branch.life}."
         return Refused(401, "invalid_api_key", message)
@@ -42,20 +51,54 @@ def note_key(entry: Entry, rollout: str, asked: Asked) -> None:
 
 
 def asked(
-    book: Book, arrival: Arrive, epoch: int, shown: Shown, *, replay: bool = False, unlinked: bool = False
+    book: Book,
+    arrival: Arrive,
+    epoch: int,
+    shown: Shown,
+    *,
+    replay: bool = False,
+    unlinked: bool = False,
+    opens_like: Sequence[Call] | None = None,
 ) -> Asked:
+    """`opens_like` is for a request that makes a call with no parent: the other calls with that request."""
     request = arrival.request
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
     had_a_life = name and request.sender and not _is_present(book, branch, request.sender)
     key = None if not had_a_life and _is_first_life(book, request.rollout) else sys.intern(name)
+    opened_by = sys.intern(name) if key is None and opens_like is not None else ""
+    if name in branch.other_agents or (opened_by and opens_like and _begins_again(opened_by, opens_like)):
+        key = sys.intern(name)
     base = max(1, start.base_epoch) if (start := branch.rewound or book.present.base) else 0
     sole, unlinked = is_sole(book, branch, request), unlinked and base > 0
     overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
     new_key = bool(base and request.sender and _is_present(book, branch, request.sender))
-    when = epoch, shard.ticks + 1, shard.timeline, branch.life
-    proofs = shown.quoted, shown.marked, shown.echoed
-    return Asked(*when, sole, key, *proofs, replay, base, unlinked, overlaps, new_key, shown.matched)
+    return Asked(
+        epoch=epoch,
+        tick=shard.ticks + 1,
+        timeline=shard.timeline,
+        life=branch.life,
+        sole=sole,
+        key=key,
+        quoted=shown.quoted,
+        marked=shown.marked,
+        echoed=shown.echoed,
+        replay=replay,
+        base=base,
+        unlinked=unlinked,
+        overlaps=overlaps,
+        new_key=new_key,
+        matched=shown.matched,
+        opened_by=opened_by,
+    )
+
+
+def _begins_again(key: str, equal: Sequence[Call]) -> bool:
+    """Whether another key, and not this one, has the reply to an equal request or is waiting for it."""
+    openers = {
+        call.asked[0].opened_by for call in equal if call.asked and (call.claim or call.maybe_received)
+    }
+    return key not in openers and any(openers)
 
 
 def _overlaps(branch: Branch, unwritten: tuple[str, ...]) -> tuple[str, ...]:

@@ -223,6 +223,12 @@ def check_restores(evidence: Evidence) -> None:
         known = all(evidence.surely_has(call, word.timeline, NEVER) for call in word.acks)
         if word.refusal == "unknown_call" and known:
             raise Violation("continuous", f"The trainer was wrongly told that one of {word.acks} is unknown.")
+        if word.refusal == "already_ended":
+            others = (each for each in history.words if each.ends and each.rollout == word.rollout)
+            unsnapshotted = (pause.without for pause in history.pauses.values())
+            cancelled = any(word.rollout in each for each in (history.doubted, *unsnapshotted))
+            if not (word.ends and word.acks) or not (cancelled or any(each is not word for each in others)):
+                raise Violation("continuous", f"{word} was wrongly told that it differs from an ending.")
     for timeline in history.starts:
         for row in (evidence.inherited(timeline) or {}).values():
             if row.held:

@@ -312,6 +312,7 @@ class Book(Lookup):
                 self._end(timeline, rollout.number, branch, saved.ended)
             rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
             branch.unanswered = saved.unanswered or branch.unanswered
+            branch.newest_key = max(saved.newest_key, branch.newest_key)
             branch.unkept = saved.unkept or branch.unkept
             branch.lost = saved.lost or branch.lost
             branch.settings = saved.settings or branch.settings
@@ -495,6 +496,8 @@ class Book(Lookup):
         unconfirmed = sum(call.unconfirmed_in(fact.epoch) for call in new.calls.values())
         self.present.count_unconfirmed(rollout.number, (fact.epoch,), unconfirmed)
         new.succeed(last, fact)
+        if fact.refuses_old_keys:
+            new.newest_key = self.summary.timeline, fact.life
         rollout.branches[self.summary.timeline] = new
 
     def _note_evidence(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
@@ -583,6 +586,8 @@ class Book(Lookup):
         It takes the place of the last of two or more equal ones, if no checkpoint can tell them apart.
         """
         at = len(known := branch.requests_of(call))
+        if asked.opened_by and asked.key and asked.key not in branch.other_agents:
+            branch.other_agents += (asked.key,)
         if asked.tick > self.summary.ticks:
             self.summary.ticks = asked.tick
         elif any(each.undated == asked.undated for each in known):

@@ -88,7 +88,10 @@ class Branch:
     settings: Settings | None = None
     tokens: list[SavedTokens] = field(default_factory=list)
     newest_key: LifeName = (0, 0)
-    """In the checkpoint that it was restored from, the last life whose own key had called."""
+    """Keys that were made before this life are refused, through any restore. It is the last life whose own
+    key had called by the restored checkpoint, or whose rewind refused the old keys."""
+    other_agents: tuple[str, ...] = ()
+    """The random parts of the keys that began the rollout again in its first life. See `senders.py`."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     @property
@@ -483,7 +486,7 @@ class Branch:
             lost=self.lost_in(epoch),
             settings=self.settings if begun_in else None,
             tokens=[] if ended else self.tokens_in(epoch),
-            newest_key=max((asked.life_name for asked in every if asked.new_key), default=(0, 0)),
+            newest_key=max([self.newest_key, *(asked.life_name for asked in every if asked.new_key)]),
         )
 
 
@@ -634,6 +637,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     settings: Settings | None = None
     tokens: list[SavedTokens] = []
     newest_key: LifeName = (0, 0)
+    other_agents: tuple[str, ...] = ()
 
     @staticmethod
     def of(timeline: int, branch: Branch) -> "_PackedBranch":
@@ -658,6 +662,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             branch.settings,
             branch.tokens,
             branch.newest_key,
+            branch.other_agents,
         )
 
     def unpacked(self) -> Branch:
@@ -682,6 +687,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
             settings=self.settings,
             tokens=self.tokens,
             newest_key=self.newest_key,
+            other_agents=self.other_agents,
         )
 
 
