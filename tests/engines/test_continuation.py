@@ -417,4 +417,4 @@ async def test_a_stop_string_that_min_tokens_let_pass_stays_in_the_thought():
     engine.aborts = [2]
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", fields)
-    assert made.completion["choices"][0]["message"]["reasoning_content"] == "One; two"
+    assert made.completion["choices"][0]["message"]["reasoning"] == "One; two"

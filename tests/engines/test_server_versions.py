@@ -61,7 +61,16 @@ async def test_a_stream_gets_the_trainers_version_if_only_earlier_servers_could_
     assert [span for span in made.spans if span.end > 1 and "120" in (span.version, span.since)]
 
 
-HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for one that can name none.")
+async def test_but_not_from_an_sglang_whose_route_is_hidden():
+    async def lacking(_):
+        return web.Response(status=404)
+
+    engine = Streaming("sglang", PROSE)
+    engine.routes |= {"/weight_info": lacking, "/model_info": lacking}
+    async with asking(engine.serve(), save_every_s=1e-4) as upstreams:
+        upstreams._weight_version, upstreams.were_labelled, engine.aborts = lambda: "120", lambda: True, [1]
+        made = await Saves().during(ask(upstreams, "ids", {}))
+    assert not [span for span in made.spans if "120" in (span.version, span.since)]
 
 
 @pytest.mark.parametrize(
@@ -70,7 +79,7 @@ HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes
         ("vllm", False, "120"),
         ("vllm", True, None),
         ("sglang", True, None),
-        pytest.param("sglang", False, None, marks=HIDDEN),
+        ("sglang", False, None),
     ],
 )
 async def test_so_does_a_whole_reply(name, has_route, version, monkeypatch):

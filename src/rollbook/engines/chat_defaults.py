@@ -154,7 +154,11 @@ class ChatDefaults:
         """A chat completion with no limit may fill the context. A text completion has to say so."""
         if not (card := await self._card(rollout, model)):
             raise invalid("Set `max_tokens`: the model server does not list its `max_model_len`.")
-        room = questions.room_for_reply(card, used)
+        ask = partial(questions.look_up, path=b"/server_info", root=True)
+        options = (
+            await self._remembered(rollout, "options", ask) if card.get("owned_by") == "sglang" else None
+        )
+        room = questions.room_for_reply(card, used, options)
         if questions.is_vllm(card) and (self._config or {}).get("max_new_tokens"):
             question = partial(questions.reply_limit, model=model, asked=None)
             most = await self._remembered(rollout, ("limit", str(model)), question)

@@ -151,6 +151,10 @@ class TokenIn(Upstreams):
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(
             self._format.stop_ids
         )
+        if any(map(self._controls.spells_special, conversation.stops)):
+            added["skip_special_tokens"] = (
+                False  # The engine looks for stop strings in the text that it shows.
+            )
         if conversation.max_tokens is None:
             added["max_tokens"] = await self._defaults.limit(rollout, conversation.model, prompt.tokens)
         request = conversation.completion_body(prompt.text, added)

@@ -105,6 +105,10 @@ class Conversation:
         self.one_call = body.get("parallel_tool_calls") is False
         self.model = body.get("model")
         self.max_tokens = token_limit(body)
+        stops = body.get("stop")
+        self.stops = [
+            each for each in (stops if isinstance(stops, list) else [stops]) if isinstance(each, str)
+        ]
         self.keeps_stop = keeps_stop(body)
         self.never_ends = bool(body.get("ignore_eos")) and not body.get("stop_token_ids")
         self.shows_special_tokens = body.get("skip_special_tokens") is False
@@ -246,7 +250,7 @@ class Conversation:
         message: Message = {"role": "assistant", "content": content}
         if reasoning:
             message["reasoning_content"] = reasoning
-            if str(generation.completion.get("system_fingerprint")).startswith("vllm-"):
+            if "matched_stop" not in choice:  # Only SGLang has that, and only it lacks this name.
                 message["reasoning"] = reasoning
         if calls:
             message["content"] = content or None

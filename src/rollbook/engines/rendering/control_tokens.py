@@ -21,6 +21,8 @@ _WORD = "".join(secrets.choice(string.ascii_lowercase) for _ in range(12))
 _MASK = re.compile(rf"{_WORD}([0-9]+)z")
 REPLY_MARKUP = {"<think>", "</think>", "<tool_call>", "</tool_call>"}
 """Harnesses ask for these in their prompts, and replies may keep them in their text."""
+SWITCH = re.compile("think|tool(?!.?(?:result|response|output))", re.IGNORECASE)
+"""Some models' system messages are meant to have tokens of such names."""
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "f", "arguments": '{"a": "b"}'}}
 EVERY_TURN = {
     "tools": [
@@ -45,8 +47,16 @@ class ControlTokens:
             written = (self._spellings.get(id, "") for id in format.render(Conversation(dumps(EVERY_TURN))))
             markup |= {text for text in written if text.startswith(("<", "["))}
         self._in_any_text, self._in_results = _any_of(special - REPLY_MARKUP), _any_of(special | markup)
+        switches = {text for text in special if SWITCH.search(text)} - set(
+            map(self._spellings.get, format.stop_ids)
+        )
+        self._in_instructions = _any_of(special - REPLY_MARKUP - switches)
+        self._any_special = _any_of(special)
         self._prefix = self._decode(format.encode_as_text("a")).removesuffix("a")
         """Some tokenizers put a space before each stretch of text."""
+
+    def spells_special(self, text: str) -> bool:
+        return bool(self._any_special.search(text))
 
     def mask(self, conversation: Conversation, *, whole: bool) -> None:
         """Without `whole`, only in the turns after the last reply."""
@@ -73,6 +83,7 @@ class ControlTokens:
         if role == "assistant" and conversation.shows_special_tokens:
             return message
         pattern = self._in_results if role in ("tool", "function") else self._in_any_text
+        pattern = self._in_instructions if role in ("system", "developer") else pattern
         return dict(replaced(partial(pattern.sub, lambda found: f"{_WORD}{self._ids[found[0]]}z"), message))
 
 

@@ -231,7 +231,10 @@ class Family:
 
 def _served(call: Any) -> ToolCall | None:
     if call.status is ToolCallParseStatus.OK:
-        return ToolCall(call.name, call.arguments, call.id)
+        written = (
+            None if call.arguments else json_call(call.raw)
+        )  # The library knows only one of their names.
+        return ToolCall(call.name, (written and written.arguments) or call.arguments, call.id)
     # A harness may stop the model at the closing tag.
     return json_call(call.raw) if call.status is ToolCallParseStatus.UNCLOSED_BLOCK else None
 

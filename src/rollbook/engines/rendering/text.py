@@ -50,4 +50,4 @@ def json_call(text: str) -> ToolCall | None:
         return None
     if not isinstance(call, dict) or not isinstance(call.get("name"), str):
         return None
-    return ToolCall(call["name"], call.get("arguments"))
+    return ToolCall(call["name"], call.get("arguments", call.get("parameters")))  # SGLang takes either.

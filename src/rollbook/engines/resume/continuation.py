@@ -608,6 +608,8 @@ class Continuation:
         logprobs = whole.completion["choices"][0].pop("logprobs")
         made = conversation.as_chat(whole, parsed, secrets.token_hex(8))
         made.completion["choices"][0]["logprobs"] = logprobs
+        if not reply.sglang:  # As in the replies that it makes in one piece.
+            made.completion["choices"][0]["message"].pop("reasoning_content", None)
         if not parsed.content and (parsed.reasoning or parsed.calls):
             made.completion["choices"][0]["message"]["content"] = "" if reply.sglang else None
         if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.

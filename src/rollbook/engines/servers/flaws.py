@@ -33,4 +33,9 @@ async def flaw_of(server: Server, *, token_in: bool) -> str | None:
                 "is SGLang's Rust server, which gives no token ids in chat mode and ignores the cache salt. "
                 "Unset SGLANG_RUST_SERVER."
             )
+        case {"allow_auto_truncate": True}:
+            return (
+                "cuts the end off a prompt that nearly fills its context, and the model answers the rest. "
+                "Start it without --allow-auto-truncate."
+            )
     return None

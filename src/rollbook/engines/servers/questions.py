@@ -17,6 +17,8 @@ RENDER = b"/chat/completions/render"
 NOT_IMPLEMENTED = 501
 _SLACK_TOKENS = 32
 """SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
+_BEYOND_LONGEST_PROMPT = 6
+"""A release that shows both its limits says exactly: its longest prompt leaves room for so many tokens."""
 _LIMIT = re.compile(r"max_tokens=(\d+)")
 
 
@@ -64,8 +66,11 @@ def is_vllm(card: dict[str, Any] | None) -> bool:
     return bool(card and card.get("owned_by") == "vllm")
 
 
-def room_for_reply(card: dict[str, Any], used: int) -> int:
+def room_for_reply(card: dict[str, Any], used: int, sglangs_options: Any = None) -> int:
     """What a prompt of `used` tokens leaves of the model's context."""
+    match sglangs_options:
+        case {"max_req_len": int(), "max_req_input_len": int(longest_prompt)}:
+            return longest_prompt + _BEYOND_LONGEST_PROMPT - used
     return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
 
 

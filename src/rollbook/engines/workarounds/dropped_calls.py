@@ -95,5 +95,6 @@ async def _as_read(made: Generation, offered: list[str], text_to: _TextTo) -> Ge
     reply.end(enough, "", None)
     cut = reply.whole()
     logprobs = cut.completion["choices"][0]["logprobs"]
-    cut.completion["choices"] = [choice | {"message": message, "logprobs": logprobs}]
+    ending = {"finish_reason": "tool_calls"} if choice["finish_reason"] == "length" else {}
+    cut.completion["choices"] = [choice | ending | {"message": message, "logprobs": logprobs}]
     return cut._replace(restarts=made.restarts)

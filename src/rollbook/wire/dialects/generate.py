@@ -19,6 +19,8 @@ _DEFAULTS = {
     "repetition_penalty": 1,
 }
 """SGLang's own. They are spelled out, since vLLM would take the model's instead."""
+_IMPLIED = {"presence_penalty": 0, "frequency_penalty": 0, "skip_special_tokens": True}
+"""The same, but stored calls' fingerprints lack these, and a restored agent's repeat must match those."""
 _RENAMED = {"max_new_tokens": "max_tokens", "min_new_tokens": "min_tokens", "sampling_seed": "seed"}
 _SAMPLING = (
     *(
@@ -89,7 +91,7 @@ class Generate(Dialect):
         )
         self._echoed = prompt if flag(body, "return_prompt_token_ids") else None
         return TokenRequest(
-            asked | {"return_token_ids": True, "logprobs": 0 if self._logprobs else None}, prompt
+            asked | {"return_token_ids": True, "logprobs": 0 if self._logprobs else None}, prompt, _IMPLIED
         )
 
     def reply(self, completion: bytes) -> bytes:
