@@ -142,6 +142,6 @@ clockless=(tests/{sim,core,wire,fuzz,native})
 # test_clockless RUNNERS. The longest go first, and are dealt singly, so that all runners end together.
 test_clockless() {
     # shellcheck disable=SC2046
-    on_spare_cores pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{seeds,overload}.py \
+    on_spare_cores pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{saved_tokens,overload,plants,seeds}.py \
         $(find "${clockless[@]}" -name 'test_*.py')
 }

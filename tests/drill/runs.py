@@ -18,6 +18,7 @@ from rollbook.drill.faults import after, kill_worker
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Rolling, Settings
 from rollbook.drill.traffic.profile import Profile
+from tests.drill.steps import play
 
 KEPT = Path(__file__).with_name("records")
 TINY = Profile(
@@ -34,33 +35,33 @@ TINY = Profile(
 
 
 async def a_little_of_everything(trainer):
-    await trainer.play(2)
+    await play(trainer, 2)
     name = await trainer.checkpoint()
-    await trainer.play(2)
+    await play(trainer, 2)
     await trainer.restore(name)
-    await trainer.play(2)
+    await play(trainer, 2)
     await trainer.try_checkpoint(expect="refused", prepared=after(0.2, kill_worker))
-    await trainer.play(1)
+    await play(trainer, 1)
 
 
 async def roll_and_restore(trainer):
-    await trainer.play(1)
+    await play(trainer, 1)
     name = await trainer.checkpoint()
-    await trainer.play(1)
+    await play(trainer, 1)
     await trainer.restore(name)
-    await trainer.play(2)
+    await play(trainer, 2)
 
 
 async def delete_and_restore(trainer):
-    await trainer.play(1)
+    await play(trainer, 1)
     await trainer.checkpoint()
-    await trainer.play(2)
+    await play(trainer, 2)
     await delete_ended(trainer)
-    await trainer.play(2)
+    await play(trainer, 2)
     pause = await trainer.try_checkpoint(prepared=delete_ended)
     await keep_last(trainer, 1)
     await trainer.restore(pause.name)
-    await while_deleting(trainer, trainer.play(2))
+    await while_deleting(trainer, play(trainer, 2))
 
 
 ANYWHERE = Rolling(over_s=3, failing=0.15, dropping=0.2, running=0.3)

@@ -13,6 +13,7 @@ from rollbook.drill import record, runner
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
+from tests.drill.steps import play
 
 
 @contextlib.asynccontextmanager
@@ -49,9 +50,9 @@ async def faulty_proxy(worker):
 
 
 async def one_checkpoint(trainer):
-    await trainer.play(2)
+    await play(trainer, 2)
     await trainer.checkpoint()
-    await trainer.play(2)
+    await play(trainer, 2)
 
 
 async def test_the_drill_catches_a_faulty_proxy(tmp_path, tiny):

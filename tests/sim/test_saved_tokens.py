@@ -8,8 +8,11 @@ from collections import Counter
 from multiprocessing import Pool
 from random import Random
 
+import pytest
+
 from rollbook.sim.run import simulate
 from rollbook.sim.shape import Shape
+from tests.sim.sweeps import Sweep
 
 
 def story(seed):
@@ -23,16 +26,23 @@ def story(seed):
     return simulate(seed, duration_s=8, fault_gap_s=2.5, **fixed)
 
 
-def test_tokens_are_taken_over_in_every_way_and_every_promise_holds():
-    """Few stories carry tokens to a second cluster, and any change of timing deals them afresh."""
-    unseen = {"over", "from_a_checkpoint", "from_a_roll", "from_an_archive"}
-    for seed in (*range(1, 61), *range(61, 1000, 2)):
-        outcome = story(seed)
-        assert not outcome.failure, seed
-        unseen = {way for way in unseen if not outcome.counts[f"saving.taken_{way}"]}
-        if seed >= 60 and not unseen:
-            break
-    assert not unseen
+STORIES = Sweep("saved-tokens", story, range(1, 61), most=300)
+# Only odd seeds have a second cluster, and one of those in 45 carries tokens to it. None runs until needed.
+ARCHIVED = Sweep("saved-tokens-archived", lambda half: story(2 * half + 1), range(30, 30), most=600)
+
+
+@pytest.mark.parametrize("first", STORIES.batches)
+def test_every_promise_holds(first, sweeps):
+    assert sweeps.failures(STORIES, first) == {}
+
+
+def test_tokens_are_taken_over_in_every_way(sweeps):
+    ways = "over", "from_a_checkpoint", "from_a_roll"
+    assert sweeps.unreached(STORIES, [f"saving.taken_{way}" for way in ways]) == {}
+
+
+def test_tokens_are_taken_over_from_an_archive(sweeps):
+    assert sweeps.unreached(ARCHIVED, ["saving.taken_from_an_archive"]) == {}
 
 
 if __name__ == "__main__":

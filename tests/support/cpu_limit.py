@@ -11,6 +11,16 @@ import pytest
 CLOCKLESS = {Path(__file__).parent.parent / name for name in ("sim", "core", "wire", "fuzz", "native")}
 STARVED_S = 3600
 """For a test that waits for ever, or whose work is in another process."""
+LIMIT_S = 300
+_AGAIN_S = 10
+
+
+def renewed(items):
+    """For a search of many seeds, so that the limit is on each one, and not on how lucky the search is."""
+    for item in items:
+        if signal.getitimer(signal.ITIMER_PROF)[0]:
+            signal.setitimer(signal.ITIMER_PROF, LIMIT_S, _AGAIN_S)
+        yield item
 
 
 def pytest_collection_modifyitems(items):
@@ -24,9 +34,8 @@ def _limited_by_cpu(request):
     if request.path.parent not in CLOCKLESS:
         yield
         return
-    limit_s = float(request.config.getini("timeout"))
-    before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail(f"It took over {limit_s:g} s of CPU."))
-    signal.setitimer(signal.ITIMER_PROF, limit_s, 10)
+    before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail(f"It took over {LIMIT_S} s of CPU."))
+    signal.setitimer(signal.ITIMER_PROF, LIMIT_S, _AGAIN_S)
     yield
     signal.setitimer(signal.ITIMER_PROF, 0)
     signal.signal(signal.SIGPROF, before)

@@ -45,6 +45,10 @@ class Fleet:
     async def freeze(self, share: float) -> None:
         await self._order("freeze", share=share)
 
+    async def freeze_after_a_reset(self, but_for: Sequence[str]) -> dict[str, str]:
+        frozen = await self._order("freeze_after_a_reset", but_for=but_for)
+        return {call: rollout for each in frozen for call, rollout in each.items()}
+
     async def move_to(self, cluster: str) -> None:
         await self._order("move_to", cluster=cluster)
 
