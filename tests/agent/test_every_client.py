@@ -12,7 +12,11 @@ import pytest
 
 from rollbook import Rollbook, connections, tls
 from rollbook.adapters.net.client_socket import ignore_peer
-from rollbook.agent import HttpClient, rollbook_exec
+from rollbook.agent import HttpClient
+from rollbook.relay import retrying
+from rollbook.relay.door import Relay
+from rollbook.relay.messages import in_background
+from rollbook.relay.workers import KEEP_ALIVE, Cluster
 from tests.security.support import new_certificates
 from tests.support.http import fetch
 from tests.support.waiting import PATIENCE_S
@@ -69,11 +73,11 @@ def worker(certificates):
         def accept():
             with suppress(OSError):
                 while True:
-                    rollbook_exec.in_background(serve, stack.enter_context(door.accept()[0]))
+                    in_background(serve, stack.enter_context(door.accept()[0]))
 
         door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         stack.callback(hang_up, door)
-        rollbook_exec.in_background(accept)
+        in_background(accept)
         return f"https://127.0.0.1:{door.getsockname()[1]}"
 
     with ExitStack() as stack:
@@ -86,7 +90,7 @@ def by_http_client(urls, ca):
 
 
 def by_relay(urls, ca):
-    relay = rollbook_exec.Relay(rollbook_exec.Cluster(f"{urls[0]}/r/r", "k", ",".join(urls), ca))
+    relay = Relay(Cluster(f"{urls[0]}/r/r", "k", ",".join(urls), ca))
     with socket.create_server(("127.0.0.1", 0)) as door:
         over = threading.Event()
         (thread := threading.Thread(target=relay.serve, args=(door, lambda: not over.is_set()))).start()
@@ -103,7 +107,7 @@ def by_trainer(urls, ca):
 
 @pytest.fixture(params=[by_http_client, by_relay, by_trainer])
 def ask(request, certificates, monkeypatch):
-    for options in connections.KEEP_ALIVE, rollbook_exec.KEEP_ALIVE:
+    for options in connections.KEEP_ALIVE, KEEP_ALIVE:
         monkeypatch.setitem(options, "TCP_USER_TIMEOUT", options["TCP_USER_TIMEOUT"] // 20)
     monkeypatch.setattr("rollbook.agent.background._by_process", started := {})
     yield lambda *urls: request.param(urls, f"{certificates['ours']}/{tls.CA}")
@@ -133,9 +137,9 @@ def test_another_worker_serves_after_a_failed_handshake(ask, worker, certificate
 
 @pytest.mark.parametrize("then", [refuse, hang_up])
 def test_a_long_try_renews_the_patience(ask, worker, monkeypatch, then):
-    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", SHORT_PATIENCE_S)
+    monkeypatch.setattr(retrying, "PATIENCE_S", SHORT_PATIENCE_S)
     assert ask(worker(refuse, partial(after_a_long_try, then), answer)) == SERVED
 
 
 def test_all_have_the_same_socket_options():
-    assert rollbook_exec.KEEP_ALIVE == connections.KEEP_ALIVE
+    assert KEEP_ALIVE == connections.KEEP_ALIVE

@@ -18,8 +18,14 @@ from urllib.parse import urlsplit
 import pytest
 
 from rollbook import Rollbook
-from rollbook.agent import rollbook_exec
 from rollbook.core.errors import ApiError
+from rollbook.relay import bundle, retrying
+from rollbook.relay.door import Relay
+from rollbook.relay.exchange import PING
+from rollbook.relay.keys import Calls
+from rollbook.relay.messages import chunk, in_background
+from rollbook.relay.pieces import cut
+from rollbook.relay.workers import Cluster
 from rollbook.wire.dialects.messages import Messages
 from tests.agent.relays import relayed
 from tests.support.cluster import ROLLBOOK, running_cluster
@@ -62,7 +68,7 @@ class Worker:
         self.door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
         stack.callback(self.refuse_connections)
-        rollbook_exec.in_background(self._accept)
+        in_background(self._accept)
 
     def refuse_connections(self):
         with suppress(OSError):
@@ -72,7 +78,7 @@ class Worker:
         with suppress(OSError):
             while True:
                 sock = self._stack.enter_context(self.door.accept()[0])
-                rollbook_exec.in_background(self._serve, sock)  # A test may have replaced it meanwhile.
+                in_background(self._serve, sock)  # A test may have replaced it meanwhile.
 
     def _serve(self, sock):
         with suppress(OSError), sock.makefile("rb") as file:
@@ -113,10 +119,11 @@ def own(workers):
 @pytest.fixture
 def send(own, monkeypatch):
     """Sends a request to a relay in this process, which probes more often than usual."""
-    monkeypatch.setattr(rollbook_exec, "PROBE_EVERY_S", 0.02)
-    monkeypatch.setattr(rollbook_exec, "TICK_S", 0.02)
+    for name in "workers.PROBE_EVERY_S", "exchange.PROBE_EVERY_S", "workers.TICK_S", "exchange.TICK_S":
+        monkeypatch.setattr(f"rollbook.relay.{name}", 0.02)
+    monkeypatch.setattr("rollbook.relay.door.TICK_S", 0.02)
     relay, over = (
-        rollbook_exec.Relay(rollbook_exec.Cluster(f"{own.url}/r/r", "k", "", None)),
+        Relay(Cluster(f"{own.url}/r/r", "k", "", None)),
         threading.Event(),
     )
 
@@ -163,7 +170,7 @@ def test_an_agent_that_leaves_during_the_upload_is_seen_to(own, send, monkeypatc
     exchange = send({"Content-Encoding": "zstd"}, bytes(size := 2**25))  # So it is sent whole.
     sock = accepted.get(timeout=PATIENCE_S)
     ended = threading.Event()
-    monkeypatch.setattr(rollbook_exec.Calls, "end", lambda *_, **__: ended.set())
+    monkeypatch.setattr(Calls, "end", lambda *_, **__: ended.set())
     exchange.close()
     assert ended.wait(PATIENCE_S) and sum(map(len, iter(lambda: sock.recv(2**20), b""))) < size
 
@@ -174,7 +181,7 @@ def test_a_miss_is_made_good_on_its_connection_under_the_same_key_and_count(own,
     first.answer(b'{"error": {"code": "missing_pieces"}, "missing": [0]}', 412, b"keep-alive")
     own._serve(first.sock)
     second = own.next().refuse("missing_pieces", 412)
-    assert second.body.endswith(rollbook_exec.cut(body)[0])
+    assert second.body.endswith(cut(body)[0])
     third = own.next().answer(b"the reply")
     assert third.body == body and "content-encoding" not in third.headers
     assert {(each.key, each.count) for each in (first, second, third)} == {(first.key, 0)}
@@ -252,7 +259,7 @@ def test_a_failed_try_goes_to_another_worker_and_the_agents_retry_counts_on(work
 
 
 def test_with_no_worker_the_agent_is_told_why(workers, send, monkeypatch):
-    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0.1)
+    monkeypatch.setattr(retrying, "PATIENCE_S", 0.1)
     for worker in workers:
         worker.refuse_connections()
     answer = send().answer()
@@ -294,7 +301,7 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
     other.refuse_connections()
     before = own.probes
     until(lambda: own.probes > before + 2, "the last witness to be forgotten")
-    monkeypatch.setattr(rollbook_exec.Cluster, "connect", stopped)
+    monkeypatch.setattr(Cluster, "connect", stopped)
     until(lambda: len(failures) > 9, "probes to fail")
     first.answer(b"stayed")
     assert exchange.answer().body == b"stayed"
@@ -305,7 +312,7 @@ def test_keep_alives_are_passed_on_and_no_other_call_follows_one_that_names_its_
     own, other = workers
     with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
         agent.request("POST", "/r/r/v1/messages", b"{}")
-        (first := own.next()).sock.sendall(STREAM + rollbook_exec.chunk(event))
+        (first := own.next()).sock.sendall(STREAM + chunk(event))
         response = agent.getresponse()
         assert response.read(len(event)) == event
         until(lambda: own.probes > 3, "the others to be known")
@@ -323,13 +330,13 @@ def test_keep_alives_are_passed_on_and_no_other_call_follows_one_that_names_its_
 @pytest.mark.parametrize("code", ["worker_fenced", "upstream_unavailable"])
 def test_an_error_event_counts_as_its_status_would(workers, send, code):
     own, other = workers
-    ping, error = rollbook_exec.PING, Messages({}).failure(ApiError(503, code, "No."))
+    ping, error = PING, Messages({}).failure(ApiError(503, code, "No."))
     with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
         agent.request("POST", "/r/r/v1/messages", b"{}")
-        (first := own.next()).sock.sendall(STREAM + rollbook_exec.chunk(ping))
+        (first := own.next()).sock.sendall(STREAM + chunk(ping))
         response = agent.getresponse()
         until(lambda: own.probes > 3, "the others to be known")
-        first.sock.sendall(rollbook_exec.chunk(error) + b"0\r\n\r\n")
+        first.sock.sendall(chunk(error) + b"0\r\n\r\n")
         if code == "worker_fenced":
             assert other.next().answer(b"the reply").key == first.key
             assert response.read().replace(ping, b"") == b"the reply"
@@ -492,3 +499,11 @@ def test_it_speaks_https_and_its_call_outlives_a_host(upstream, tmp_path):
             agent.wait_for_fate(second := exchange.answer().id, "delivered")
         assert agent.link(second) == ("verified", first)
         agent.wait_for_fates("delivered", "abandoned", "delivered")
+
+
+def test_its_modules_can_be_joined_since_no_two_define_one_name():
+    tops = ast.parse(bundle.source()).body
+    names = [each.name for each in tops if isinstance(each, ast.FunctionDef | ast.ClassDef)]
+    targets = [target for each in tops if isinstance(each, ast.Assign) for target in each.targets]
+    names += [each.id for target in targets for each in ast.walk(target) if isinstance(each, ast.Name)]
+    assert len(names) == len(set(names)) and "from rollbook" not in bundle.source()

@@ -18,7 +18,9 @@ from aiohttp import web
 
 from rollbook import connections
 from rollbook.adapters.net.client_socket import ignore_peer
-from rollbook.agent import AsyncHttpClient, HttpClient, network, receipts, rollbook_exec, route, transport
+from rollbook.agent import AsyncHttpClient, HttpClient, network, receipts, route, transport
+from rollbook.relay import retrying
+from rollbook.relay.workers import Cluster
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 
@@ -206,7 +208,7 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
 def test_a_worker_that_is_dead_from_the_start_needs_spares(workers, refusing, monkeypatch):
     assert sdk(refusing, [workers[1].url]).chat.completions.create(**ASK).id == workers[1].url
     assert tries(workers[1])[0][1] == "0"
-    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0)
+    monkeypatch.setattr(retrying, "PATIENCE_S", 0)
     with pytest.raises(openai.APIConnectionError):
         sdk(refusing).chat.completions.create(**ASK)
 
@@ -221,8 +223,8 @@ def test_a_spare_of_another_cluster_gets_no_call(workers, refusing):
 
 @pytest.mark.parametrize("drops", [3, 5])
 def test_a_long_call_outlives_dropped_connections_up_to_a_limit(workers, monkeypatch, drops):
-    monkeypatch.setattr(rollbook_exec, "PATIENCE_S", 0.5)
-    monkeypatch.setattr(rollbook_exec, "LONG_TRIES", 3)
+    monkeypatch.setattr(retrying, "PATIENCE_S", 0.5)
+    monkeypatch.setattr(retrying, "LONG_TRIES", 3)
     own, _ = workers
     own.listing, own.drops, own.drop_after_s = None, drops, 0.6
     with pytest.raises(openai.APIConnectionError) if drops > 3 else nullcontext():
@@ -238,7 +240,7 @@ def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_needed(scheme):
-    cluster = rollbook_exec.Cluster(f"{scheme}://localhost:1/r/r", "k", "", None)
+    cluster = Cluster(f"{scheme}://localhost:1/r/r", "k", "", None)
     cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
     cluster._learn()
     assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")

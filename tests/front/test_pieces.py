@@ -7,9 +7,9 @@ from hashlib import sha256
 
 import pytest
 
-from rollbook.agent.rollbook_exec import MISSED_CALLS, WHOLE_CALLS, Sent, Upload, cut
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, PIECES
+from rollbook.relay.pieces import MISSED_CALLS, WHOLE_CALLS, Sent, Upload, cut
 from rollbook.server.calls.pieces import Missing, Pieces
 from rollbook.server.http.intake import Intake
 

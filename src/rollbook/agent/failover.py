@@ -7,8 +7,9 @@ from dataclasses import dataclass
 import aiohttp
 
 from rollbook.agent.network import FAILURES, Answer, Worker
-from rollbook.agent.rollbook_exec import BEHIND, IN_PIECES, Patience, Sent, Upload, another_may_serve, code_of
 from rollbook.agent.route import Route
+from rollbook.relay.pieces import IN_PIECES, Sent, Upload
+from rollbook.relay.retrying import BEHIND, Patience, another_may_serve, code_of
 
 _NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 

@@ -2,14 +2,12 @@
 
 import os
 import sys
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from rollbook.cli.output import print_json
-
-SOURCE = Path(__file__).parent.parent / "agent" / "rollbook_exec.py"
+from rollbook.relay import bundle
 
 
 def launch(
@@ -33,8 +31,8 @@ def launch(
     if source == bool(command):
         raise typer.BadParameter("Give the agent's command after `--`, or else --source.")
     if command:
-        os.execv(sys.executable, [sys.executable, "-I", "-S", str(SOURCE), "--", *command])
+        os.execv(sys.executable, [sys.executable, "-I", "-S", bundle.__file__, "--", *command])
     if as_json:
-        print_json({"source": SOURCE.read_text()})
+        print_json({"source": bundle.source()})
     else:
-        print(SOURCE.read_text(), end="")
+        print(bundle.source(), end="")

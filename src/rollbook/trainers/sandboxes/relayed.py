@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 from functools import cache
-from importlib.resources import files
+
+from rollbook.relay import bundle
 
 PROGRAM = ".rollbook/exec.py"
 
@@ -14,4 +15,4 @@ def under_exec(command: Sequence[str]) -> tuple[list[str], dict[str, bytes]]:
 
 @cache
 def _source() -> bytes:
-    return (files("rollbook") / "agent/rollbook_exec.py").read_bytes()
+    return bundle.source().encode()

@@ -1,0 +1,143 @@
+"""Starting the relay, and then becoming the agent."""
+
+import fcntl
+import os
+import re
+import signal
+import socket
+import stat
+import sys
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+from rollbook.relay.door import Relay
+from rollbook.relay.workers import Cluster
+
+SECRETS = {"ROLLBOOK_TOKEN", "ROLLBOOK_UPSTREAM_KEY", "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
+"""The launcher may have these. With the first, an agent could give itself a reward."""
+
+
+def without_secrets() -> "dict[str, str]":
+    return {name: value for name, value in os.environ.items() if name not in SECRETS}
+
+
+def start_again_without_secrets() -> None:
+    """Unless this program came through a pipe or an argument, and so cannot be read again."""
+    with suppress(OSError):
+        if stat.S_ISREG(os.stat(sys.argv[0]).st_mode):
+            flags = ["-S", "-I"] if sys.flags.isolated else ["-S"]
+            os.execve(sys.executable, [sys.executable, *flags, *sys.argv], without_secrets())
+
+
+def environment(given: str, base: str, key: str, port: int) -> "dict[str, str]":
+    local = f"http://127.0.0.1:{port}"
+    url = local + urlsplit(base).path
+    own = dict(without_secrets(), ROLLOUT_URL=local + urlsplit(given).path, ANTHROPIC_BASE_URL=url)
+    own.update(OPENAI_BASE_URL=f"{url}/v1", OPENAI_API_BASE=f"{url}/v1")
+    own.update(OPENAI_API_KEY=key, ANTHROPIC_API_KEY=key, ANTHROPIC_AUTH_TOKEN=key)
+    direct = own.get("no_proxy") or own.get("NO_PROXY")
+    if direct != "*":
+        own["no_proxy"] = own["NO_PROXY"] = f"{direct},127.0.0.1" if direct else "127.0.0.1"
+    return own
+
+
+def leave_process_one() -> None:
+    """A container's first process inherits every orphan, so it stays behind, and its child goes on.
+
+    Signals must be blocked. Those from the terminal, whose code is positive, reach the agent by themselves.
+    """
+    agent = os.fork()
+    while agent:
+        sent = signal.sigwaitinfo(set(signal.Signals))
+        if sent.si_code <= 0:
+            os.kill(agent, sent.si_signo)
+        for ended, status in iter(lambda: os.waitpid(-1, os.WNOHANG), (0, 0)):
+            if ended == agent:
+                os._exit(os.WEXITSTATUS(status) if os.WIFEXITED(status) else 128 + os.WTERMSIG(status))
+
+
+def start_relay(cluster: Cluster, door: socket.socket) -> None:
+    """As a grandchild, since the agent may wait for all of its children."""
+    agent, child = os.getpid(), os.fork()
+    if not child:
+        try:
+            if not os.fork():
+                relay_for(agent, cluster, door)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    with suppress(ChildProcessError):  # Our launcher may have set SIGCHLD to be ignored.
+        if os.waitpid(child, 0)[1]:
+            raise OSError("no process could be made")
+
+
+def relay_for(agent: int, cluster: Cluster, door: socket.socket) -> None:
+    """It outlasts a signal to the whole group, since the agent may still make calls as it stops."""
+    own = fcntl.fcntl(door.detach(), fcntl.F_DUPFD, 3)  # With a closed stdin, it was 0.
+    nowhere = os.open(os.devnull, os.O_RDWR)
+    inherited = {0, 1, 2}
+    with suppress(OSError):
+        inherited.update(map(int, os.listdir("/dev/fd")))
+    for descriptor in inherited - {own}:  # Whoever reads the agent's output must not wait for this process.
+        os.dup2(nowhere, descriptor)
+    Relay(cluster).serve(socket.socket(fileno=own), lambda: exists(agent))
+
+
+def exists(process: int) -> bool:
+    try:
+        os.kill(process, 0)
+    except OSError as error:  # It may have become another user's.
+        return isinstance(error, PermissionError)
+    return True
+
+
+def complain(message: object, code: int) -> int:
+    print(f"rollbook exec: {message}", file=sys.stderr)
+    return code
+
+
+def main(arguments: "list[str]") -> int:
+    """This process becomes the agent, so signals, the terminal and the exit code are the agent's own."""
+    if arguments[:1] in (["-h"], ["--help"]):
+        print(__doc__)
+        return 0
+    command = arguments[1:] if arguments[:1] == ["--"] else arguments
+    given, key = os.environ.get("ROLLOUT_URL", "").strip(), os.environ.get("ROLLOUT_KEY", "").strip()
+    found, ca = re.fullmatch(r"(https?://\S+?/r/[\w.:-]+)(/v1)?/?", given), os.environ.get("ROLLBOOK_CA")
+    if not command:
+        return complain("Give the agent's command after `--`.", 2)
+    if not found or not re.fullmatch(r"[ -~]+", key):
+        return complain("Set ROLLOUT_URL, such as http://host:8400/r/task-17, and ROLLOUT_KEY.", 2)
+    try:
+        cluster = Cluster(found[1], key, os.environ.get("ROLLBOOK_URL", ""), ca or None)
+    except OSError as error:
+        return complain(f"Cannot read a CA from {ca}: {error.strerror}.", 2)
+    except ValueError as error:
+        return complain(error, 2)
+
+    door = socket.socket()
+    door.bind(("127.0.0.1", 0))
+    door.listen(socket.SOMAXCONN)
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, set(signal.Signals) - {signal.SIGTSTP})
+    try:
+        if os.getpid() == 1:
+            leave_process_one()
+        start_relay(cluster, door)
+    except OSError as error:
+        return complain(f"Cannot start the relay: {error}.", 126)
+    for each in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, which the agent would inherit.
+        signal.signal(each, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+    try:
+        os.execvpe(command[0], command, environment(given, found[1], key, door.getsockname()[1]))
+    except (OSError, ValueError) as error:
+        reason = getattr(error, "strerror", error)
+        return complain(
+            f"Cannot run {command[0]!r}: {reason}.", 127 if isinstance(error, FileNotFoundError) else 126
+        )
+
+
+if __name__ == "__main__":
+    if SECRETS & set(os.environ):  # /proc would show them in the relay.
+        start_again_without_secrets()
+    sys.exit(main(sys.argv[1:]))

@@ -1,0 +1,57 @@
+"""Serving the agent's connections on loopback."""
+
+import select
+import socket
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from rollbook.relay.exchange import Exchange
+from rollbook.relay.keys import Calls
+from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
+from rollbook.relay.workers import TICK_S, Cluster
+
+
+class Relay:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._calls = cluster, Calls()
+
+    def serve(self, door: socket.socket, wanted: "Callable[[], bool]") -> None:
+        self._cluster.learn()
+        while wanted():
+            if ready({door: select.POLLIN}, TICK_S):
+                try:
+                    in_background(self._converse, door.accept()[0])
+                except (OSError, RuntimeError):  # Out of descriptors or threads, until some call ends.
+                    time.sleep(TICK_S)
+
+    def _converse(self, agent: socket.socket) -> None:
+        with agent, suppress(AgentLeft, OSError):
+            agent.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            reader = Reader(agent.recv)
+            try:
+                while self._relay(agent, reader):
+                    pass
+            except NotHttp as error:
+                agent.sendall(refusal(400, "invalid_request", f"{error}.").whole({b"connection": b"close"}))
+
+    def _relay(self, agent: socket.socket, reader: Reader) -> bool:
+        """Returns whether another request may follow."""
+        request = reader.head()
+        if request.headers.get(b"expect", b"").lower() == b"100-continue":
+            agent.sendall(b"HTTP/1.1 100 Continue\r\n\r\n")
+        request.body = b"".join(reader.body(request))
+        call, sent = self._calls.begin(request, agent), False
+        try:
+            exchange = Exchange(self._cluster, agent, reader, request)
+            rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
+            self._calls.answer(call, agent, replied=replied)
+            agent.sendall(rest)
+            sent, rest, request.body = True, b"", b""
+            if request.closes:
+                agent.shutdown(socket.SHUT_WR)
+            if not reader.unread:
+                ready({agent: select.POLLIN}, None)
+        finally:
+            self._calls.end(call, agent, unread=not sent)
+        return not request.closes

@@ -1,0 +1,56 @@
+"""When to try another worker, and for how long. The HTTP client shares this."""
+
+import json
+import os
+import time
+from contextlib import suppress
+
+PATIENCE_S = 30.0
+"""From a request's first failure, how long new tries may begin."""
+LONG_TRIES = 20
+"""A try that outlasts the patience starts it afresh. There is a limit, as a proxy's timeout does too."""
+CLUSTER_WIDE = {"upstream_unavailable", "disk_full", "ledger_busy", "rollout_busy", "rollout_too_large"}
+"""Another worker would give the same 503, so the agent's own rules for retrying apply."""
+BEHIND = "rollbook-behind"
+"""The header by which a worker asks for less load."""
+MOVED_S = 120.0
+"""How long a rollout then stays with another. Its own worker is nearer to its shard."""
+ASKED_TO_TAKE_OVER = 2
+
+
+def code_of(body: bytes) -> "str | None":
+    with suppress(ValueError, LookupError, TypeError):
+        code = json.loads(body)["error"]["code"]
+        return code if isinstance(code, str) else None
+    return None
+
+
+def another_may_serve(status: int, body: bytes, *, behind: bool) -> bool:
+    if status not in (502, 503, 504):  # The agent would follow a quarantined worker's 307 past this relay.
+        return status == 307 and behind
+    code = code_of(body)  # With none, it is a proxy's, whose worker has gone.
+    return code is None or (status == 503 and code not in CLUSTER_WIDE)
+
+
+class Patience:
+    """That of one request, through all of its tries."""
+
+    def __init__(self) -> None:
+        self.spent = f"No worker answered for {PATIENCE_S:g} s."
+        self._deadline, self._back_off_s, self._long_tries, self._untrusted = 0.0, 0.0, 0, False
+
+    def after_failure(self, began: float, *, refused: bool, untrusted: bool) -> "float | None":
+        """How long to wait before the next try, if there is to be one.
+
+        That goes to a worker which has answered a probe, if any has. So two untrusted ones end it.
+        """
+        now, untrusted_before, self._untrusted = time.monotonic(), self._untrusted, untrusted
+        long = now - began > PATIENCE_S
+        self._long_tries += long
+        if not self._deadline or (long and self._long_tries <= LONG_TRIES):
+            self._deadline, self._back_off_s = now + PATIENCE_S, 0.05
+        if now >= self._deadline or (untrusted and untrusted_before):
+            return None
+        wait_s = self._back_off_s * (1 - os.urandom(1)[0] / 512)
+        self._back_off_s = min((4 if refused else 2) * self._back_off_s, 1.0)
+        return wait_s

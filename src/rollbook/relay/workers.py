@@ -1,0 +1,211 @@
+"""Which worker the relay's calls go to, and noticing that one has gone silent."""
+
+import json
+import os
+import select
+import socket
+import ssl
+import threading
+import time
+from contextlib import closing, suppress
+from urllib.parse import urlsplit
+
+from rollbook.relay.messages import Message, Reader, in_background, ready
+from rollbook.relay.pieces import Sent
+from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S, PATIENCE_S
+
+CONNECT_S = 3.0
+PROBE_EVERY_S = 3.0
+PROBE_S = 2.5
+"""Two in a row take longer than the cluster waits before it fences a silent worker."""
+LISTED_S = 60.0
+TICK_S = 0.25
+KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20, "TCP_USER_TIMEOUT": 42_000}
+"""A restored memory image learns from one probe that its connection is gone. The rest outlast a pause."""
+
+
+class Untrusted(OSError):
+    pass
+
+
+class Worker:
+    """One address behind a URL."""
+
+    def __init__(self, host: str, port: int, address: str) -> None:
+        self.origin, self.address = (host, port), (address, port)
+        self.name = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        self.failed = 0.0
+        self.behind = False
+        """By its last answer to a probe. A quarantined worker says so too."""
+        self.rank = os.urandom(4)
+        """So that a lost host's agents spread over all the others."""
+        self._idle: list[socket.socket] = []
+
+    def keep(self, sock: socket.socket) -> None:
+        self._idle.append(sock)
+
+    def kept(self) -> "socket.socket | None":
+        """A connection from an earlier call, unless the other end has closed them all."""
+        with suppress(IndexError):
+            while True:
+                sock = self._idle.pop()
+                if not ready({sock: select.POLLIN}, 0):
+                    return sock
+                sock.close()
+        return None
+
+
+def origin_of(url: str) -> "tuple[str, int]":
+    parts = urlsplit(url if "://" in url else f"http://{url}")
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise ValueError("A worker's URL looks like http://host:8400.")
+    return parts.hostname, parts.port or (443 if parts.scheme == "https" else 80)
+
+
+class Cluster:
+    def __init__(self, url: str, key: str, spares: str, ca: "str | None") -> None:
+        self._base, self._key = urlsplit(url).path.encode(), key.encode()
+        self._given = [origin_of(each.strip()) for each in [url, *spares.split(",")] if each.strip()]
+        self._tls = ssl.create_default_context(cafile=ca) if url.startswith("https:") else None
+        self._workers: dict[tuple[str, int], list[Worker]] = {}
+        self._present: Worker | None = None
+        self._learn_at = self._moved_until = 0.0
+        self.sent = Sent()
+
+    def choose(self) -> Worker:
+        """The one in use, or else one that shows itself alive."""
+        present = self._present
+        if present:
+            return present
+        own = self._workers.get(self._given[0]) or self._look_up(self._given[0])
+        untried, everyone = [each for each in own if not each.failed], self._everyone()
+        if not everyone:
+            raise ConnectionError(f"{self._given[0][0]} has no address")
+        if untried:
+            self._present = present = untried[0]
+        else:
+            self._present = present = (self._first_alive(everyone)[0] if everyone[1:] else None) or everyone[
+                0
+            ]
+        return present
+
+    def leave(self, worker: Worker) -> None:
+        worker.failed = time.monotonic()
+        if self._present is worker:
+            self._present = None
+
+    def ease_off(self, worker: Worker) -> None:
+        """Later calls go to another that is not behind, if one is soon found."""
+        others = [each for each in self._everyone() if each.address != worker.address]
+        for other in others[:ASKED_TO_TAKE_OVER]:
+            if self._first_alive([other])[0] and not other.behind:
+                self._present, self._moved_until = other, time.monotonic() + MOVED_S
+                return
+
+    def connect(self, worker: Worker, timeout_s: float) -> socket.socket:
+        sock = socket.create_connection(worker.address, timeout_s)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in KEEP_ALIVE.items():
+            if hasattr(socket, name):  # macOS lacks two.
+                sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        try:
+            return self._tls.wrap_socket(sock, server_hostname=worker.origin[0]) if self._tls else sock
+        except (ssl.SSLError, ssl.CertificateError) as error:  # Python 3.6 has no one class for these.
+            if isinstance(error, ssl.CertificateError) or error.reason == "CERTIFICATE_VERIFY_FAILED":
+                raise Untrusted(str(error)) from None
+            raise
+
+    def learn(self) -> None:
+        """In the background, since the other workers must be known before they are needed."""
+        if time.monotonic() >= self._learn_at:
+            self._learn_at = time.monotonic() + PROBE_EVERY_S
+            in_background(self._learn)
+
+    def _learn(self) -> None:
+        for origin in self._given:
+            self._look_up(origin)
+        own, listing = self._first_alive(self._workers.get(self._given[0], []))
+        if own:
+            self._learn_at = time.monotonic() + LISTED_S
+            due = max(own.failed and own.failed + PATIENCE_S, self._moved_until)
+            if 0 < due < time.monotonic() and not own.behind:
+                self._present = own
+        # Behind a proxy or a translated address, those URLs may mean other machines, or none.
+        listed, given = listing.get("workers", []), self._given[0]
+        places = {given}
+        if given not in listed and not self._tls:  # A certificate may lack addresses.
+            places = {each.address for each in self._workers.get(given, [])}
+        if len(places.intersection(listed)) == 1:
+            for origin in listed:
+                if origin not in places:
+                    self._look_up(origin)
+
+    def _look_up(self, origin: "tuple[str, int]") -> "list[Worker]":
+        """A name keeps its last addresses while the resolver is down."""
+        with suppress(OSError, UnicodeError):
+            addresses = [str(each[4][0]) for each in socket.getaddrinfo(*origin, type=socket.SOCK_STREAM)]
+            known = {each.address[0]: each for each in self._workers.get(origin, [])}
+            self._workers[origin] = [known.get(each) or Worker(*origin, each) for each in addresses]
+        return self._workers.get(origin, [])
+
+    def _everyone(self) -> "list[Worker]":
+        """Those on machines that have failed come last."""
+        workers = [worker for each in list(self._workers.values()) for worker in each]
+        failed = {each.address[0]: each.failed for each in sorted(workers, key=lambda each: each.failed)}
+        return sorted(workers, key=lambda each: (failed[each.address[0]], each.failed, each.rank))
+
+    def _first_alive(
+        self, workers: "list[Worker]"
+    ) -> "tuple[Worker | None, dict[str, list[tuple[str, int]]]]":
+        """It gives up after a few silent ones. They will come last the next time."""
+        deadline = time.monotonic() + 2 * PROBE_S
+        for worker in workers:
+            try:
+                with closing(self.connect(worker, PROBE_S)) as sock:
+                    return worker, self._probe(worker, sock)
+            except OSError:
+                worker.failed = time.monotonic()
+                if worker.failed > deadline:
+                    break
+        return None, {}
+
+    def _probe(self, worker: Worker, sock: socket.socket) -> "dict[str, list[tuple[str, int]]]":
+        """Returns the workers that it lists, and the absent ones."""
+        headers = {b"host": worker.name.encode(), b"authorization": b"Bearer " + self._key}
+        sock.sendall(Message(b"GET %b/v1/workers HTTP/1.1" % self._base, {}).head(headers))
+        reader = Reader(sock.recv)
+        answer = reader.head()
+        body = b"".join(reader.body(answer))
+        if answer.status == 401:
+            raise ConnectionError("it is of another cluster")
+        worker.behind = BEHIND.encode() in answer.headers
+        with suppress(ValueError, TypeError, AttributeError):
+            listing = json.loads(body)
+            return {name: [origin_of(url) for url in listing.get(name, [])] for name in ("workers", "absent")}
+        return {}
+
+    def watch(self, worker: Worker, over: threading.Event) -> None:
+        """Sets `over` if the worker goes silent. A generation or a pause may take any time.
+
+        Another must answer between its two failures. Or this sandbox may be the one that was stopped.
+        """
+        witness = None
+        listing: dict[str, list[tuple[str, int]]] = {}
+        while not over.is_set():
+            try:
+                with closing(self.connect(worker, PROBE_S)) as sock:
+                    while not over.is_set():
+                        self._probe(worker, sock)
+                        witness = None
+                        over.wait(PROBE_EVERY_S)
+            except OSError as error:
+                absent = [
+                    each.address for at in listing.get("absent", []) for each in self._workers.get(at, [])
+                ]
+                drains = isinstance(error, ConnectionRefusedError) and worker.address not in absent
+                if witness and not drains:
+                    over.set()
+                elif not over.wait(PROBE_EVERY_S if drains else TICK_S):
+                    others = [each for each in self._everyone() if each.address != worker.address]
+                    witness, listing = self._first_alive(others)
