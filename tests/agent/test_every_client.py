@@ -14,9 +14,11 @@ from rollbook import Rollbook, connections, tls
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
 from rollbook.relay import retrying
+from rollbook.relay.caller import Caller, ca_text
 from rollbook.relay.door import Relay
+from rollbook.relay.following import Following
 from rollbook.relay.messages import in_background
-from rollbook.relay.workers import KEEP_ALIVE, Cluster
+from rollbook.relay.workers import KEEP_ALIVE
 from tests.security.support import new_certificates
 from tests.support.http import fetch
 from tests.support.waiting import PATIENCE_S
@@ -90,7 +92,7 @@ def by_http_client(urls, ca):
 
 
 def by_relay(urls, ca):
-    relay = Relay(Cluster(f"{urls[0]}/r/r", "k", ",".join(urls), ca))
+    relay = Relay(Following(Caller(f"{urls[0]}/r/r", "k", ca_text(ca), ",".join(urls))))
     with socket.create_server(("127.0.0.1", 0)) as door:
         over = threading.Event()
         (thread := threading.Thread(target=relay.serve, args=(door, lambda: not over.is_set()))).start()

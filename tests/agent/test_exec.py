@@ -13,17 +13,18 @@ import sys
 import threading
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
 
 from rollbook import Rollbook
-from rollbook.core.errors import ApiError
-from rollbook.relay import bundle, retrying
+from rollbook.relay import bundle, keep_alives, receipts, retrying
+from rollbook.relay.caller import Caller
 from rollbook.relay.door import Relay
-from rollbook.relay.exchange import PING
+from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
-from rollbook.relay.messages import chunk, in_background
+from rollbook.relay.messages import Message, in_background
 from rollbook.relay.pieces import cut
 from rollbook.relay.workers import Cluster
 from rollbook.wire.dialects.messages import Messages
@@ -34,7 +35,7 @@ from tests.support.scene import Scene
 from tests.support.waiting import PATIENCE_S, until
 
 COUNT = "x-stainless-retry-count"
-STREAM = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+RECEIPT = b"Rollbook-Receipt: 1:c\r\n"
 
 
 class Try:
@@ -61,11 +62,11 @@ class Try:
 class Worker:
     """It answers probes, and leaves each call to the test."""
 
-    def __init__(self, stack):
+    def __init__(self, stack, address=("127.0.0.1", 0)):
         self._stack, self._tries = stack, queue.Queue()
         self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
-        self.says = b""
-        self.door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.says, self.receipts = b"", queue.Queue()
+        self.door = stack.enter_context(socket.create_server(address))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
         stack.callback(self.refuse_connections)
         in_background(self._accept)
@@ -84,7 +85,10 @@ class Worker:
         with suppress(OSError), sock.makefile("rb") as file:
             sock.settimeout(PATIENCE_S)
             line, headers = file.readline(), http.client.parse_headers(file)
-            if line.startswith(b"POST"):
+            if b"/v1/receipts" in line and "rollbook-receipts" in headers:
+                self.receipts.put(headers["rollbook-receipts"])
+                sock.sendall(b"HTTP/1.1 204 X\r\nConnection: close\r\n\r\n")
+            elif line.startswith(b"POST") and b"/v1/receipts" not in line:
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
             elif line and not self.frozen:
                 body = json.dumps(self.listing).encode()
@@ -123,7 +127,7 @@ def send(own, monkeypatch):
         monkeypatch.setattr(f"rollbook.relay.{name}", 0.02)
     monkeypatch.setattr("rollbook.relay.door.TICK_S", 0.02)
     relay, over = (
-        Relay(Cluster(f"{own.url}/r/r", "k", "", None)),
+        Relay(Following(Caller(f"{own.url}/r/r", "k", "", ""))),
         threading.Event(),
     )
 
@@ -148,7 +152,7 @@ def test_equal_requests_that_each_get_a_reply_have_keys_of_their_own(own, send):
     send()
     tries.append(own.next())
     assert len({each.key for each in tries}) == 3 and {each.count for each in tries} == {0}
-    assert not [name for each in tries for name in each.headers if name.lower().startswith("rollbook")]
+    assert {each.headers["rollbook-receipts"] for each in tries} == {"none"}
 
 
 @pytest.mark.parametrize("headers", [{}, {COUNT: "0"}, {"Idempotency-Key": "its-own"}])
@@ -307,46 +311,109 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
     assert exchange.answer().body == b"stayed"
 
 
-@pytest.mark.parametrize("event", [Messages({}).keep_alive("msg_1", 0), b'data: {"id": "chatcmpl-1"}\n\n'])
-def test_keep_alives_are_passed_on_and_no_other_call_follows_one_that_names_its_own(workers, send, event):
-    own, other = workers
+@pytest.fixture
+def streaming(send, monkeypatch):
+    monkeypatch.setattr(keep_alives, "FIRST_S", 0)
     with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
-        agent.request("POST", "/r/r/v1/messages", b"{}")
-        (first := own.next()).sock.sendall(STREAM + chunk(event))
-        response = agent.getresponse()
-        assert response.read(len(event)) == event
-        until(lambda: own.probes > 3, "the others to be known")
-        first.drop()
-        if b"ping" in event:
-            other.next().answer(b"the reply")
-            assert response.read() == event + b"the reply"
-        else:
-            with pytest.raises(http.client.IncompleteRead):
-                response.read()
-            send(body=b"{}")
-            assert other.next().key == first.key
+
+        def begin(route, headers):
+            agent.request("POST", f"/r/r/v1/{route}", b'{"stream": true}', headers)
+            return agent.getresponse()
+
+        yield begin
 
 
-@pytest.mark.parametrize("code", ["worker_fenced", "upstream_unavailable"])
-def test_an_error_event_counts_as_its_status_would(workers, send, code):
+@pytest.mark.parametrize(
+    ("route", "headers", "event"),
+    [
+        ("messages?beta=true", {}, Messages({}).keep_alive("msg_1", 0)),
+        ("chat/completions", {}, keep_alives.COMMENT),
+        ("responses", {}, keep_alives.RESPONSES_EVENT),
+        ("responses", {"X-Stainless-Lang": "python"}, keep_alives.COMMENT),
+    ],
+)
+def test_a_stream_that_has_had_a_keep_alive_still_moves_to_another_worker(
+    workers, streaming, route, headers, event
+):
     own, other = workers
-    ping, error = PING, Messages({}).failure(ApiError(503, code, "No."))
-    with closing(http.client.HTTPConnection("127.0.0.1", send.port, timeout=PATIENCE_S)) as agent:
-        agent.request("POST", "/r/r/v1/messages", b"{}")
-        (first := own.next()).sock.sendall(STREAM + chunk(ping))
-        response = agent.getresponse()
-        until(lambda: own.probes > 3, "the others to be known")
-        first.sock.sendall(chunk(error) + b"0\r\n\r\n")
-        if code == "worker_fenced":
-            assert other.next().answer(b"the reply").key == first.key
-            assert response.read().replace(ping, b"") == b"the reply"
-        else:
-            assert response.read() == ping + error
-            send(body=b"{}")
-            assert own.next().key == first.key
+    response, first = streaming(route, headers), own.next()
+    assert response.read(len(event)) == event
+    until(lambda: own.probes > 3, "the others to be known")
+    first.drop()
+    assert other.next().answer(b"the reply").key == first.key
+    assert response.read() == b"the reply"
 
 
-def test_it_takes_a_chunked_upload_and_passes_on_interim_responses(own, send):
+def test_a_failure_after_a_keep_alive_is_an_event_in_a_broken_stream_and_the_retry_has_its_key(
+    own, streaming, send
+):
+    response, first = streaming("messages", {}), own.next().refuse("upstream_unavailable")
+    with pytest.raises(http.client.IncompleteRead) as broken:
+        response.read()
+    assert broken.value.partial.endswith(b'data: {"error": {"code": "upstream_unavailable"}}\n\n')
+    send(body=b'{"stream": true}')
+    assert own.next().key == first.key
+
+
+@pytest.mark.parametrize(
+    ("streams", "headers", "first_s", "sent"),
+    [
+        (True, {}, 30, keep_alives.PING),
+        (True, {b"x-stainless-read-timeout": b"600.0"}, 585, keep_alives.PING),
+        (True, {b"user-agent": b"Anthropic/JS 1", b"x-stainless-timeout": b"600"}, 285, keep_alives.PING),
+        (False, {b"sec-fetch-mode": b"cors"}, 270, keep_alives.PROCESSING),
+        (False, {}, 10**6, b""),
+    ],
+)
+def test_the_first_keep_alive_comes_just_before_the_agent_would_give_up(
+    monkeypatch, streams, headers, first_s, sent
+):
+    monkeypatch.setattr(keep_alives, "time", clock := Mock(monotonic=Mock(return_value=0)))
+    request = Message(b"POST /r/r/v1/messages HTTP/1.1", headers, json.dumps({"stream": streams}).encode())
+    timer, seen = keep_alives.KeepAlives(request, {}), []
+    for clock.monotonic.return_value in first_s - 1, first_s, first_s + 29, first_s + 30:
+        seen.append(timer.due())
+    assert [bool(each) for each in seen] == [False, bool(sent)] * 2 and sent in seen[1] and sent in seen[3]
+
+
+def test_a_receipt_is_given_only_once_the_agent_has_read_its_reply(own, send, monkeypatch):
+    looks, real = [], receipts.queued_bytes
+    monkeypatch.setattr(receipts, "queued_bytes", lambda *ends: looks.append(1) or real(*ends))
+    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 0)
+    exchange = send()
+    own.next().answer(more=RECEIPT)
+    until(lambda: len(looks) > 6, "the relay to see it unread")
+    assert own.receipts.empty()
+    exchange.answer()
+    assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
+
+
+def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides_on_the_next_call(
+    own, send, monkeypatch
+):
+    added, real = queue.Queue(), receipts.Outbox.add
+    monkeypatch.setattr(receipts.Outbox, "add", lambda *given: (real(*given), given[2] and added.put(1)))
+    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 3600)
+    unread = send(body=b"1")
+    own.next().answer(more=b"Rollbook-Receipt: 1:unread\r\n")
+    assert unread.has_bytes(PATIENCE_S)
+    unread.close()
+    read = send(body=b"2")
+    own.next().answer(more=RECEIPT)
+    read.answer(), added.get(timeout=PATIENCE_S)
+    for _ in range(2):  # It is sent again until a call that carries it gets a reply.
+        exchange = send()
+        assert own.next().refuse("ledger_busy").headers["rollbook-receipts"] == "1:c"
+        exchange.answer()
+
+
+def test_an_agent_that_gives_its_own_receipts_is_left_to(own, send):
+    exchange = send({"Rollbook-Receipts": "1:earlier"})
+    assert own.next().answer(more=RECEIPT).headers["rollbook-receipts"] == "1:earlier"
+    assert exchange.answer().headers["rollbook-receipt"] == "1:c"
+
+
+def test_it_takes_a_chunked_upload(own, send):
     with socket.create_connection(("127.0.0.1", send.port), PATIENCE_S) as agent:
         agent.sendall(
             b"POST /r/r/generate HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
@@ -354,7 +421,7 @@ def test_it_takes_a_chunked_upload_and_passes_on_interim_responses(own, send):
         assert agent.recv(99) == b"HTTP/1.1 100 Continue\r\n\r\n"
         agent.sendall(b"1\r\n{\r\n1\r\n}\r\n0\r\n\r\n")
         (first := own.next()).sock.sendall(b"HTTP/1.1 102 Processing\r\n\r\n")
-        assert first.body == b"{}" and agent.recv(99) == b"HTTP/1.1 102 Processing\r\n\r\n"
+        assert first.body == b"{}"
         first.answer()
         assert agent.recv(99).endswith(b"\r\n\r\n{}")
         agent.sendall(b"POST /r/r/generate HTTP/1.1\r\nContent-Length: -1\r\n\r\n")

@@ -20,6 +20,7 @@ from rollbook import connections
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import AsyncHttpClient, HttpClient, network, receipts, route, transport
 from rollbook.relay import retrying
+from rollbook.relay.caller import Caller
 from rollbook.relay.workers import Cluster
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
@@ -240,7 +241,7 @@ def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_needed(scheme):
-    cluster = Cluster(f"{scheme}://localhost:1/r/r", "k", "", None)
+    cluster = Cluster(Caller(f"{scheme}://localhost:1/r/r", "k", "", ""))
     cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
     cluster._learn()
     assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")
@@ -321,7 +322,7 @@ async def test_a_timeout_or_a_cancel_closes_the_connection(workers):
 
 
 def test_a_receipt_rides_on_the_next_call_that_is_served_and_goes_alone_at_the_close(workers, monkeypatch):
-    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 3600)
     own, other = workers
     with sdk(own.url, [other.url]) as client:
         client.chat.completions.create(**ASK)
@@ -382,7 +383,7 @@ def test_a_forked_child_can_use_its_parents_client(workers):
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 @pytest.mark.parametrize("in_thread", [False, True])
 def test_a_forked_child_sends_its_last_receipt_as_it_exits(workers, monkeypatch, in_thread):
-    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 3600)
     client = sdk(workers[0].url)
 
     def agent():
@@ -401,7 +402,7 @@ def run_agent(url, then):
 import threading, time
 from rollbook.agent import HttpClient, receipts
 from rollbook.agent.background import background
-receipts.WAIT_S, http = 3600, HttpClient([])
+receipts.RIDE_WAIT_S, http = 3600, HttpClient([])
 def call():
     http.post("{url}/r/r/v1/chat/completions", json={{}}, headers={{"Authorization": "Bearer k"}})
 {then}
@@ -435,7 +436,7 @@ def test_a_body_that_is_read_in_part_has_no_receipt(workers):
 
 
 def test_only_a_model_call_carries_receipts(workers, monkeypatch):
-    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 3600)
     with sdk(workers[0].url) as client:
         client.chat.completions.create(**ASK)
         client.post("/messages/count_tokens", body=ASK, cast_to=bytes)

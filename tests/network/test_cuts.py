@@ -141,9 +141,6 @@ opener.open(urllib.request.Request(url, json.dumps(body).encode(), headers))
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Nothing tells a worker that it can move."
-)
 def test_a_call_under_exec_leaves_such_a_host_as_soon(rig):
     def generates(host):
         return any(each["generating"] for each in rig.status(host)["workers"] if "generating" in each)

@@ -13,8 +13,10 @@ from collections.abc import Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from rollbook.agent.following import Follower
 from rollbook.agent.network import Network
 from rollbook.agent.receipts import Outbox
+from rollbook.relay.caller import CallerFile
 
 T = TypeVar("T")
 
@@ -24,6 +26,7 @@ class Background:
         self.loop = asyncio.SelectorEventLoop()
         self.network = Network()
         self.outbox = Outbox()
+        self._followers: dict[tuple[str, str], Follower] = {}
         threading.Thread(target=self.loop.run_forever, name="rollbook-agent", daemon=True).start()
         if multiprocessing.parent_process():  # If it was forked, it exits with no `atexit`.
             if multiprocessing.util.is_exiting():
@@ -52,9 +55,15 @@ class Background:
     def run(self, work: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(work, self.loop)
 
+    def follower(self, path: str, default_ca: str) -> Follower:
+        if (path, default_ca) not in self._followers:
+            self._followers[path, default_ca] = Follower(CallerFile(path, default_ca))
+        return self._followers[path, default_ca]
+
     async def stop(self) -> None:
         await self.outbox.flush()
-        await self.network.close()
+        for network in self.network, *(each.network for each in self._followers.values()):
+            await network.close()
 
 
 _starting = threading.Lock()

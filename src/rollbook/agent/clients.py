@@ -17,6 +17,7 @@ class HttpClient(httpx2.Client):
 
         `workers` are URLs to try if the rollout's own is dead before it has named the others. `ca` is the
         file of the CA that signed https:// workers. They default to ROLLBOOK_URL and ROLLBOOK_CA.
+        If ROLLOUT_FILE is set, every request goes to the rollout that this file names at the time.
         """
         super().__init__(transport=Transport(workers, ca))
 

@@ -8,6 +8,7 @@ import aiohttp
 
 from rollbook.agent.network import FAILURES, Answer, Worker
 from rollbook.agent.route import Route
+from rollbook.relay.caller import Moved
 from rollbook.relay.pieces import IN_PIECES, Sent, Upload
 from rollbook.relay.retrying import BEHIND, Patience, another_may_serve, code_of
 
@@ -37,6 +38,8 @@ async def fail_over(route: Route, request: Request) -> Answer:
     """Raises `Unreachable` if no worker gave an answer."""
     patience = Patience()
     while True:
+        if route.network.abandoned:
+            raise Moved
         answer, problem, began = None, f"{route.origin.host} has no address", time.monotonic()
         untrusted = False
         if worker := await route.choose():

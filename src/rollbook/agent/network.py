@@ -7,7 +7,7 @@ import ssl
 import struct
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, cached_property
@@ -17,10 +17,11 @@ import aiohttp
 from yarl import URL
 
 from rollbook.connections import new_socket
+from rollbook.relay.retrying import Pulse
 from rollbook.threads import addresses_of
 
 CONNECT_S = 3.0
-RESOLVED_S = 30.0
+RESOLVED_S, LOOK_UP_EVERY_S = 30.0, 1.0
 AVOID_FAILED_S, AVOID_REFUSED_S = 30.0, 5.0
 _IDLE_S = 60.0
 UNACKNOWLEDGED_S = 3.0
@@ -74,14 +75,15 @@ class Worker:
 
 @cache
 def trusting(ca: str | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca)
-    except OSError as error:
-        raise ValueError(f"Cannot read a CA from {ca}: {error.strerror}.") from error
+    """`ca` is PEM text."""
+    return ssl.create_default_context(cadata=ca)
 
 
 class Network:
-    def __init__(self) -> None:
+    def __init__(self, before_sending: Callable[[], Awaitable[None]] | None = None) -> None:
+        self.before_sending = before_sending
+        """It runs once a call has its connection, and may raise."""
+        self.abandoned = False
         self._sessions: dict[bool, aiohttp.ClientSession] = {}
         self._workers: dict[tuple[URL, str, str | None], Worker] = {}
         self._addresses: dict[str, list[str]] = {}
@@ -104,6 +106,17 @@ class Network:
         while self._sessions:
             await self._sessions.popitem()[1].close()
 
+    async def abandon(self) -> None:
+        """Its requests are those of the sandbox that this one was copied from."""
+        self.abandoned = True
+        await self.close()
+
+    def look_again(self, origin: URL) -> None:
+        """After a failure, since the name may have moved to other machines."""
+        began, lookup = self._lookups.get(name := origin.raw_host or "", (math.inf, None))
+        if lookup and lookup.done() and time.monotonic() > began + LOOK_UP_EVERY_S:
+            self._lookups[name] = time.monotonic(), asyncio.create_task(self._look_up(name))
+
     async def workers_at(self, origin: URL, ca: str | None) -> list[Worker]:
         """A name keeps its last addresses while the resolver is slow or down."""
         name, moment = origin.raw_host or "", time.monotonic()
@@ -123,6 +136,8 @@ class Network:
         self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: "Body | None" = None
     ) -> Answer:
         """Calls have connections of their own, since a worker serves those that carry nothing else faster."""
+        if self.abandoned:
+            raise ConnectionError("this sandbox was restored")
         call = body is not None
         session = self._sessions.get(call) or self._sessions.setdefault(call, _session())
         async with session.request(
@@ -142,10 +157,15 @@ class Network:
 class Body(aiohttp.Payload):
     """aiohttp's own kind for bytes warns of any over 1 MiB."""
 
-    def __init__(self, value: bytes) -> None:
+    def __init__(self, value: bytes, before_sending: Callable[[], Awaitable[None]] | None) -> None:
         super().__init__(value, content_type="application/json")
         self._size = len(value)
+        self._before_sending = before_sending
         self._socket: socket.socket | None = None
+        self.pulse = Pulse()
+
+    def has_stopped(self) -> bool:
+        return self.pulse.has_stopped(self._socket)
 
     @property
     def cut_off(self) -> bool:
@@ -161,6 +181,8 @@ class Body(aiohttp.Payload):
 
     async def write(self, writer: Any) -> None:
         self._socket = writer.transport and writer.transport.get_extra_info("socket")
+        if self._before_sending:
+            await self._before_sending()
         await writer.write(self._value)
 
 

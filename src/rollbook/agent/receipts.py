@@ -10,15 +10,10 @@ from contextlib import suppress
 
 from rollbook.agent.failover import Request, Unreachable, fail_over
 from rollbook.agent.route import Route
+from rollbook.relay.caller import Moved
+from rollbook.relay.retrying import FLUSH_S, RECEIPTS, RECEIPTS_AT_ONCE, RIDE_WAIT_S
 
 logger = logging.getLogger(__name__)
-
-RECEIPT, RECEIPTS = "rollbook-receipt", "rollbook-receipts"
-"""The header of a reply, and that of a request."""
-WAIT_S = 1.0
-FLUSH_S = 12.0
-"""Long enough to notice a silent worker and reach another."""
-AT_ONCE = 32
 
 
 def spelled(receipts: Collection[str]) -> str:
@@ -35,15 +30,15 @@ class Outbox:
         if receipts:
             self._waiting.setdefault(route, []).extend(receipts)
             if route not in self._timers:
-                self._timers[route] = asyncio.get_running_loop().call_later(WAIT_S, self._send, route)
+                self._timers[route] = asyncio.get_running_loop().call_later(RIDE_WAIT_S, self._send, route)
 
     def take(self, route: Route) -> list[str]:
         """For a call to carry. It must add them again unless it gets a reply."""
         if timer := self._timers.pop(route, None):
             timer.cancel()
         receipts = self._waiting.pop(route, [])
-        self.add(route, receipts[AT_ONCE:])
-        return receipts[:AT_ONCE]
+        self.add(route, receipts[RECEIPTS_AT_ONCE:])
+        return receipts[:RECEIPTS_AT_ONCE]
 
     async def flush(self, routes: Collection[Route] | None = None) -> None:
         for route in [route for route in self._waiting if routes is None or route in routes]:
@@ -62,10 +57,12 @@ async def _deliver(route: Route, receipts: list[str]) -> None:
     headers = dict(route.key) | {RECEIPTS: spelled(receipts)}
     answer = None
     try:
-        with suppress(Unreachable):
+        with suppress(Unreachable, Moved):
+            if route.network.before_sending:
+                await route.network.before_sending()
             answer = await fail_over(route, Request("POST", f"{route.base}/v1/receipts", headers, b""))
     finally:
-        if not answer or answer.status != 204:
+        if (not answer or answer.status != 204) and not route.network.abandoned:
             logger.warning(
                 "No worker took the receipts of %s, so its latest calls may stay in doubt.", route.base
             )

@@ -83,7 +83,7 @@ class Route:
     ) -> Answer:
         """Raises `Silent` if the worker stops answering probes. A generation or a pause may take any time."""
         watching: asyncio.Task[None] | None = None
-        call = Body(body) if body else None
+        call = Body(body, self.network.before_sending) if body else None
 
         async def watch() -> None:
             await self._until_silent(worker, call)
@@ -99,6 +99,7 @@ class Route:
                 return await self.network.exchange(worker, method, target, headers, call)
         except FAILURES:
             worker.failed = time.monotonic()
+            self.network.look_again(self.origin)
             if limit.expired():
                 raise Silent from None
             raise
@@ -113,7 +114,11 @@ class Route:
         while True:
             await asyncio.sleep(worker.heard + PROBE_EVERY_S - time.monotonic())
             if worker.heard + PROBE_EVERY_S > time.monotonic() or await self._answers(worker):
+                if call and call.has_stopped():
+                    return
                 continue
+            if call:
+                call.pulse.forget()
             others = [each for each in await self._everyone() if each is not worker]
             if not (witness := await self._first_alive(others)):
                 cut_off_at = math.inf
@@ -184,6 +189,7 @@ class Route:
                 if isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
                     worker.shut = time.monotonic()
             worker.failed = time.monotonic()
+            self.network.look_again(self.origin)
             return False
 
         if not worker.probe or worker.probe.done():

@@ -19,9 +19,10 @@ def launch(
 ) -> None:
     """Run an agent so that its model calls are keyed, retried, and moved away from a lost host.
 
-    It reads ROLLOUT_URL and ROLLOUT_KEY, and ROLLBOOK_CA for HTTPS. The agent gets a URL on loopback in
-    ROLLOUT_URL, OPENAI_BASE_URL and ANTHROPIC_BASE_URL, and the key in the SDKs' variables. Signals, input,
-    output and the exit code are the agent's own.
+    It reads ROLLOUT_URL and ROLLOUT_KEY, and ROLLBOOK_CA for HTTPS, or follows the JSON file of them that
+    ROLLOUT_FILE names. The agent gets a URL on loopback in ROLLOUT_URL, OPENAI_BASE_URL and
+    ANTHROPIC_BASE_URL, and the key in the SDKs' variables. Signals, input, output and the exit code are the
+    agent's own.
 
     \b
     Examples:

@@ -18,7 +18,8 @@ from rollbook.durable import write_private
 from rollbook.tls import CA, CERTIFICATE, KEY
 
 LIFETIME = timedelta(days=3650)
-CLOCK_SKEW = timedelta(days=1)
+VALID_FROM = datetime(2000, 1, 1, tzinfo=UTC)
+"""A memory image's clock stands still, so it may be weeks behind the day that a certificate is made."""
 _PEM = serialization.Encoding.PEM
 
 
@@ -146,7 +147,7 @@ def _draft(
         .issuer_name(issuer)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW)
+        .not_valid_before(VALID_FROM)
         .not_valid_after(now + LIFETIME)
         .add_extension(x509.BasicConstraints(ca=is_ca, path_length=0 if is_ca else None), critical=True)
         .add_extension(usage, critical=True)

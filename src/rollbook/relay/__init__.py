@@ -5,4 +5,5 @@
 This is `rollbook exec`. It needs only Python 3.6 or later. COMMAND gets a URL on loopback in ROLLOUT_URL,
 OPENAI_BASE_URL and ANTHROPIC_BASE_URL, and the key in the SDKs' variables.
 ROLLBOOK_CA names the CA of HTTPS workers, and ROLLBOOK_URL may list more workers, with commas between.
+ROLLOUT_FILE may name a JSON file that has those four instead. It is read again whenever it changes.
 """

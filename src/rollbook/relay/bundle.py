@@ -7,7 +7,10 @@ So the other modules use only Python 3.6's own library, take names from one anot
 import os
 import re
 
-MODULES = "__init__", "messages", "retrying", "pieces", "workers", "keys", "exchange", "door", "command"
+MODULES = (
+    *("__init__", "messages", "retrying", "pieces", "caller", "workers", "following", "receipts"),
+    *("keep_alives", "keys", "exchange", "door", "command"),
+)
 """Each comes after those that it imports."""
 _OWN_IMPORT = re.compile(r"^from rollbook\.relay\.\w+ import (\([^)]*\)|.*)\n", re.MULTILINE)
 

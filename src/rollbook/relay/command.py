@@ -2,16 +2,17 @@
 
 import fcntl
 import os
-import re
 import signal
 import socket
 import stat
 import sys
+import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
+from rollbook.relay.caller import LOOK_S, Caller, CallerFile, caller_of
 from rollbook.relay.door import Relay
-from rollbook.relay.workers import Cluster
+from rollbook.relay.following import Following
 
 SECRETS = {"ROLLBOOK_TOKEN", "ROLLBOOK_UPSTREAM_KEY", "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
 """The launcher may have these. With the first, an agent could give itself a reward."""
@@ -29,10 +30,28 @@ def start_again_without_secrets() -> None:
             os.execve(sys.executable, [sys.executable, *flags, *sys.argv], without_secrets())
 
 
-def environment(given: str, base: str, key: str, port: int) -> "dict[str, str]":
-    local = f"http://127.0.0.1:{port}"
-    url = local + urlsplit(base).path
-    own = dict(without_secrets(), ROLLOUT_URL=local + urlsplit(given).path, ANTHROPIC_BASE_URL=url)
+def first_caller() -> "tuple[Caller, Following]":
+    """The file's, or else the variables'. A file with no CA leaves the variable's in force."""
+    path = os.environ.get("ROLLOUT_FILE")
+    file = CallerFile(path, os.environ.get("ROLLBOOK_CA", "")) if path else None
+    caller = file.read() if file else None
+    while file and not caller and not file.unused:
+        if file.problem:
+            raise ValueError(file.problem)
+        time.sleep(LOOK_S)
+        caller = file.read()
+    if file and not caller and "ROLLOUT_URL" not in os.environ:
+        raise ValueError(f"ROLLOUT_FILE names {path}, which does not exist.")
+    caller = caller or caller_of(dict(os.environ))
+    return caller, Following(caller, file)
+
+
+def environment(caller: Caller, port: int) -> "dict[str, str]":
+    """It lacks ROLLOUT_FILE, which would take the place of the URL that the agent gives to a helper."""
+    url, key = f"http://127.0.0.1:{port}{urlsplit(caller.url).path}", caller.key
+    as_given = url + "/v1" * os.environ.get("ROLLOUT_URL", "").strip().rstrip("/").endswith("/v1")
+    own = dict(without_secrets(), ROLLOUT_URL=as_given, ROLLOUT_KEY=key, ANTHROPIC_BASE_URL=url)
+    own.pop("ROLLOUT_FILE", None)
     own.update(OPENAI_BASE_URL=f"{url}/v1", OPENAI_API_BASE=f"{url}/v1")
     own.update(OPENAI_API_KEY=key, ANTHROPIC_API_KEY=key, ANTHROPIC_AUTH_TOKEN=key)
     direct = own.get("no_proxy") or own.get("NO_PROXY")
@@ -56,13 +75,13 @@ def leave_process_one() -> None:
                 os._exit(os.WEXITSTATUS(status) if os.WIFEXITED(status) else 128 + os.WTERMSIG(status))
 
 
-def start_relay(cluster: Cluster, door: socket.socket) -> None:
+def start_relay(following: Following, door: socket.socket) -> None:
     """As a grandchild, since the agent may wait for all of its children."""
     agent, child = os.getpid(), os.fork()
     if not child:
         try:
             if not os.fork():
-                relay_for(agent, cluster, door)
+                relay_for(agent, following, door)
             os._exit(0)
         finally:
             os._exit(1)
@@ -71,7 +90,7 @@ def start_relay(cluster: Cluster, door: socket.socket) -> None:
             raise OSError("no process could be made")
 
 
-def relay_for(agent: int, cluster: Cluster, door: socket.socket) -> None:
+def relay_for(agent: int, following: Following, door: socket.socket) -> None:
     """It outlasts a signal to the whole group, since the agent may still make calls as it stops."""
     own = fcntl.fcntl(door.detach(), fcntl.F_DUPFD, 3)  # With a closed stdin, it was 0.
     nowhere = os.open(os.devnull, os.O_RDWR)
@@ -80,7 +99,7 @@ def relay_for(agent: int, cluster: Cluster, door: socket.socket) -> None:
         inherited.update(map(int, os.listdir("/dev/fd")))
     for descriptor in inherited - {own}:  # Whoever reads the agent's output must not wait for this process.
         os.dup2(nowhere, descriptor)
-    Relay(cluster).serve(socket.socket(fileno=own), lambda: exists(agent))
+    Relay(following).serve(socket.socket(fileno=own), lambda: exists(agent))
 
 
 def exists(process: int) -> bool:
@@ -102,16 +121,10 @@ def main(arguments: "list[str]") -> int:
         print(__doc__)
         return 0
     command = arguments[1:] if arguments[:1] == ["--"] else arguments
-    given, key = os.environ.get("ROLLOUT_URL", "").strip(), os.environ.get("ROLLOUT_KEY", "").strip()
-    found, ca = re.fullmatch(r"(https?://\S+?/r/[\w.:-]+)(/v1)?/?", given), os.environ.get("ROLLBOOK_CA")
     if not command:
         return complain("Give the agent's command after `--`.", 2)
-    if not found or not re.fullmatch(r"[ -~]+", key):
-        return complain("Set ROLLOUT_URL, such as http://host:8400/r/task-17, and ROLLOUT_KEY.", 2)
     try:
-        cluster = Cluster(found[1], key, os.environ.get("ROLLBOOK_URL", ""), ca or None)
-    except OSError as error:
-        return complain(f"Cannot read a CA from {ca}: {error.strerror}.", 2)
+        caller, following = first_caller()
     except ValueError as error:
         return complain(error, 2)
 
@@ -122,14 +135,14 @@ def main(arguments: "list[str]") -> int:
     try:
         if os.getpid() == 1:
             leave_process_one()
-        start_relay(cluster, door)
+        start_relay(following, door)
     except OSError as error:
         return complain(f"Cannot start the relay: {error}.", 126)
     for each in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, which the agent would inherit.
         signal.signal(each, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
     try:
-        os.execvpe(command[0], command, environment(given, found[1], key, door.getsockname()[1]))
+        os.execvpe(command[0], command, environment(caller, door.getsockname()[1]))
     except (OSError, ValueError) as error:
         reason = getattr(error, "strerror", error)
         return complain(

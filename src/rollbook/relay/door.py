@@ -7,23 +7,29 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from rollbook.relay.exchange import Exchange
+from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
 from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
-from rollbook.relay.workers import TICK_S, Cluster
+from rollbook.relay.receipts import Outbox, wait_for_reading
+from rollbook.relay.retrying import FLUSH_S
+from rollbook.relay.workers import TICK_S
 
 
 class Relay:
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster, self._calls = cluster, Calls()
+    def __init__(self, following: Following) -> None:
+        self._following, self._calls, self._outbox = following, Calls(), Outbox(following)
 
     def serve(self, door: socket.socket, wanted: "Callable[[], bool]") -> None:
-        self._cluster.learn()
+        cluster = self._following.present()
+        if cluster:
+            cluster.learn()
         while wanted():
             if ready({door: select.POLLIN}, TICK_S):
                 try:
                     in_background(self._converse, door.accept()[0])
                 except (OSError, RuntimeError):  # Out of descriptors or threads, until some call ends.
                     time.sleep(TICK_S)
+        self._outbox.flush(FLUSH_S)
 
     def _converse(self, agent: socket.socket) -> None:
         with agent, suppress(AgentLeft, OSError):
@@ -43,13 +49,15 @@ class Relay:
         request.body = b"".join(reader.body(request))
         call, sent = self._calls.begin(request, agent), False
         try:
-            exchange = Exchange(self._cluster, agent, reader, request)
+            exchange = Exchange(self._following, self._outbox, agent, reader, request)
             rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
             self._calls.answer(call, agent, replied=replied)
             agent.sendall(rest)
             sent, rest, request.body = True, b"", b""
             if request.closes:
                 agent.shutdown(socket.SHUT_WR)
+            if exchange.receipt and wait_for_reading(agent) and self._calls.is_read(call, agent):
+                self._outbox.add(*exchange.receipt)
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)
         finally:

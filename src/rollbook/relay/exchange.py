@@ -1,6 +1,5 @@
 """One request of the agent's, tried on worker after worker."""
 
-import json
 import select
 import socket
 import ssl
@@ -10,6 +9,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
 
+from rollbook.relay.caller import LOOK_S, Moved, may_be_replaced
+from rollbook.relay.following import Following, NoCaller
+from rollbook.relay.keep_alives import KeepAlives
 from rollbook.relay.messages import (
     MODEL_CALL,
     AgentLeft,
@@ -21,47 +23,69 @@ from rollbook.relay.messages import (
     refusal,
 )
 from rollbook.relay.pieces import IN_PIECES, MISSING, Upload
-from rollbook.relay.retrying import BEHIND, Patience, another_may_serve
+from rollbook.relay.receipts import Outbox
+from rollbook.relay.retrying import BEHIND, PATIENCE_S, RECEIPT, RECEIPTS, Patience, another_may_serve
 from rollbook.relay.workers import CONNECT_S, PROBE_EVERY_S, TICK_S, Cluster, Untrusted, Worker
-
-PING = b'event: ping\ndata: {"type":"ping"}\n\n'
-"""The one keep-alive event that names no call, so that another call's stream can follow it."""
 
 
 class Exchange:
-    """One request on one of the agent's connections, tried on worker after worker."""
+    """One request on one of the agent's connections."""
 
-    def __init__(self, cluster: Cluster, agent: socket.socket, reader: Reader, request: Message) -> None:
-        self._cluster, self._agent, self._reader, self._request = cluster, agent, reader, request
+    def __init__(
+        self, following: Following, outbox: Outbox, agent: socket.socket, reader: Reader, request: Message
+    ) -> None:
+        self._following, self._outbox = following, outbox
+        self._agent, self._reader, self._request = agent, reader, request
         self._framing = {b"connection": b"close"} if request.closes else {}
-        self._begun = False
-        """The agent has the head of a stream."""
-        self._bound = False
-        """It has events that no other call's can follow."""
+        self._is_call = bool(MODEL_CALL.search(request.line.decode("latin-1").rpartition(" ")[0]))
+        self._vouches = self._is_call and RECEIPTS.encode() not in request.headers
+        """An agent that has rollbook's HTTP client gives its own receipts, and wants no keep-alives."""
+        self._keep_alives = KeepAlives(request, self._framing)
+        self.receipt: tuple[Cluster, list[bytes]] | None = None
+        """To give once the agent has read the reply."""
 
     def run(self, next_try: "Callable[[], dict[bytes, bytes]]") -> "tuple[bytes, bool]":
         """Returns what is left to send to the agent, and whether that is a reply."""
-        answer = self._fail_over(next_try)
-        replied = answer.status == 200 and not answer.closing_error
-        if not self._begun:
-            return answer.whole(self._framing), replied
+        answer = self._follow(next_try)
+        if not self._keep_alives.begun:
+            return answer.whole(self._framing), answer.status == 200
         if answer.status != 200:
-            raise ConnectionError("only a broken stream can still say that the call failed")
-        return chunk(answer.body) + b"0\r\n\r\n", replied
+            self.pass_on(chunk(b"event: error\ndata: %b\n\n" % b" ".join(answer.body.splitlines())))
+            raise ConnectionError("some clients know a failure only by a broken stream")
+        return chunk(answer.body) + b"0\r\n\r\n", True
 
-    def _fail_over(self, next_try: "Callable[[], dict[bytes, bytes]]") -> Message:
+    def _follow(self, next_try: "Callable[[], dict[bytes, bytes]]") -> Message:
+        """Begins again whenever the caller changes. An answer that came meanwhile is the original's."""
+        while True:
+            try:
+                cluster = self._following.awaited(self._idle)
+                answer = self._fail_over(cluster, next_try)
+                self.check(cluster)
+                if self._following.file and may_be_replaced(answer.status, answer.body):
+                    for _ in range(round(PATIENCE_S / LOOK_S)):
+                        self._idle(LOOK_S)
+                        self.check(cluster)
+            except Moved:
+                continue
+            except NoCaller as error:
+                return refusal(503, "no_caller", str(error))
+            if self._vouches and RECEIPT.encode() in answer.headers:
+                self.receipt = cluster, [answer.headers.pop(RECEIPT.encode())]
+            return answer
+
+    def _fail_over(self, cluster: Cluster, next_try: "Callable[[], dict[bytes, bytes]]") -> Message:
         patience = Patience()
         while True:
             worker, began, refused, untrusted = None, time.monotonic(), False, False
             try:
-                self._cluster.learn()
-                worker = self._cluster.choose()
-                answer = self._try(worker, lru_cache(1)(next_try))
+                cluster.learn()
+                worker = cluster.choose()
+                answer = self._try(cluster, worker, lru_cache(1)(next_try))
                 behind = BEHIND.encode() in answer.headers
-                refused = another_may_serve(*status_and_body(answer), behind=behind)
+                refused = another_may_serve(answer.status, answer.body, behind=behind)
                 if not refused:
                     if behind:
-                        in_background(self._cluster.ease_off, worker)
+                        in_background(cluster.ease_off, worker)
                     return answer
             except Untrusted as error:
                 untrusted, advice = True, "Give the cluster's ca.pem as ROLLBOOK_CA."
@@ -70,27 +94,41 @@ class Exchange:
                 last = f"{worker.name} failed: {error}" if worker else error
                 answer = refusal(503, "no_worker", f"{patience.spent} {last}.")
             if worker:
-                self._cluster.leave(worker)
+                cluster.leave(worker)
             wait_s = patience.after_failure(began, refused=refused, untrusted=untrusted)
-            if self._bound or wait_s is None:
+            if wait_s is None:
                 return answer
-            if self._begun:  # The next worker times its keep-alives afresh, and the agent does not.
-                self.pass_on(chunk(PING))
-            self.wait({}, wait_s)
+            self._idle(wait_s)
+            self.check(cluster)
 
-    def _try(self, worker: Worker, this_try: "Callable[[], dict[bytes, bytes]]") -> Message:
-        line, headers = self._request.line, self._request.headers
-        is_call = MODEL_CALL.search(line.decode("latin-1").rpartition(" ")[0])
-        sent = self._cluster.sent if is_call and b"content-encoding" not in headers else None
-        upload = Upload(self._request.body, sent)
-        while True:
-            coding = {b"content-encoding": IN_PIECES.encode()} if upload.in_pieces else {}
-            request = Message(line, {**headers, **coding}, upload.body)
-            answer = Try(self, self._cluster, worker).run(request, this_try)
-            if not upload.again_after(answer.status, answer.body):
-                return answer
+    def _try(self, cluster: Cluster, worker: Worker, this_try: "Callable[[], dict[bytes, bytes]]") -> Message:
+        given = self._following.addressed(self._request, cluster)
+        sent = cluster.sent if self._is_call and b"content-encoding" not in given.headers else None
+        upload, headers = Upload(given.body, sent), dict(given.headers)
+        carried = self._outbox.take(cluster) if self._vouches else []
+        if self._vouches:
+            headers[RECEIPTS.encode()] = b",".join(carried) or b"none"
+        try:
+            while True:
+                coding = {b"content-encoding": IN_PIECES.encode()} if upload.in_pieces else {}
+                request = Message(given.line, {**headers, **coding}, upload.body)
+                answer = Try(self, cluster, worker).run(request, this_try)
+                if not upload.again_after(answer.status, answer.body):
+                    carried = [] if RECEIPT.encode() in answer.headers else carried
+                    return answer
+        finally:
+            self._outbox.add(cluster, carried)
+
+    def check(self, cluster: Cluster) -> None:
+        self._following.check(cluster, self._idle)
+
+    def _idle(self, seconds: float) -> None:
+        self.wait({}, seconds)
 
     def wait(self, wanted: "dict[socket.socket, int]", timeout_s: float) -> None:
+        due = self._keep_alives.due() if self._vouches else b""
+        if due:
+            self.pass_on(due)
         if self._agent.fileno() in ready({self._agent: select.POLLIN, **wanted}, timeout_s):
             with suppress(OSError):
                 if self._reader.fill():
@@ -103,61 +141,36 @@ class Exchange:
         except OSError:
             raise AgentLeft from None
 
-    def pass_on_events(self, answer: Message, events: bytes) -> None:
-        head = b"" if self._begun else answer.head({**self._framing, b"transfer-encoding": b"chunked"})
-        self._begun = True
-        self._bound |= bool(events.replace(PING, b""))
-        self.pass_on(head + chunk(events))
-
-
-def status_and_body(answer: Message) -> "tuple[int, bytes]":
-    """Anthropic's stream says by an event what would have been a 503."""
-    error = answer.closing_error
-    with suppress(LookupError, TypeError):
-        if error and json.loads(error)["error"]["type"] == "overloaded_error":
-            return 503, error
-    return answer.status, answer.body
-
 
 class Try:
     """Unless it gets a reply, it closes its connection, which tells the worker that the agent has left."""
 
     def __init__(self, exchange: Exchange, cluster: Cluster, worker: Worker) -> None:
         self._exchange, self._cluster, self._worker = exchange, cluster, worker
-        self._sock = worker.kept() or cluster.connect(worker, CONNECT_S)
+        self._sock = worker.for_calls.take() or cluster.connect(worker, CONNECT_S)
         self._over = threading.Event()
         self._watch_at = time.monotonic() + PROBE_EVERY_S
-        self._stream: Message | None = None
-        self._pieces: list[bytes] = []
-        self._pieces_since = 0.0
 
     def run(self, request: Message, next_try: "Callable[[], dict[bytes, bytes]]") -> Message:
-        """The answer's body is the part that the agent has yet to be sent."""
         self._sock.setblocking(False)
         reader, reusable = Reader(self._receive), False
         try:
+            self._exchange.check(self._cluster)
             headers = {b"host": self._worker.name.encode(), **next_try()}
             with suppress(ConnectionError, ssl.SSLError):  # A refusal may come before all has been sent.
                 self._send(memoryview(request.whole(headers)))
             answer = reader.head()
             while answer.status < 200:
-                self._exchange.pass_on(answer.head({}))
                 answer = reader.head()
-            if answer.status == 200 and answer.chunked:
-                self._stream = answer
             if answer.status != 204 and not request.line.startswith(b"HEAD "):
-                for piece in reader.body(answer, to_the_close=True):
-                    if not self._pieces:
-                        self._pieces_since = time.monotonic()
-                    self._pieces.append(piece)
-            answer.body = b"".join(self._pieces)
+                answer.body = b"".join(reader.body(answer, to_the_close=True))
             stays_open = b"content-length" in answer.headers and not answer.closes
             reusable = stays_open and answer.status in (200, MISSING)
             return answer
         finally:
             self._over.set()
             if reusable:
-                self._worker.keep(self._sock)
+                self._worker.for_calls.keep(self._sock)
             else:
                 self._sock.close()
 
@@ -175,13 +188,10 @@ class Try:
             self._wait(select.POLLIN)
 
     def _wait(self, events: int) -> None:
-        """Events wait for a tick, so that a reply goes to the agent in one write with the stream's end."""
         if self._over.is_set():
             raise TimeoutError("it has gone silent")
         if time.monotonic() > self._watch_at:
             self._watch_at = float("inf")
-            in_background(self._cluster.watch, self._worker, self._over)
-        if self._stream and self._pieces and time.monotonic() >= self._pieces_since + TICK_S:
-            self._exchange.pass_on_events(self._stream, b"".join(self._pieces))
-            self._pieces.clear()
+            in_background(self._cluster.watch, self._worker, self._sock, self._over)
         self._exchange.wait({self._sock: events}, TICK_S)
+        self._exchange.check(self._cluster)

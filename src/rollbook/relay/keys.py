@@ -87,6 +87,12 @@ class Calls:
                 call.agent, call.answered = agent if replied else None, replied
                 call.replies += replied
 
+    def is_read(self, call: Call, agent: socket.socket) -> bool:
+        """Of a reply that has left the agent's socket: whether it was read, and not thrown away."""
+        with self._lock:
+            call.look()
+            return call.agent is agent and call.answered
+
     def end(self, call: Call, agent: socket.socket, *, unread: bool) -> None:
         with self._lock:
             if call.agent is agent:

@@ -44,17 +44,6 @@ class Message:
     def closes(self) -> bool:
         return b"HTTP/1.0" in self.line or b"close" in self.headers.get(b"connection", b"").lower()
 
-    @property
-    def closing_error(self) -> "bytes | None":
-        """The data of a stream's last event, if that says that the call failed."""
-        if self.status == 200 and self.chunked and self.body.endswith(b"\n\n"):
-            data = (b"\n" + self.body[-HEAD_BYTES:]).rpartition(b"\ndata: ")[2]
-            with suppress(ValueError, AttributeError):
-                event = json.loads(data)
-                if event.get("error") or event.get("type") in ("error", "response.failed"):
-                    return data
-        return None
-
     def head(self, more: "dict[bytes, bytes]") -> bytes:
         kept = {name: value for name, value in self.headers.items() if name not in OF_ONE_CONNECTION}
         return b"\r\n".join([self.line, *(b"%b: %b" % each for each in {**kept, **more}.items()), b"\r\n"])

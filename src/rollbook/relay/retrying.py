@@ -2,6 +2,8 @@
 
 import json
 import os
+import socket
+import sys
 import time
 from contextlib import suppress
 
@@ -16,6 +18,13 @@ BEHIND = "rollbook-behind"
 MOVED_S = 120.0
 """How long a rollout then stays with another. Its own worker is nearer to its shard."""
 ASKED_TO_TAKE_OVER = 2
+RECEIPT, RECEIPTS = "rollbook-receipt", "rollbook-receipts"
+"""The header of a reply, and that of a request."""
+RIDE_WAIT_S = 1.0
+"""How long a receipt waits for a call to carry it."""
+RECEIPTS_AT_ONCE = 32
+FLUSH_S = 12.0
+"""For the last receipts. It is long enough to notice a silent worker and reach another."""
 
 
 def code_of(body: bytes) -> "str | None":
@@ -54,3 +63,29 @@ class Patience:
         wait_s = self._back_off_s * (1 - os.urandom(1)[0] / 512)
         self._back_off_s = min((4 if refused else 2) * self._back_off_s, 1.0)
         return wait_s
+
+
+class Pulse:
+    """Finds a connection dead though its worker lives, as after a firewall or a rewind has dropped it.
+
+    Neither end may reset it: the worker's may have gone on, with later sequence numbers. Only Linux tells.
+    """
+
+    def __init__(self) -> None:
+        self._unanswered = 0
+
+    def has_stopped(self, sock: "socket.socket | None") -> bool:
+        """Ask each time that the worker has answered on another connection.
+
+        Once is no proof, since this machine's network may have only just come back.
+        """
+        before, self._unanswered = self._unanswered, 0
+        with suppress(OSError):
+            if sock and sys.platform == "linux":
+                _, _, resends, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+                self._unanswered = resends + probes
+        return self._unanswered > before >= 2
+
+    def forget(self) -> None:
+        """The worker has not answered either."""
+        self._unanswered = 0

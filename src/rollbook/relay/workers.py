@@ -7,18 +7,21 @@ import socket
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
+from rollbook.relay.caller import Caller, origin_of
 from rollbook.relay.messages import Message, Reader, in_background, ready
 from rollbook.relay.pieces import Sent
-from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S, PATIENCE_S
+from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S, PATIENCE_S, RECEIPTS, Pulse
 
 CONNECT_S = 3.0
 PROBE_EVERY_S = 3.0
 PROBE_S = 2.5
 """Two in a row take longer than the cluster waits before it fences a silent worker."""
 LISTED_S = 60.0
+LOOK_UP_EVERY_S = 1.0
 TICK_S = 0.25
 KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20, "TCP_USER_TIMEOUT": 42_000}
 """A restored memory image learns from one probe that its connection is gone. The rest outlast a pause."""
@@ -26,6 +29,30 @@ KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20, "TCP_USE
 
 class Untrusted(OSError):
     pass
+
+
+class Idle:
+    """Connections that can be used again."""
+
+    def __init__(self) -> None:
+        self._socks: list[socket.socket] = []
+
+    def keep(self, sock: socket.socket) -> None:
+        self._socks.append(sock)
+
+    def take(self) -> "socket.socket | None":
+        """Unless the other end has closed them all."""
+        with suppress(IndexError):
+            while True:
+                sock = self._socks.pop()
+                if not ready({sock: select.POLLIN}, 0):
+                    return sock
+                sock.close()
+        return None
+
+    def close(self) -> None:
+        for sock in iter(self.take, None):
+            sock.close()
 
 
 class Worker:
@@ -39,38 +66,27 @@ class Worker:
         """By its last answer to a probe. A quarantined worker says so too."""
         self.rank = os.urandom(4)
         """So that a lost host's agents spread over all the others."""
-        self._idle: list[socket.socket] = []
-
-    def keep(self, sock: socket.socket) -> None:
-        self._idle.append(sock)
-
-    def kept(self) -> "socket.socket | None":
-        """A connection from an earlier call, unless the other end has closed them all."""
-        with suppress(IndexError):
-            while True:
-                sock = self._idle.pop()
-                if not ready({sock: select.POLLIN}, 0):
-                    return sock
-                sock.close()
-        return None
-
-
-def origin_of(url: str) -> "tuple[str, int]":
-    parts = urlsplit(url if "://" in url else f"http://{url}")
-    if parts.scheme not in ("http", "https") or not parts.hostname:
-        raise ValueError("A worker's URL looks like http://host:8400.")
-    return parts.hostname, parts.port or (443 if parts.scheme == "https" else 80)
+        self.for_calls, self.for_receipts = Idle(), Idle()
+        """A worker is faster on a connection that carries only calls."""
 
 
 class Cluster:
-    def __init__(self, url: str, key: str, spares: str, ca: "str | None") -> None:
-        self._base, self._key = urlsplit(url).path.encode(), key.encode()
+    def __init__(self, caller: Caller) -> None:
+        url, key, ca, spares = caller
+        self.base, self.key = urlsplit(url).path.encode(), key.encode()
         self._given = [origin_of(each.strip()) for each in [url, *spares.split(",")] if each.strip()]
-        self._tls = ssl.create_default_context(cafile=ca) if url.startswith("https:") else None
+        self._tls = ssl.create_default_context(cadata=ca or None) if url.startswith("https:") else None
         self._workers: dict[tuple[str, int], list[Worker]] = {}
+        self._known: dict[tuple[tuple[str, int], str], Worker] = {}
         self._present: Worker | None = None
         self._learn_at = self._moved_until = 0.0
+        self._looking = threading.Lock()
         self.sent = Sent()
+
+    def close(self) -> None:
+        for worker in self._everyone():
+            worker.for_calls.close()
+            worker.for_receipts.close()
 
     def choose(self) -> Worker:
         """The one in use, or else one that shows itself alive."""
@@ -93,6 +109,7 @@ class Cluster:
         worker.failed = time.monotonic()
         if self._present is worker:
             self._present = None
+        self._look_again()
 
     def ease_off(self, worker: Worker) -> None:
         """Later calls go to another that is not behind, if one is soon found."""
@@ -141,12 +158,26 @@ class Cluster:
                 if origin not in places:
                     self._look_up(origin)
 
+    def _look_again(self) -> None:
+        """After a failure, since the names may have moved to other machines. A resolver may be slow."""
+
+        def look() -> None:
+            try:
+                for origin in self._given:
+                    self._look_up(origin)
+                time.sleep(LOOK_UP_EVERY_S)
+            finally:
+                self._looking.release()
+
+        if self._looking.acquire(blocking=False):
+            in_background(look)
+
     def _look_up(self, origin: "tuple[str, int]") -> "list[Worker]":
         """A name keeps its last addresses while the resolver is down."""
         with suppress(OSError, UnicodeError):
             addresses = [str(each[4][0]) for each in socket.getaddrinfo(*origin, type=socket.SOCK_STREAM)]
-            known = {each.address[0]: each for each in self._workers.get(origin, [])}
-            self._workers[origin] = [known.get(each) or Worker(*origin, each) for each in addresses]
+            known = self._known.setdefault  # Two threads may look up one name at once.
+            self._workers[origin] = [known((origin, each), Worker(*origin, each)) for each in addresses]
         return self._workers.get(origin, [])
 
     def _everyone(self) -> "list[Worker]":
@@ -172,25 +203,44 @@ class Cluster:
 
     def _probe(self, worker: Worker, sock: socket.socket) -> "dict[str, list[tuple[str, int]]]":
         """Returns the workers that it lists, and the absent ones."""
-        headers = {b"host": worker.name.encode(), b"authorization": b"Bearer " + self._key}
-        sock.sendall(Message(b"GET %b/v1/workers HTTP/1.1" % self._base, {}).head(headers))
-        reader = Reader(sock.recv)
-        answer = reader.head()
-        body = b"".join(reader.body(answer))
+        answer = self._ask(worker, sock, b"GET %b/v1/workers HTTP/1.1" % self.base, {})
         if answer.status == 401:
             raise ConnectionError("it is of another cluster")
         worker.behind = BEHIND.encode() in answer.headers
         with suppress(ValueError, TypeError, AttributeError):
-            listing = json.loads(body)
+            listing = json.loads(answer.body)
             return {name: [origin_of(url) for url in listing.get(name, [])] for name in ("workers", "absent")}
         return {}
 
-    def watch(self, worker: Worker, over: threading.Event) -> None:
-        """Sets `over` if the worker goes silent. A generation or a pause may take any time.
+    def _ask(self, worker: Worker, sock: socket.socket, line: bytes, more: "dict[bytes, bytes]") -> Message:
+        headers = {b"host": worker.name.encode(), b"authorization": b"Bearer " + self.key, **more}
+        sock.sendall(Message(line, {}).head(headers))
+        reader = Reader(sock.recv)
+        answer = reader.head()
+        answer.body = b"".join(reader.body(answer))
+        return answer
+
+    def give_receipts(self, worker: Worker, receipts: "list[bytes]", check: "Callable[[], None]") -> bool:
+        """Whether that is settled. `check` may raise once there is a connection."""
+        sock, stays_open = worker.for_receipts.take() or self.connect(worker, 2 * PROBE_S), False
+        try:
+            check()
+            headers = {RECEIPTS.encode(): b",".join(receipts), b"content-length": b"0"}
+            answer = self._ask(worker, sock, b"POST %b/v1/receipts HTTP/1.1" % self.base, headers)
+            stays_open = answer.status == 204 and not answer.closes
+            return answer.status < 500
+        finally:
+            if stays_open:
+                worker.for_receipts.keep(sock)
+            else:
+                sock.close()
+
+    def watch(self, worker: Worker, call: socket.socket, over: threading.Event) -> None:
+        """Sets `over` if the worker or the call's connection goes silent. A generation may take any time.
 
         Another must answer between its two failures. Or this sandbox may be the one that was stopped.
         """
-        witness = None
+        witness, pulse = None, Pulse()
         listing: dict[str, list[tuple[str, int]]] = {}
         while not over.is_set():
             try:
@@ -198,8 +248,13 @@ class Cluster:
                     while not over.is_set():
                         self._probe(worker, sock)
                         witness = None
+                        if pulse.has_stopped(call):
+                            over.set()
                         over.wait(PROBE_EVERY_S)
             except OSError as error:
+                if not isinstance(error, ConnectionError):  # A close or a refusal shows a working network.
+                    pulse.forget()
+                self._look_again()
                 absent = [
                     each.address for at in listing.get("absent", []) for each in self._workers.get(at, [])
                 ]
