@@ -207,3 +207,27 @@ async def test_an_archive_whose_restored_checkpoint_was_dropped_last_is_as_good_
     for act in story.commit, story.save, story.restore, story.save, story.drop:
         await act()
     assert await marks.restores(story.archive) and not (await story.archived("")).used
+
+
+async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    await story.load_another_runs()
+    await story.save()
+    await story.archived("")
+    assert await story.archive.store.read(marks.loaded_file(*story.kept.values())) == b""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither cluster could know of the other's.")
+async def test_a_late_save_from_a_clock_that_is_far_ahead_does_not_outrank_the_next_jobs(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    story.skew = 86400
+    for act in story.commit, story.save, story.commit:
+        await act()
+    cut_off = story.run, story.unsaved
+    await story.next_job()
+    story.skew = 0
+    await story.commit()
+    await story.save()
+    story.run, story.unsaved = cut_off
+    await story.save()
+    assert (await story.archived("")).newest.name == story.head
