@@ -11,17 +11,20 @@ from rollbook.core.errors import ApiError
 CONFLICT, TAKEN = (409, "ConditionalRequestConflict"), (412, "PreconditionFailed")
 ABSENT, SLOW_DOWN = (404, "NoSuchKey"), (503, "SlowDown")
 HUNG_UP, STALLED, GATEWAYS_404 = (0, None), (400, "RequestTimeout"), (404, None)
+UNANSWERED = (-1, None)
 
 
 @pytest.fixture
 def bucket(aws, monkeypatch):
-    script, stored = [], []
+    script, stored, over = [], [], threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
         def answer(self):
             sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, code = script.pop(0) if script else (200, None)
-            if not status:
+            if status == UNANSWERED[0]:
+                over.wait()
+            if status <= 0:
                 return
             if status == 200 and self.command == "PUT":
                 stored.append(sent)
@@ -33,9 +36,9 @@ def bucket(aws, monkeypatch):
             self.send_header("ETag", '"1"')
             self.send_header("Connection", "close")
             self.end_headers()
-            self.wfile.write(body)
+            self.wfile.write(body * (self.command != "HEAD"))
 
-        do_GET = do_PUT = do_POST = answer
+        do_GET = do_HEAD = do_PUT = do_POST = answer
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -48,6 +51,7 @@ def bucket(aws, monkeypatch):
             return stores.Bucket("runs", ""), stored
 
         yield answering
+        over.set()
         server.shutdown()
 
 
@@ -101,3 +105,19 @@ async def test_a_gateways_404_is_not_a_missing_file(bucket, monkeypatch):
 async def test_a_deletion_says_whether_a_first_try_may_still_arrive(bucket, first):
     store, _ = bucket(first)
     assert (await store.delete("a/b"), await store.delete("a/b")) == (False, True)
+
+
+@pytest.mark.parametrize("stalls", [1, 2])
+async def test_a_small_request_that_stalls_is_sent_again(bucket, monkeypatch, stalls):
+    monkeypatch.setattr(stores, "_SILENCES_S", (0.2, 0.2))
+    store, stored = bucket(*[UNANSWERED] * stalls)
+    assert await store.write("a/b", b"ours") and set(stored) == {b"ours"}
+    store, _ = bucket(*[UNANSWERED] * stalls)
+    assert not await store.delete("a/b"), "The first try may yet arrive."
+
+
+@pytest.mark.parametrize("refusal", [(400, "PathStyleRequestNotAllowed"), (403, "ExpiredToken")])
+async def test_a_refusal_names_its_cause_though_the_answer_to_head_cannot(bucket, refusal):
+    store, _ = bucket(refusal, refusal)
+    with pytest.raises(ApiError, match=refusal[1]):
+        await store.size("a/b")

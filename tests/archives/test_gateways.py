@@ -1,6 +1,7 @@
 """Real clusters whose way to the bucket misbehaves."""
 
 import json
+import re
 import threading
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -8,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from rollbook.archive.stores import announced_deletion, open_store
+from rollbook.doctor.archive import usable
 from tests.archives.support import loaded, rollbook, save
 from tests.support.scene import Checkpoint
 from tests.support.waiting import until
@@ -117,3 +119,32 @@ async def test_a_deletion_is_announced_unless_the_bucket_heeds_if_match(gateway,
         assert bool(await announced_deletion(store, name)) == (server != "heeds it")
         assert await delete()
     assert not await store.entries("checkpoints") and not await store.entries("busy")
+
+
+DENIED = 403, b"<Error><Code>AccessDenied</Code></Error>"
+
+
+@pytest.mark.parametrize(
+    ("drops", "denied", "level", "found"),
+    [
+        ((), "nothing", "ok", "can be written"),
+        (("if-match",), "nothing", "warn", "If-Match"),
+        (("if-none-match",), "nothing", "fail", "If-None-Match"),
+        (("range",), "nothing", "fail", "cannot read a part"),
+        ((), "PUT ", "fail", "cannot write"),
+        ((), "GET .*probe", "fail", "AccessDenied"),
+        ((), "list-type", "fail", "cannot list"),
+        ((), "POST |DELETE ", "fail", "cannot delete"),
+    ],
+)
+async def test_the_doctor_tries_all_that_a_run_needs_of_a_bucket(
+    gateway, behind, drops, denied, level, found
+):
+    gateway.drops = drops
+    gateway.instead = lambda method, path: re.search(denied, f"{method} {path}") and DENIED
+    finding = await usable(behind)
+    assert finding.level == level and found in finding.found, finding
+
+
+async def test_the_doctor_leaves_nothing_in_a_directory(tmp_path):
+    assert (await usable(str(tmp_path))).level == "ok" and not list(tmp_path.iterdir())

@@ -9,7 +9,9 @@ from contextlib import AsyncExitStack, contextmanager
 
 import pytest
 from aiohttp import web
+from typer.testing import CliRunner
 
+from rollbook.cli.main import app as commands
 from rollbook.doctor import etcd, machine
 from rollbook.doctor.finding import Check
 from rollbook.drill.races import proxies
@@ -126,6 +128,33 @@ def test_it_reads_the_version_of_the_real_etcd_and_of_one_elsewhere(write_config
         config = write_config(f"etcd = ['{url}', 'http://127.0.0.1:{write_config.port + 90}']")
         found = said(doctor("--config", config, exits=1), "etcd")
     assert "[fail] Version 3.3.1" in found and "[fail] It did not answer" in found
+
+
+@pytest.mark.parametrize(("lacks", "found"), [("range", "a read failed"), ("txn", "a transaction failed")])
+def test_an_etcd_that_refuses_the_runs_requests_fails(write_config, lacks, found):
+    async def answer(request):
+        if request.path.endswith(lacks):
+            raise web.HTTPNotFound
+        return web.json_response({"etcdserver": "3.5.28"})
+
+    app = web.Application()
+    app.router.add_route("*", "/{path:.*}", answer)
+    with serving(app) as url:
+        told = said(doctor("--config", write_config(f"etcd = ['{url}']"), exits=1), "etcd")
+    assert "[fail]" in told and found in told
+
+
+def test_a_lone_model_server_is_asked_with_both_keys(monkeypatch, upstream):
+    asked = []
+
+    async def tokens(url, settings, model):
+        asked.append((settings.api_key, settings.admin_api_key))
+        return Check("token ids", url).ok("Fine.")
+
+    monkeypatch.setattr("rollbook.doctor.engine.tokens", tokens)
+    keys = {"ROLLBOOK_UPSTREAM_KEY": "usual", "ROLLBOOK_UPSTREAM_ADMIN_KEY": "admin"}
+    CliRunner().invoke(commands, ["doctor", "--upstream", upstream.url], env=keys)
+    assert asked == [("usual", "admin")]
 
 
 def drop_ids(answer):

@@ -33,6 +33,8 @@ RETRY_S = 20
 """How long one request to a bucket is tried again, and how long a directory has to show that it works."""
 REQUEST_S, _SLOWEST_S = 30, 480
 """The first limit on one request to a bucket, and that on a transfer once the link has shown itself slow."""
+_SILENCES_S = 4.0, 8.0
+"""A small request that has no answer after each of these is sent once more."""
 _SMALL_BYTES = 2**16
 _BINS, _ANNOUNCED = "dropping", ".deleting"
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
@@ -305,11 +307,11 @@ class Directory:
         await self._do(folder, flush)
 
 
-def _s3_code(error: Exception) -> str | None:
+def _s3_code(error: BaseException) -> str | None:
     return code[1] if (code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error))) else None
 
 
-def _status(error: Exception) -> str | None:
+def _status(error: BaseException) -> str | None:
     """The library gives it only in its message."""
     return found[1] if (found := re.search(r"non-2xx status code: ([0-9]{3})", str(error))) else None
 
@@ -318,7 +320,7 @@ class _NotFromS3(ValueError):
     """A gateway has answered with a page of its own."""
 
 
-def _passes(error: Exception) -> bool:
+def _passes(error: BaseException) -> bool:
     """Whether another try may do better."""
     if isinstance(error, _NotFromS3 | exceptions.AlreadyExistsError):
         return True
@@ -371,12 +373,37 @@ class Bucket:
             advice = "Check the bucket, and AWS_ENDPOINT_URL, AWS_REGION and the credentials on every host"
             raise unusable(f"{self._url}/{name}", f"{why}. {advice}") from None
 
-    async def _do(self, name: str, request: Callable[[], T]) -> T:
+    async def _first_answer(self, request: Callable[[], T], again_after_s: Sequence[float]) -> T:
+        """Sends it once more after each of those silences, and takes the first success or final error.
+
+        One connection can stall while the bucket serves all others. The earlier tries go on, since the bucket
+        may only be slow. If all fail, the error is that of the last to do so.
+        """
+        tries = set[asyncio.Future[T]]()
+        silences = iter(again_after_s)
+        try:
+            tries.add(asyncio.wrap_future(_threads_of(self._url).submit(request)))
+            while True:
+                ended, tries = await asyncio.wait(
+                    tries, timeout=next(silences, None), return_when=asyncio.FIRST_COMPLETED
+                )
+                if not ended:
+                    tries.add(asyncio.wrap_future(_threads_of(self._url).submit(request)))
+                    continue
+                first = sorted(ended, key=lambda each: each.exception() is not None)[0]
+                if not (error := first.exception()) or not tries or not _passes(error):
+                    return first.result()
+        finally:
+            for each in tries:
+                each.cancel()
+
+    async def _do(self, name: str, request: Callable[[], T], *, is_transfer: bool = False) -> T:
+        """A transfer is not sent beside itself, since on a slow link each try would hold up the other."""
         deadline, backoff_s = time.monotonic() + RETRY_S, _FIRST_BACKOFF_S
         with self._errors(name):
             while True:
                 try:
-                    return await asyncio.wrap_future(_threads_of(self._url).submit(request))
+                    return await self._first_answer(request, () if is_transfer else _SILENCES_S)
                 except _FAILURES as error:
                     if not _passes(error) or time.monotonic() > deadline:
                         raise
@@ -388,7 +415,7 @@ class Bucket:
         while True:
             began, limit_s = time.monotonic(), self._limit_s
             try:
-                return await self._do(name, request)
+                return await self._do(name, request, is_transfer=True)
             except ApiError:
                 if time.monotonic() - began < limit_s or limit_s >= _SLOWEST_S:
                     raise
@@ -426,9 +453,15 @@ class Bucket:
         """An answer to HEAD has no code. Nothing is deleted on the word of this one."""
 
         def size() -> int:
-            with suppress(*_ABSENT):
+            try:
                 return self._store.head(name)["size"]
-            return 0
+            except _ABSENT:
+                return 0
+            except _FAILURES as error:
+                if not _passes(error):  # The answer to this one says why, as for a token that has expired.
+                    with suppress(*_ABSENT):
+                        self._store.get_range(name, start=0, length=1)
+                raise
 
         return await self._do(name, size)
 

@@ -31,7 +31,7 @@ def doctor(
     rollouts: Annotated[int, Option(min=1, help="How many will be alive at once.")] = 4000,
     as_json: Json = False,
 ) -> None:
-    """Check a deployment: ports, open files, the disk, etcd, the model servers and any proxy.
+    """Check a deployment: ports, open files, the disk, the archive, etcd, the model servers and any proxy.
 
     Run it on each host, as the node's user, before a run or during one. It records nothing in the ledger,
     and asks each model server for two short replies. Exits 1 if a check fails, but not for a warning.
@@ -40,12 +40,12 @@ def doctor(
     Examples:
       rollbook doctor --config /etc/rollbook.toml
       rollbook doctor --dir run1 --proxy http://127.0.0.1:8080
-      # Only a model server. Its key, if any, is in ROLLBOOK_UPSTREAM_KEY.
+      # Only a model server. Any keys are in ROLLBOOK_UPSTREAM_KEY and ROLLBOOK_UPSTREAM_ADMIN_KEY.
       rollbook doctor --upstream http://gpu0:8000/v1
     """
     import asyncio
 
-    from rollbook.config import model_servers
+    from rollbook.config import Engine, model_servers
     from rollbook.doctor.rounds import Patient, examine
     from rollbook.host.local_config import CONFIG_NAME
 
@@ -57,7 +57,10 @@ def doctor(
         directory / CONFIG_NAME if directory else config,
         host,
         model_servers(_url(each, "--upstream") for each in model_servers(upstream or ())),
-        os.environ.get("ROLLBOOK_UPSTREAM_KEY") or None,
+        Engine(
+            api_key=os.environ.get("ROLLBOOK_UPSTREAM_KEY") or None,
+            admin_api_key=os.environ.get("ROLLBOOK_UPSTREAM_ADMIN_KEY") or None,
+        ),
         model,
         [_url(each, "--proxy").removesuffix("/v1") for each in proxy or ()],
         rollouts,

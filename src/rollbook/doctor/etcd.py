@@ -1,18 +1,26 @@
-"""The version of etcd."""
+"""The version of etcd, and whether a server takes the requests that a run will send."""
 
+import asyncio
 import subprocess
+from contextlib import aclosing
 
 import aiohttp
 
 from rollbook import tls
+from rollbook.adapters.control_store.etcd_gateway import Gateway, encode
 from rollbook.config import Config, ConfigError, public_url
 from rollbook.doctor.finding import Check, Finding
 from rollbook.host.etcd_command import version_in
 from rollbook.host.machine import find_etcd
+from rollbook.protocol.ports import ControlUnavailable
 
 PATIENCE_S = 5
 _STALE_READS_FIXED = {(3, 4): 42, (3, 5): 28, (3, 6): 9, (3, 7): 0}
 _UPGRADE = "Install etcd 3.5.28, 3.6.9, or a later release up to 3.7."
+_GATEWAY = (
+    "It needs a quorum, room, no user passwords, and its JSON gateway. "
+    "Under --config-file, that takes `enable-grpc-gateway: true`."
+)
 
 
 def judge(check: Check, said: str) -> Finding:
@@ -53,7 +61,26 @@ async def server(config: Config, url: str) -> Finding:
                 f"{url.rstrip('/')}/version", ssl=tls.for_etcd(config) or True, allow_redirects=False
             ) as answer,
         ):
-            return judge(check, await answer.text(errors="replace"))
+            version = judge(check, await answer.text(errors="replace"))
     except (aiohttp.ClientError, OSError, ConfigError) as error:
         found = f"It did not answer: {str(error) or 'timed out'}."
         return check.fail(found, "Start it, or correct `etcd` and `etcd_certificates`.")
+    if version.level != "fail" and (why := await _why_unusable(config, url.rstrip("/"))):
+        return check.fail(f"{version.found} But {why}.", _GATEWAY)
+    return version
+
+
+async def _why_unusable(config: Config, url: str) -> str | None:
+    """It changes nothing. The transaction could write, as the run's do, but its branch is never taken."""
+    key, doing = encode("rollbook/format"), "a read"
+    try:
+        async with aclosing(Gateway(tls.for_etcd(config))) as gateway, asyncio.timeout(PATIENCE_S):
+            await gateway.probe(url)
+            doing = "a transaction"
+            never = {"key": key, "target": "VERSION", "result": "LESS", "version": 0}
+            await gateway.post(
+                url, "kv/txn", {"compare": [never], "success": [{"request_put": {"key": key}}]}
+            )
+    except (ControlUnavailable, TimeoutError) as error:
+        return f"{doing} failed: {str(error) or 'it timed out'}"
+    return None

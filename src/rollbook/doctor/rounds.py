@@ -7,12 +7,10 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
-from rollbook.archive.stores import open_store, require_directory
 from rollbook.client import RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.config import ANY_NAME, Config, ConfigError, Engine, Model, load, public_url
-from rollbook.core.errors import ApiError
-from rollbook.doctor import engine, etcd, layout, machine, ports, proxy, router
+from rollbook.doctor import archive, engine, etcd, layout, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.vetting import objection
 from rollbook.host.doors import require_closed
@@ -24,7 +22,8 @@ class Patient(NamedTuple):
     host: str | None
     upstreams: list[str]
     """They replace the configuration's."""
-    upstream_key: str | None
+    engine: Engine
+    """Their keys."""
     model: str | None
     proxies: list[str]
     rollouts: int
@@ -49,7 +48,7 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
         async for finding in _hosts(config, here, patient.rollouts):
             yield finding
         tables = {} if patient.upstreams else config.tables()
-    async for finding in _servers("all", patient.upstreams, Engine(patient.upstream_key), patient.model):
+    async for finding in _servers("all", patient.upstreams, patient.engine, patient.model):
         yield finding
     for name, table in tables.items():
         # As an agent would ask. `--model` is for a model that takes any name.
@@ -82,8 +81,8 @@ async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterato
     if here:
         yield await asyncio.to_thread(machine.sockets)
         yield machine.open_files(config, rollouts)
-        if config.archive and "://" not in config.archive:
-            yield await _archive(config.archive)
+        if config.archive:
+            yield await archive.usable(config.archive)
     else:
         yield Check("host", socket.gethostname()).skip(
             "No host has this machine's name, so ports, files and disk were not checked.",
@@ -101,15 +100,6 @@ async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterato
     others = [ports.other(config, host.name) for host in config.hosts if host.name not in here]
     for finding in await asyncio.gather(*others, *(etcd.server(config, url) for url in config.etcd)):
         yield finding
-
-
-async def _archive(directory: str) -> Finding:
-    check = Check("archive", directory)
-    try:
-        await require_directory(open_store(directory))
-    except ApiError as error:
-        return check.fail(error.message, "Until then nothing is saved, and a new cluster takes no call.")
-    return check.ok("The directory is there.")
 
 
 async def _proxies(path: Path, urls: list[str]) -> AsyncIterator[Finding]:
