@@ -346,7 +346,7 @@ def test_a_prune_that_can_only_delete_by_name_keeps_a_namesake_from_counting(
             with pytest.raises(NotSaved, match="may yet delete"):
                 commit(book, "even", wait_saved=True)
             commit(book, "next")
-            until(lambda: "next" in names(location), "a later checkpoint to be saved all the same")
+            until(lambda: files(location, manifest_file("next")), "a later one to be saved all the same")
         return await delete(file)
 
     monkeypatch.setattr(stores, "make_directory", on_a_full_disk)
