@@ -8,6 +8,7 @@
 
 **What failed.** The excuse was kept only for a child whose ended life had another prefix. A tester then got 410 for a part of a child's own prefix, once a discarded draw equalled it, and still got 200 after two rewinds. Ending a right agent is worse than serving an old one unresolved, so that was undone.
 
-**Still open.** Not tried: have the worker, which has the prefix's tokens, say whether the history is a part of them.
+**Fix.** A fork now keeps four bytes for each way to quote each reply of its history, and only those are excused. That also ends a second case: a parent too long to keep its first steps had every discarded history of messages excused.
+Not tried: have the worker, which has the prefix's tokens, compare them. Without that, a discarded draw that equals text which the parent's harness wrote, and no reply, still gets 410.
 
 **Test.** `tests/core/test_forks.py`, `test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix`.

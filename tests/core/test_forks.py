@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from rollbook.core import commands
+from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
 from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.prefix import ForkedFrom
@@ -114,7 +114,12 @@ def test_a_child_that_is_forked_after_a_restore_is_untouched_by_it(shard):
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
 @pytest.mark.parametrize("buried", [False, True])
-def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked(shard, kind, buried):
+@pytest.mark.parametrize("steps_kept", [limits.EXPLAINED_STEPS, 1], ids=["short parent", "long parent"])
+def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked(
+    shard, kind, buried, steps_kept, monkeypatch
+):
+    monkeypatch.setattr(limits, "EXPLAINED_STEPS", steps_kept)
+
     def quote(call):
         return replace(mark(call), size=1 + line.index(call) if call in line else 9)
 
@@ -148,7 +153,6 @@ def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked
     assert code(ask("c", lost)[1]) == DISCARDED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They pass for a part of the prefix.")
 @pytest.mark.parametrize("buried", [False, True])
 def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix(shard, buried):
     def ask(rollout, quote):

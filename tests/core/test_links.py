@@ -418,10 +418,39 @@ def test_a_draw_that_no_cut_of_another_gives_is_verified(run, kind, draws):
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
-def test_a_window_that_comes_to_equal_an_earlier_history_is_not_verified_to_it(run, kind):
+def test_a_window_that_comes_to_equal_another_threads_history_is_not_verified_to_it(run, kind):
     said(run, kind, "first", ["q"], "ls")
-    assert said(run, kind, "second", ["q", "ls", "one file"], "ls").id == "first"
-    assert said(run, kind, "third", ["q", "ls", "two files"], "pwd").link == "unresolved"
+    assert said(run, kind, "second", ["q", "ls", "one file"], "cat").id == "first"
+    said(run, kind, "other thread", ["q", "an example", "Your turn."], "ls")
+    assert said(run, kind, "window", ["q", "ls", "two files"], "pwd").link == "unresolved"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_history_that_equals_another_draw_than_the_named_one_is_not_verified_to_it(run, kind):
+    said(run, kind, "used", ["q"], "I will look")
+    said(run, kind, "other", ["q"], "look")
+    assert said(run, kind, "next", ["q", "look", "A table."], "take", parent="used").link == "unresolved"
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"used", "next"}
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_naming_an_ancestor_costs_no_link(run, kind):
+    said(run, kind, "first", ["q"], "look")
+    said(run, kind, "second", history := ["q", "look", "A table."], "take", parent="first")
+    assert said(run, kind, "third", [*history, "take", "A key."], "open", parent="first").id == "second"
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_sub_agents_equal_reply_does_not_unlink_the_main_line(run, restored):
+    """A window over the sub-agent's history sends the same. It has the first reply too."""
+    kind = "messages"
+    said(run, kind, "first", ["q"], "OK.")
+    assert said(run, kind, "sub-agent", ["q", "OK.", "Check the lint."], "OK.").id == "first"
+    run.round_trip() if restored else run.seal()
+    assert said(run, kind, "next", ["q", "OK.", "The test's output."], "Done.").id == "first"
+    run.declare(ending="finished", ack="next")
+    assert run.trained() == {"first", "next"}
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
@@ -430,7 +459,8 @@ def test_a_step_back_after_a_repeated_reply_keeps_the_chain_of_proofs(run, kind)
     run.round_trip()
     said(run, kind, "second", history := ["q", "north", "A road."], "north")
     said(run, kind, "dropped", [*history, "north", "A road."], "north")
-    assert said(run, kind, "last", [*history, "north", "Think again."], "east").link == "unresolved"
+    link = said(run, kind, "last", [*history, "north", "Think again."], "east")
+    assert link.id == ("second" if kind == "messages" else None)  # Token ids need `Rollbook-Parent` to fork.
     run.declare(ending="finished", ack="last")
     assert run.trained() == {"first", "second", "last"}
 

@@ -14,7 +14,7 @@ from rollbook.sim.models import settings_of
 from rollbook.sim.plants import Plant
 from rollbook.sim.rewinds import rewind
 from rollbook.sim.sandbox import Agent, Sandbox
-from tests.sim.stage import KnownBug, Scripts, perform
+from tests.sim.stage import Scripts, perform
 from tests.sim.storage_steps import checkpoint
 from tests.sim.support import play
 
@@ -107,12 +107,7 @@ def test_only_the_right_answer_passes(function, undone, symptom, shape, seed):
     assert perform(function, seed, undone, **shape).check == symptom
 
 
-LOST = pytest.mark.xfail(
-    strict=True, raises=KnownBug, reason="The echo is dropped before `one_agent` is known."
-)
-
-
-@pytest.mark.parametrize("key", [SECOND_KEY, pytest.param(FIRST_KEY, marks=LOST)], ids=["new", "old"])
+@pytest.mark.parametrize("key", [SECOND_KEY, FIRST_KEY], ids=["new", "old"])
 def test_an_echo_counts_though_a_discarded_call_with_another_prompt_said_the_same(key, monkeypatch):
     def generate(*arguments, real=engine.generate):
         made = real(*arguments)
@@ -128,4 +123,4 @@ def test_an_echo_counts_though_a_discarded_call_with_another_prompt_said_the_sam
         await finish(stage, rollout)
 
     monkeypatch.setattr(engine, "generate", generate)
-    play(say_it_again, "discarded_echo")
+    play(say_it_again, "main_line")

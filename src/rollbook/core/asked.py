@@ -44,6 +44,8 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Its history is this call's very prompt and reply, though it may have that from another call."""
     opened_by: str = ""
     """The random part of its API key, if it has no parent and is of a rollout's first life."""
+    contested: tuple[str, ...] = ()
+    """It echoes these, but an agent from before this life can have the same text from a discarded call."""
 
     @property
     def life_name(self) -> LifeName:

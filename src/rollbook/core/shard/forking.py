@@ -2,14 +2,17 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from rollbook.core import commands, facts, limits
-from rollbook.core.call import DELIVERED
+from rollbook.core.call import DELIVERED, Call
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, Step
 from rollbook.core.lineage import STEP_BYTES, step
 from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom, Prefix
 from rollbook.core.shard import starts
+from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch
@@ -34,12 +37,22 @@ def _history(query: commands.FindHistory, spot: Spot | None, branch: Branch) -> 
     steps = last.steps and b"".join([*quoted, last.steps])[-limits.EXPLAINED_STEPS * STEP_BYTES :]
     assert last.mark
     origin, root = ForkedFrom(query.rollout, query.call), last.parent.link == "root"
+    mark = replace(last.mark, earlier=_replies_in(branch, line))
     return commands.History(
-        Prefix(origin, root, steps, last.mark, last.basis, last.source),
+        Prefix(origin, root, steps, mark, last.basis, last.source),
         branch.settings,
         [Step(call.id, call.parent, call.state.fate, size=call.stored.size) for call in line if call.stored],
         spot,
     )
+
+
+def _replies_in(branch: Branch, line: list[Call]) -> bytes:
+    """For `Mark.earlier`. A line that starts at no root can have any of the rollout's replies before it."""
+    calls = line if line[0].parent.link == "root" else [*branch.calls.values()]
+    inherited = [call.mark.earlier for call in calls if call.forked_from and call.mark]
+    if not all(inherited):
+        return b""  # Its own fork did not keep them.
+    return tombstones.packed(tombstones.echoes_of(calls) | tombstones.echoes_in(b"".join(inherited)))
 
 
 def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:

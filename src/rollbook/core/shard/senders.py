@@ -90,6 +90,7 @@ def asked(
         new_key=new_key,
         matched=shown.matched,
         opened_by=opened_by,
+        contested=shown.contested,
     )
 
 

@@ -21,15 +21,12 @@ def check_main_line(evidence: Evidence, name: str, proofs: Proofs, kept: set[str
     went_back = any(each.timeline > 1 for each in heard)
     if any(each.stale for each in heard) or (went_back and not ending.one_agent):
         return 0
-    line = {(call, "main_line") for call in (ending.ack, ending.latest) if call}
+    line = {call for call in (ending.ack, ending.latest) if call}
     for life in proofs.lives:
         for request in _answered(life):
             line.update(_sent_back(evidence, request))
-    for call, check in sorted(each for each in line if each[0] not in kept):
-        violation = Violation(check, f"{name} does not train on {call}, which was sent back.")
-        if check == "main_line":
-            raise violation
-        evidence.known_bugs.append(violation)
+    if lost := line - kept:
+        raise Violation("main_line", f"{name} does not train on {min(lost)}, which was sent back.")
     return len(line)
 
 
@@ -40,8 +37,8 @@ def _answered(life: Life) -> Iterator[Exchange]:
     yield from (each for each in life.timely if each.refusal == "budget_spent" and each.served_until < by)
 
 
-def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[tuple[str, str]]:
-    """Each with the check that its loss fails. No request shows which of equal replies, or a likely one."""
+def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[str]:
+    """No request shows which of equal replies, or a likely one."""
     prompt, calls, life = request.prompt, evidence.history.calls, request.timeline
     by = min(request.admitted_at, request.served_until)
     sent = [
@@ -50,22 +47,10 @@ def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[tuple[str, str
         if evidence.may_have(call, life)
         if any(each.ready_at < by for each in evidence.sends[call])
     ]
-    found = [(call, "main_line") for call in prompt.by_id]
+    found = list(prompt.by_id)
     if prompt.parent and sum(each.chain == calls[prompt.parent].mark.chain for each in sent) == 1:
-        found.append((prompt.parent, "main_line"))
+        found.append(prompt.parent)
     for call in prompt.echoes:
         if calls[call].mark.telling and sum(each.whole == calls[call].mark.whole for each in sent) == 1:
-            known = not request.sole and _another_prompt_got_it(evidence, request, call)
-            found.append((call, "discarded_echo" if known else "main_line"))
-    return (each for each in found if evidence.surely_has(each[0], life, by))
-
-
-def _another_prompt_got_it(evidence: Evidence, request: Exchange, call: str) -> bool:
-    """In an earlier life, whose call is discarded."""
-    calls, life = evidence.history.calls, request.timeline
-    return any(
-        calls[other].mark.whole == calls[call].mark.whole
-        and calls[other].mark.chain != calls[call].mark.chain
-        for other in evidence.made[request.prompt.rollout]
-        if calls[other].exchange.timeline < life and not evidence.may_have(other, life)
-    )
+            found.append(call)
+    return (call for call in found if evidence.surely_has(call, life, by))

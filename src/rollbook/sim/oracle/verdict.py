@@ -20,7 +20,7 @@ from rollbook.sim.oracle import (
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
-_COUNTED = "anothers_retry", "equal_parent", "discarded_echo", "quoted_while_owed"
+_COUNTED = "anothers_retry", "equal_parent", "quoted_while_owed"
 
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:

@@ -26,7 +26,7 @@ from rollbook.core.lineage import (
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.inference.divergence import explain, lacks_its_start
 from rollbook.core.shard.reads import queries
-from rollbook.core.shard.state import cuts
+from rollbook.core.shard.state import cuts, tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
@@ -51,6 +51,14 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
             return quoted
         if quoted.beyond_restored_client:
             return NOT_YET_REPLAYED
+    return _heeding_name(branch, request, link) if request.parent and isinstance(link, Link) else link
+
+
+def _heeding_name(branch: Branch, request: CallRequest, link: Link) -> Link:
+    """If `Rollbook-Parent` names another line of calls, the history may only have come to equal this one."""
+    named = branch.calls.get(request.parent or "")
+    if link.id and named and named.maybe_received and not _leads_to(branch, [branch.calls[link.id]], named):
+        return Link("unresolved", reason="ambiguous", candidates=(link.id, named.id))
     return link
 
 
@@ -122,14 +130,16 @@ def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], 
 def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[Call]:
     """The calls whose history would equal this one's, with the reply's end or the first turns cut off.
 
-    A window comes to equal only a history that its agent has already gone on from.
+    A window comes to equal only a history that its agent has already gone on from. A call that descends
+    from `match` is no look-alike: whoever has its reply has `match`'s too, and this history is exactly that.
     """
     assert match.mark
     found = branch.longer_than(match.mark)
     if match.has_child:
         since = (c for c in _given_again(branch, match.mark) if c.sending or c.delivery > match.delivery)
         alike = (c for c in since if not c.beyond_restored_client and _ends_alike(branch, match, c))
-        found += islice((c for c in alike if _is_longer(branch, fingerprint, match.mark, c)), 1)
+        longer = (c for c in alike if _is_longer(branch, fingerprint, match.mark, c))
+        found += islice((c for c in longer if not _leads_to(branch, [c], match)), 1)
     return found and [call for call in found if _has_reasoning(fingerprint, call)]
 
 
@@ -167,9 +177,14 @@ def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
     """An earlier child with this id may have been forked at a reply that this one's history has too."""
     if not ((prefix := branch.prefix) and prefix.mark and (quote := fingerprint.quote)):
         return False
+    if step("assistant", quote.chain) in prefix.steps:
+        return True
+    if earlier := tombstones.echoes_in(prefix.mark.earlier):
+        return any(tombstones.echo(digest) in earlier for digest in (quote.chain, quote.tokens) if digest)
+    # An earlier release made the fork, and kept too little to tell.
     if not fingerprint.steps:
         return 0 < quote.size < prefix.mark.size
-    return bool(prefix.steps) and (step("assistant", quote.chain) in prefix.steps or lacks_its_start(branch))
+    return bool(prefix.steps) and lacks_its_start(branch)
 
 
 def _pointed_at(branch: Branch, request: CallRequest) -> list[Call]:

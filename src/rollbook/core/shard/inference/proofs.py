@@ -25,6 +25,7 @@ class Shown(NamedTuple):
     matched: tuple[str, ...] = ()
     returned: tuple[str, ...] = ()
     """The calls that it delivers, beside those quoted and marked: it has sent their replies back whole."""
+    contested: tuple[str, ...] = ()
 
 
 def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown | Refused:
@@ -69,6 +70,7 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
             if last:
                 marked.append(present[0].id)
                 left.explain_by(present[0])
+    contested = list[str]()
     while left.echoes:
         if not (call := _echoed(branch, request, digest := left.echoes.popitem()[0])):
             continue
@@ -78,7 +80,9 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
             returned += [call.id] * (not twins or _may_have_read(book, request, call, sole))
             if call.state is DELIVERED or not twins:  # Or it may never be a row, and no chain would pass it.
                 left.explain_by(call)
-    return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(returned))
+        else:
+            contested.append(call.id)
+    return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(returned), tuple(contested))
 
 
 def _may_have_read(book: Book, request: CallRequest, call: Call, sole: bool) -> bool:
