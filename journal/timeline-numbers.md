@@ -24,3 +24,7 @@ of a cluster with a fast clock the same number.
 microseconds of each other as the first goes on to restore.
 
 **A wrong first try.** Every restore of a loaded checkpoint jumped. That was safe, but a cluster that restored the same one twice skipped numbers for no reason.
+
+**After etcd's recovery.** The survivor's disk may be from before a restore. The next restore then gave that timeline's number out again, and its old agents and trainer were served.
+So `rollbook recover --etcd` leaves a marker, the survivor's keeper notes it in the run's record, and the next restore jumps to the clock. Jumping at every restart would need no marker,
+but would give long numbers to every run. A whole cluster that is put back from a copy of its directories still repeats numbers, since nothing tells that from a restart.

@@ -232,6 +232,10 @@ def test_etcd_is_recovered_from_its_last_disk(tmp_path):
         survivor.kill()
         assert cluster.get("/v1/checkpoints/before/calls").body == rows
         checkpoint(cluster, "after", blank.workers[0])
+        # The lost disks may have had a restore that began timeline 2.
+        timeline = cluster.post("/v1/checkpoints/after/restore").ok()["timeline"]
+        again = cluster.post("/v1/checkpoints/after/restore", timeline=timeline).ok()["timeline"]
+        assert (timeline > 10**9, again) == (True, timeline + 1)
 
 
 def test_what_cannot_be_safe_is_refused_with_the_cause(tmp_path):

@@ -5,6 +5,8 @@ from typing import Any
 
 import msgspec
 
+from rollbook.client.versions import as_text
+
 
 def encode(value: Any) -> bytes:
     plain = msgspec.to_builtins(value, str_keys=True, enc_hook=_plain)
@@ -27,5 +29,5 @@ def _plain(value: Any) -> Any:
     if isinstance(value, msgspec.Raw):
         return json.loads(bytes(value))
     if not hasattr(value, "tolist"):
-        raise TypeError(f"A value of the type {type(value).__name__} cannot be sent as JSON.")
+        return as_text(value)
     return value.tolist()

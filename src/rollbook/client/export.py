@@ -20,6 +20,7 @@ import pyarrow.parquet as pq
 
 from rollbook.client.records import Call
 from rollbook.client.samples import Sample, Span
+from rollbook.client.versions import as_text
 
 Row = dict[str, Any]
 
@@ -64,7 +65,7 @@ def sample_rows(samples: Iterable[Sample]) -> Iterator[Row]:
         row = {name: getattr(sample, name) for name in SAMPLES.names}
         for name in _JSON_TEXTS:
             if name not in texts or texts[name][0] is not row[name]:
-                texts[name] = row[name], json.dumps(msgspec.to_builtins(row[name]))
+                texts[name] = row[name], json.dumps(msgspec.to_builtins(row[name], enc_hook=as_text))
             row[name] = texts[name][1]
         yield row | {"spans": [_span_row(span) for span in sample.spans]}
 
@@ -72,6 +73,7 @@ def sample_rows(samples: Iterable[Sample]) -> Iterator[Row]:
 def _span_row(span: Span) -> Row:
     row = {name: "" if value is None else value for name, value in msgspec.structs.asdict(span).items()}
     return row | {
+        "weight_version": str(span.weight_version or ""),
         "sampling": json.dumps(span.sampling),
         "restarts": -1 if span.restarts is None else span.restarts,
     }

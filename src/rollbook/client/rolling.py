@@ -73,6 +73,8 @@ class _Moment:
 class Roll(Attempt):
     """It commits if the block ends well, and aborts if it raises."""
 
+    __slots__ = ("_on_doubt", "_tries", "_turns", "failures")
+
     def __init__(
         self,
         book: CheckpointSteps,
@@ -93,15 +95,13 @@ class Roll(Attempt):
             wait_saved=wait_saved,
         )
         self._on_doubt: OnDoubt = on_doubt
-        self.snapshots: dict[str, str | None] = {}
-        """Each rollout that `each` has cut, with the id of the snapshot that counts. They are committed."""
         self.failures: dict[str, str] = {}
         """Why `each` put a rollout in `without`."""
         self._tries: dict[str, _Try] = {}
         self._turns: dict[str, object] = {}
         """Which `each` is at work on a rollout, since two may overlap."""
         if opened:
-            self.prepared = opened
+            self.prepared, self._entered = opened, True
 
     @property
     def opened(self) -> Checkpoint:
@@ -111,19 +111,10 @@ class Roll(Attempt):
     async def _begin(self) -> Checkpoint:
         return await self._book.open(self.name, **self._options)
 
-    async def _commit(self, metadata: Any) -> Checkpoint:
+    async def _commit(self, metadata: Any, on_doubt: OnDoubt | None = None) -> Checkpoint:
         if unknown := [id for id, each in self._tries.items() if each.taken and id not in self.without]:
             self.without += unknown
-        without = set(self.without)
-        return await self._book.commit(
-            self.name,
-            epoch=self.opened.epoch,
-            metadata=metadata,
-            without=self.without,
-            snapshots={rollout: each for rollout, each in self.snapshots.items() if rollout not in without},
-            on_doubt=self._on_doubt,
-            wait_saved=self._wait_saved,
-        )
+        return await super()._commit(metadata, self._on_doubt)
 
     async def each(
         self,

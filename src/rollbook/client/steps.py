@@ -15,6 +15,7 @@ class CheckpointSteps(Protocol):
     """`AsyncRollbook` describes each."""
 
     _unanswered: Unanswered
+    _unentered: list[str]
 
     def _kept_open(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 
@@ -47,7 +48,7 @@ class CheckpointSteps(Protocol):
         metadata: Any,
         without: Iterable[str],
         snapshots: Mapping[str, str | None] = ...,
-        on_doubt: OnDoubt = ...,
+        on_doubt: OnDoubt | None = ...,
         wait_saved: bool,
     ) -> Checkpoint: ...
 

@@ -6,6 +6,7 @@ from contextlib import aclosing
 from pathlib import Path
 
 from rollbook import tls
+from rollbook.adapters.control_store.control import recovered_marker
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.config import Config, ConfigError
 from rollbook.durable import write_private
@@ -40,6 +41,7 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
             )
         if accept_loss:
             await _try_on_a_copy(config, host, lock)
+            write_private(recovered_marker(config, host), b"")
             write_private(survivor_marker(config, host), b"")
 
 

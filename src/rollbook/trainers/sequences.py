@@ -63,7 +63,7 @@ def sequences(result: Result) -> list[Sequence]:
             continue
         start, ids = trained[0].start, sample.token_ids
         ranges = [each for each in sample.weight_versions if each.end > start]
-        versions = [version for each in ranges if (version := each.version or each.since)]
+        versions = [str(version) for each in ranges if (version := each.version or each.since)]
         labelled = sum(each.end - each.start for each in ranges if each.version or each.since)
         found.append(
             Sequence(

@@ -101,6 +101,11 @@ def joining_marker(config: Config, host: str) -> Path:
     return config.host_dir(host) / "etcd.joining"
 
 
+def recovered_marker(config: Config, host: str) -> Path:
+    """`rollbook recover --etcd` leaves it, and it stays until the run's record says so."""
+    return config.host_dir(host) / "etcd.recovered"
+
+
 def narrow_marker(config: Config, host: str) -> Path:
     """A file that the keeper keeps in place while its host's large packets are dropped."""
     return config.host_dir(host) / "etcd.narrow"

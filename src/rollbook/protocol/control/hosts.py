@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from rollbook.core.cluster import balance, hosts, quarantine
+from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
 from rollbook.core.cluster.obstacles import obstacle, unfitness
 from rollbook.core.cluster.placement import host_of
@@ -32,6 +33,10 @@ async def register(
     await _insist(view, lambda run: hosts.note_etcd(run, host, lacking=lacks_etcd))
     await view.changed.until(lambda: _is_placed(view))
     await _insist(view, lambda run: hosts.put_in_rack(run, host, rack))
+
+
+async def note_recovery(view: View) -> None:
+    await _insist(view, barrier.note_recovery)
 
 
 async def _insist(view: View, decide: Callable[[Run], Change | None]) -> None:

@@ -1,6 +1,6 @@
 """The trainer's requests about rollouts and rows."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 from msgspec.structs import replace
 
@@ -9,6 +9,7 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.core.models import Settings
 from rollbook.core.tally import Tally
+from rollbook.protocol.control.announcements import some_of
 from rollbook.protocol.control.shards import ANY_TIMELINE, Shards
 from rollbook.protocol.waiting import every
 
@@ -31,6 +32,24 @@ async def start(shards: Shards, rollout: str, settings: Settings) -> str:
     answer = await shards.ask_about(rollout, commands.Start(rollout, settings))
     assert isinstance(answer, commands.Declared)
     return answer.state
+
+
+async def require_known(shards: Shards, rollouts: Sequence[str]) -> None:
+    async def unknown_in(shard: int, own: list[str]) -> list[str]:
+        found: list[str] = []
+        async for page in shards.pages(shard, commands.ListOutlines(None, chosen=own)):
+            assert isinstance(page, commands.OutlinePage)
+            found += (each.rollout for each in page.items if not is_known(each))
+        return found
+
+    parts = await every(unknown_in(*each) for each in shards.session.ledger.by_shard(rollouts).items())
+    if unknown := [rollout for part in parts for rollout in part]:
+        advice = "Correct that, or leave it out: one that has made no call needs no snapshot."
+        raise ApiError(404, "unknown_rollout", f"The ledger has no rollout {some_of(unknown)}. {advice}")
+
+
+def is_known(outline: commands.Outline) -> bool:
+    return bool(outline.steps or outline.live or outline.ended or outline.deleted)
 
 
 async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:

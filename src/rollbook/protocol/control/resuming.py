@@ -5,10 +5,9 @@ It may be repeated on any worker, even at the same time.
 
 from typing import NamedTuple, Protocol
 
-from msgspec.structs import replace
-
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.obeyed import Guard
+from rollbook.core.cluster.ownership import Claim, other_prefix
 from rollbook.core.cluster.resuming import Archived, choose, note_date
 from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
 from rollbook.core.errors import ApiError
@@ -44,8 +43,8 @@ async def resume(
     ledger: ShardClient,
     timeline: int,
     request_id: str,
-    saves: Saves | None = None,
-    prefix: str = "",
+    saves: Saves | None,
+    claim: Claim,
     *,
     fresh: bool = False,
 ) -> Resumed:
@@ -53,11 +52,11 @@ async def resume(
     view, guard = process.view, Guard("restore *", request_id, request_id)
     try:
         guard.require((await view.read(timeline=timeline)).run)
-        archived = None if fresh else await saves.newest(prefix) if saves else Archived()
+        archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
         if saves and (date := await saves.latest_date(thorough=fresh)):
             await view.update(lambda run, _: note_date(run, date))
         while view.run.timeline == timeline:
-            await _try(process, ledger, timeline, guard, saves, archived, prefix)
+            await _try(process, ledger, timeline, guard, saves, archived, claim)
     except ApiError as error:
         await restoring.note_refusal(view, guard, error, timeline)
         if (await view.read()).run.timeline <= timeline:
@@ -76,7 +75,7 @@ async def _try(
     guard: Guard,
     saves: Saves | None,
     archived: Archived | None,
-    prefix: str,
+    claim: Claim,
 ) -> None:
     """It stays in the timeline if a checkpoint is committed, loaded or deleted between choice and restore."""
     view = process.view
@@ -84,12 +83,14 @@ async def _try(
     async def choice() -> tuple[Run, Source, Checkpoint | None]:
         run = (await view.read(timeline=timeline)).run
         return (
-            (run, *choose(run, await view.checkpoints(), archived, prefix))
+            (run, *choose(run, await view.checkpoints(), archived, claim.prefix))
             if archived
             else (run, "fresh", None)
         )
 
     chosen_in, source, checkpoint = await choice()
+    if claim.has_other_prefix(chosen_in, source) and await restoring.is_used(ledger, chosen_in):
+        raise other_prefix(chosen_in)
     saved = archived.newest if archived else None
     if (
         saves
@@ -115,7 +116,7 @@ async def _try(
         guard.require(run)
         if (run.kept, run.committed_at) != (chosen_in.kept, chosen_in.committed_at):
             return None
-        run = replace(run, prefix=prefix)
+        run = claim.staked(run)
         if checkpoint:
             chosen = bool(saves and saves.foreign and source == "archive")
             return barrier.restore(
