@@ -91,3 +91,9 @@ The second option keeps each prompt's group apart when rollouts have several sam
 of samples for each rollout. The job's reward function gets the sample that has `last_call`, alone or in a list, and all its samples get that reward.
 SGLang reports the weight versions itself. slime tells this function nothing of its checkpoints, so a resumed job starts its
 step's rollouts again. `--partial-rollout`, `--group-rm`, routing replay and a top-p below 1 are refused.
+
+## Pinning in place of checking
+
+An agent that sent no temperature passed for one at 1, though both engines then take the model's own, such as Qwen3's 0.6. Failing such a try was right, but stopped every unchanged agent.
+`start` now pins the trainer's settings. A pin leaves the others to the model's files, which often have a top-p and a top-k too, so in training all seven are pinned.
+`max_tokens` is not: TRL's default of 256 would have cut the replies of agents that rightly ignore it. A pin drops `logit_bias` and the like, so beside those nothing is pinned and the check remains.

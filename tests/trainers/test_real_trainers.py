@@ -1,8 +1,10 @@
 """Each job is killed, and run again. It must train on every prompt once, and lose no saved call."""
 
 import json
+import math
 import os
 import shutil
+import signal
 import subprocess
 from contextlib import ExitStack
 
@@ -230,9 +232,9 @@ def test_trl_scores_a_rollout_afresh_if_it_went_on_from_an_earlier_save(new_job,
 
 
 @pytest.mark.parametrize(
-    ("strategy", "signal"), [("steps", "SIGNAL_IN_STEP"), ("epoch", "SIGNAL_AFTER_STEP")]
+    ("strategy", "moment"), [("steps", "SIGNAL_IN_STEP"), ("epoch", "SIGNAL_AFTER_STEP")]
 )
-def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model, strategy, signal):
+def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model, strategy, moment):
     job = new_job("trl", 4)
     settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2, "save_strategy": strategy}
     (job.checkpoints / "checkpoint-1").mkdir(parents=True)
@@ -240,7 +242,7 @@ def test_trl_never_writes_into_a_checkpoint_that_passes_for_whole(new_job, model
 
     job.start(
         *trl(job, model, settings | {"enable_jit_checkpoint": True, "max_steps": 3}),
-        **{signal: "2" if strategy == "steps" else "1"},
+        **{moment: "2" if strategy == "steps" else "1"},
     )
     job.wait()
     assert job.saved("checkpoint-1") or strategy == "epoch"
@@ -271,12 +273,34 @@ def test_trl_refuses_sampling_that_would_spoil_its_importance_ratios(new_job):
     program = """
 from trl import GRPOConfig
 from rollbook.trainers.trl import RollbookGRPOTrainer
-settings = GRPOConfig("out", use_cpu=True, bf16=False, use_vllm=True, vllm_mode="server", min_p=0.1)
+settings = GRPOConfig("out", use_cpu=True, use_vllm=True, vllm_mode="server", min_p=0.1, top_k=512)
 RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print)
 """
     (job := new_job("trl", 1)).start("python", "-c", program)
     job.wait(status=1)
-    assert "With min_p, vLLM's logprobs" in job.log()
+    assert "With top_k and min_p, vLLM's logprobs" in job.log()
+
+
+def test_the_grpo_example_learns_from_each_prompt_once_through_kills(new_job, model):
+    job = new_job("trl", 12)
+    example = EXAMPLES / "grpo.py", job.cluster.dir, model, job.prompts, job.checkpoints
+    # Each kill, and the last step whose weights it leaves.
+    kills = {"before its weights are written in step 1": 1, "with half a batch in step 3": 3}
+    kills["with the engines paused in step 4"] = 4
+    for point in *kills, "never":
+        job.start("python", PROGRAMS / "watched_grpo.py", *example, DIE=point)
+        job.wait(-signal.SIGKILL if point in kills else 0)
+
+    ends = enumerate([*kills.values(), 6])
+    learned = [each for run, last in ends for each in job.notes(run, "trained") if each["step"] <= last]
+    assert sorted(each["key"] for each in learned) == list(range(12))
+    assert [each["step"] for each in learned] == sorted([*range(1, 7)] * 2)
+    for group in learned:
+        assert group["samples"] >= 4
+        assert group["step"] - 3 <= group["versions"][0] <= group["versions"][-1] < group["step"]
+    totals = [each["total"] for run in range(4) for each in job.notes(run, "weights")]
+    assert len(set(totals)) == 6 and all(map(math.isfinite, totals))
+    assert len((EXAMPLES / "grpo.py").read_text().splitlines()) <= 40
 
 
 def verl(job, model, *settings):

@@ -1,0 +1,34 @@
+"""Finds a running task's last reply, and takes a snapshot that goes with it, for forks to begin from."""
+
+from functools import partial
+
+from rollbook.client import RollbookError
+from rollbook.trainers import cuts
+from rollbook.trainers.saved import Origin, Progress
+from rollbook.trainers.tasks import Job, Task
+
+
+async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
+    """A roll holds this one rollout's replies meanwhile, and is never committed. Hold the saves' lock."""
+    name, rollout, replies = job.new_name(), task.progress.rollout, list[str]()
+
+    async def cut() -> Progress | None:
+        replies[:] = [row.id async for row in job.book.calls(rollout) if row.fate == "delivered"]
+        return await task.cut(name, how.limit_s)
+
+    opened = await job.book.open(name, limit_s=cuts.ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s)
+    try:
+        roll = await job.book.join(name, on_doubt="keep")
+        progress = await cuts.together(roll, [rollout], cut, partial(how.when_for, task), how.wait_s)
+    finally:
+        await job.book.abort(name, epoch=opened.epoch)
+    fresh = (
+        progress and progress.rollout == rollout and progress.snapshot is not None and not progress.taken_in
+    )
+    if not (progress and fresh and await job.fleets.is_restorable(progress.snapshot)):
+        raise RollbookError(f"{rollout} cannot be forked, since it has ended or gave no snapshot.")
+    if not (inherited := progress.origin):
+        return Origin(rollout, replies, progress.snapshot, name)
+    return Origin(
+        rollout if replies else inherited.rollout, inherited.calls + replies, progress.snapshot, name
+    )

@@ -1,0 +1,208 @@
+"""Runs each task several times, and gives the trainer each group once, from weights that are new enough."""
+
+import logging
+import math
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from rollbook.client import RollbookError
+from rollbook.trainers import consumed
+from rollbook.trainers.episode import Result
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Group:
+    key: Any
+    task: Any
+    results: list[Result]
+    lag: int
+    """How many steps the weights of its oldest trained token are behind the engines'."""
+    reruns: int
+    """How often this job has run it again, because it ended too late."""
+
+
+class Pace:
+    """How many groups may be under way, if the last of them is to be taken within `max_lag` steps."""
+
+    def __init__(self, known: tuple[int, int] | None = None) -> None:
+        self.known = known
+        """The trainer last took so many groups under one step's weights, and then went on so many steps."""
+        self._taken, self._at = 0, 0
+
+    def took(self, step: int) -> None:
+        self._reach(step)
+        self._taken += 1
+
+    def room(self, step: int, max_lag: int, per_step: int | None) -> float:
+        self._reach(step)
+        if not (known := (per_step, 1) if per_step else self.known):
+            return math.inf
+        groups, steps = known
+        # A trainer that filters groups may ask for more than it did before.
+        return (max_lag // steps + 1) * max(groups, self._taken) - self._taken
+
+    def stride(self) -> int:
+        return self.known[1] if self.known else 1
+
+    def _reach(self, step: int) -> None:
+        if step > self._at and self._taken:
+            self.known = self._taken, step - self._at
+        if step != self._at:
+            self._taken, self._at = 0, step
+
+
+class Record:
+    """What outlasts one call of `groups`."""
+
+    def __init__(self) -> None:
+        self.consumed: set[str] = set()
+        self.pace = Pace()
+        self.late = 0
+        self.used_up: set[str] = set()
+        """The keys of the calls that have come to their end."""
+        self.unknown: RollbookError | None = None
+        """Why the folder that was restored cannot say what had been consumed."""
+
+    @classmethod
+    def restored(cls, folder: Path, step: int) -> "Record":
+        record = cls()
+        try:
+            found = consumed.read(folder, step)
+        except RollbookError as error:  # It matters only to a trainer that asks for groups.
+            record.unknown = error
+        else:
+            record.consumed, record.pace = set(found.keys), Pace(found.pace)
+        return record
+
+    def save(self, folder: Path, step: int) -> None:
+        if self.consumed or (folder / consumed.FILE).exists():
+            consumed.write(folder, step, self.consumed, self.pace.known)
+
+
+@dataclass
+class _Flying:
+    key: Any
+    task: Any
+    results: list[Future[Result]]
+    step: int
+    """Of the engines' weights, when this job started it."""
+    reruns: int
+
+
+@dataclass
+class Feed:
+    """One call of `groups`. It runs in the trainer's thread, whenever that asks for the next group."""
+
+    start: Callable[[str, Any], Future[Result]]
+    release: Callable[[list[str]], Future[None]]
+    weights: Callable[[], int]
+    record: Record
+    size: int
+    in_flight: int
+    max_lag: int | None
+    per_step: int | None
+
+    def __post_init__(self) -> None:
+        for name, least in ("size", 1), ("in_flight", 1), ("max_lag", 0), ("per_step", 1):
+            value = getattr(self, name)
+            optional = value is None and name in ("max_lag", "per_step")
+            if not (optional or (isinstance(value, int) and value >= least)):
+                raise ValueError(f"`{name}` must be a whole number of {least} or more, not {value!r}.")
+        if self.record.unknown:
+            raise self.record.unknown
+        self._flying: dict[str, _Flying] = {}
+        """In the order of their first starts."""
+        self._seen: set[str] = set()
+
+    def groups(self, tasks: Iterable[tuple[Any, Any]]) -> Iterator[Group]:
+        unconsumed = self._unconsumed(tasks)
+        while self._top_up(unconsumed, at_least=1):
+            name, flying = self._next_to_end()
+            results, step = [each.result() for each in flying.results], self.weights()
+            steps = [each for result in results for each in steps_of(result)]
+            lag = step - min(steps, default=step)
+            # Steps beyond the present one are those of weights that the run has gone back from.
+            if self.max_lag is not None and (lag > self.max_lag or max(steps, default=step) > step):
+                self._run_again(name, flying, results, steps)
+                continue
+            del self._flying[name]
+            self.record.pace.took(step)
+            self._top_up(unconsumed, at_least=0)  # If `tasks` raises, the runner still has this group.
+            self.release(self._members(name))  # A save that follows waits its turn behind this.
+            self.record.consumed.add(name)
+            yield Group(flying.key, flying.task, results, lag, flying.reruns)
+        self.record.used_up |= self._seen
+
+    def _unconsumed(self, tasks: Iterable[tuple[Any, Any]]) -> Iterator[tuple[Any, Any]]:
+        for pair in tasks:
+            if not (isinstance(pair, tuple | list) and len(pair) == 2):
+                raise TypeError(f"`tasks` must give pairs of a key and a task, not {pair!r:.100}.")
+            if (name := str(pair[0])) in self._seen or name in self.record.used_up:
+                raise ValueError(f"The key {pair[0]!r} has come twice. Put each epoch's number in its keys.")
+            self._seen.add(name)
+            if name not in self.record.consumed:
+                yield pair[0], pair[1]
+
+    def _top_up(self, tasks: Iterator[tuple[Any, Any]], *, at_least: int) -> bool:
+        """Returns whether any group is under way."""
+        pace = self.record.pace
+        room = math.inf if self.max_lag is None else pace.room(self.weights(), self.max_lag, self.per_step)
+        while len(self._flying) < max(at_least, min(self.in_flight, room)) and (pair := next(tasks, None)):
+            self._launch(*pair, reruns=0)
+        return bool(self._flying)
+
+    def _members(self, name: str) -> list[str]:
+        return [f"{name}/{number}" for number in range(self.size)]
+
+    def _launch(self, key: Any, task: Any, reruns: int) -> None:
+        started = [self.start(member, task) for member in self._members(str(key))]
+        self._flying[str(key)] = _Flying(key, task, started, self.weights(), reruns)
+
+    def _next_to_end(self) -> tuple[str, _Flying]:
+        """The oldest that has ended. But a slow task must not be late for ever, so a rerun is waited for."""
+        last_chance = self.weights() + self.record.pace.stride() - (self.max_lag or 0)
+        due = {name: each for name, each in self._flying.items() if each.reruns and each.step < last_chance}
+        among = due or self._flying
+        while True:
+            # One member of each is enough to wait for, since a group ends only with all of them.
+            unended = []
+            for name, flying in among.items():
+                if not (left := [each for each in flying.results if not each.done()]):
+                    return name, flying
+                unended.append(left[0])
+            wait(unended, return_when=FIRST_COMPLETED)
+
+    def _run_again(self, name: str, flying: _Flying, results: list[Result], steps: list[int]) -> None:
+        """All of it, since keeping only the members that were quick would favour short rollouts."""
+        step = self.weights()
+        if flying.reruns and flying.step == step and all(each.began_in == step for each in results):
+            raise RollbookError(
+                f"The group {flying.key!r} ran wholly in step {step}, but its tokens have the versions "
+                f"{sorted(set(steps))}. Give the engines each step as their version, as `publish` does."
+            )
+        log.warning(
+            "The group %r has weights of step %d in step %d, so it runs again.", flying.key, min(steps), step
+        )
+        self.record.late += 1
+        self.release(self._members(name)).result()
+        self._launch(flying.key, flying.task, flying.reruns + 1)
+
+
+def steps_of(result: Result) -> list[int]:
+    """Of the weights that made its trained tokens. Where that is unknown, the oldest that can have."""
+    steps = []
+    for sample in result.samples:
+        unlabelled = sample.loss_mask.astype(bool)
+        for each in sample.weight_versions:
+            label = each.version or each.since or ""
+            if label.isdecimal() and unlabelled[each.start : each.end].any():
+                steps.append(int(label))
+                unlabelled[each.start : each.end] = False
+        if unlabelled.any():
+            steps.append(result.began_in)
+    return steps

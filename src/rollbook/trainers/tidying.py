@@ -1,0 +1,80 @@
+"""Deletes the rollouts, checkpoints, sandboxes and snapshots that no folder and no task needs."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Set
+from pathlib import Path
+
+from rollbook.client import RollbookError
+from rollbook.trainers import saved
+from rollbook.trainers.saved import Saved
+from rollbook.trainers.tasks import DISPOSABLE, KEEP_ALL, KEPT, Job, Task, forks_of
+
+log = logging.getLogger(__name__)
+
+
+class Tidier:
+    """Its callers hold the saves' lock. `last` is the last save, which a folder may yet fall back on."""
+
+    def __init__(self, job: Job, tasks: dict[str, Task], directory: Path) -> None:
+        self._job, self._tasks, self._directory = job, tasks, directory
+        self._untidy = False
+        """Snapshots may have been taken since the last were deleted."""
+
+    async def tidy(self, live: Iterable[str], done: Set[str], last: Saved | None) -> bool:
+        """Returns whether the rollouts of failed tries and of killed jobs are gone. Those in `done` stay."""
+        book, prefix, swept = self._job.book, self._job.prefix, False
+        spare = [await fleet.spare() for fleet in self._job.fleets.all]
+        try:
+            # The first request fails if another job has taken over, and then nothing is cleared.
+            names = await self._discard_strays(live, done)
+            swept = True
+            checkpoints, snapshots = await self._in_use(last)
+            for each in spare:
+                await each.clear(snapshots)
+            self._untidy = False
+            await book.delete_checkpoints(name for name in names - checkpoints if name.startswith(prefix))
+        except (OSError, RollbookError) as error:
+            log.warning("Old checkpoints and rollouts are left until the next save. %s", error)
+        return swept
+
+    async def before_snapshots(self, last: Saved | None) -> None:
+        """Saves that fail one after another, as on a full disk, must not pile their snapshots up."""
+        if self._untidy and self._job.fleets.all:
+            _, snapshots = await self._in_use(last)
+            for fleet in self._job.fleets.all:
+                await fleet.clear((), fleet.taken - snapshots)
+        self._untidy = True
+
+    async def stop_survivors(self) -> None:
+        """For a job that has just begun, and goes on with no rollout of the one before."""
+        for fleet in self._job.fleets.all:
+            await fleet.clear((await fleet.spare()).sandboxes, ())
+
+    async def _discard_strays(self, live: Iterable[str], done: Set[str]) -> set[str]:
+        """Returns the checkpoints' names."""
+        book, prefix = self._job.book, self._job.prefix
+        ended = {each.rollout for each in await book.endings()}
+        wanted = {task.progress.rollout for task in self._tasks.values()}
+        strays = {each for each in {*live, *ended} - wanted - done if each.startswith(prefix)}
+        strays.difference_update(forks_of(wanted, strays))
+        names = {each.name async for each in book.checkpoints(metadata=False)}
+        if prefix + KEEP_ALL in names:
+            await asyncio.to_thread(saved.keep, self._directory, strays)
+        kept = await asyncio.to_thread(saved.kept, self._directory)
+        kept.update(each for each in strays if DISPOSABLE not in each or KEPT in each)
+        kept.update(each.partition(KEPT)[0] for each in ended if KEPT in each)
+        kept.update(forks_of(kept, strays))
+        await self._job.discard(strays - ended, strays & ended, kept)
+        return names
+
+    async def _in_use(self, last: Saved | None) -> tuple[set[str], set[str]]:
+        """The names of checkpoints, and of sandboxes' snapshots."""
+        files = await asyncio.to_thread(lambda: [found for _, found in saved.every(self._directory)])
+        files += [last] if last else []
+        snapshots = [each for file in files for each in file.snapshots()]
+        snapshots += [each for task in self._tasks.values() for each in task.snapshots()]
+        checkpoints = {name for name, _ in snapshots}.union(*(file.checkpoints() for file in files))
+        points = [task.point for task in self._tasks.values() if not task.progress.outcome]
+        checkpoints.update(point.checkpoint for point in points if point)
+        return checkpoints, {snapshot for _, snapshot in snapshots if isinstance(snapshot, str)}

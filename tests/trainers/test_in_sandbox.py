@@ -1,0 +1,343 @@
+"""The runner keeps the books of sandboxes. What is trained on must be what each sandbox's own files say."""
+
+import asyncio
+import errno
+import json
+import os
+import shutil
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from rollbook import InSandbox, Outcome, RollbookError, Runner
+from rollbook.trainers import AgentFailed, SandboxLost
+from rollbook.trainers.sandboxes import Caller, Processes, SandboxError
+from tests.support.waiting import PATIENCE_S, until
+from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, run, saved
+
+AGENT = (Path(__file__).parent / "programs" / "boxed_agent.py").read_text()
+
+
+class Lab:
+    """A platform, and tasks that go on until `let_end`."""
+
+    def __init__(self, directory):
+        self.boxes, self.gate, self.judged = Processes(directory / "boxes"), directory / "gate", {}
+        self.agent = InSandbox(self.boxes, ["python3", "-S", "agent.py"], self.judge, {"agent.py": AGENT})
+
+    def judge(self, read):
+        self.judged[read.name.partition("--")[0]] = json.loads(read("state.json"))["calls"]
+        return len(read.task["prompt"])
+
+    def start(self, runner, name):
+        return runner.start(
+            name, {"prompt": name, "gate": str(self.gate)}, {"temperature": 0.7}, on_policy=True
+        )
+
+    def state(self, box):
+        with suppress(FileNotFoundError, SandboxLost):
+            return json.loads(self.boxes.read(box, "state.json"))
+        return {"calls": [], "messages": [{"content": None}]}
+
+    def box(self, name, replies=1, but=None):
+        """The task's sandbox, once it has read so many replies."""
+
+        def found():
+            states = {box: self.state(box) for box in self.boxes.sandboxes() if box != but}
+            ours = [box for box, state in states.items() if state["messages"][0]["content"] == name]
+            return next((box for box in ours if len(states[box]["calls"]) >= replies), None)
+
+        return until(found, f"{name} to read {replies} replies")
+
+    def calls(self, box):
+        return self.state(box)["calls"]
+
+    def kill(self, box):
+        os.kill(self.boxes.pid(box), signal.SIGKILL)
+
+    def let_end(self, *started):
+        self.gate.touch()
+        results = [each.result(PATIENCE_S) for each in started]
+        for result in results:
+            assert calls_of(result) == self.judged[result.rollout]
+        return results
+
+
+@pytest.fixture
+def lab(tmp_path_factory):
+    lab = Lab(tmp_path_factory.mktemp("lab"))
+    yield lab
+    for box in lab.boxes.sandboxes():
+        lab.boxes.stop(box)
+
+
+def rollout_of(box):
+    return box.partition("--")[0]
+
+
+def snapshots_in(*folders):
+    return {each["snapshot"] for folder in folders for each in saved(folder)["tasks"].values()}
+
+
+def test_a_resume_goes_on_in_new_sandboxes_and_stops_the_survivors(launch, lab, book, tmp_path):
+    runner = launch(lab.agent)
+    for name in "ab":
+        lab.start(runner, name)
+    before = [(rollout_of(box), lab.calls(box)) for box in map(lab.box, "ab")]
+    runner.save(tmp_path / "1", 1)
+    assert book().get_checkpoint(saved(tmp_path / "1")["checkpoint"]).rolling
+    runner.close()
+    assert not lab.boxes.sandboxes()
+    survivor, foreign = f"{before[0][0]}--survivor", "someone-elses"
+    for name in survivor, foreign:
+        lab.boxes.start(name, ["sleep", "600"], Caller("http://127.0.0.1:1", "key"))
+
+    runner = launch(lab.agent)
+    assert runner.restore(tmp_path / "1", 1) == {"a", "b"}
+    assert lab.boxes.sandboxes().keys() == {foreign}
+    for result, (rollout, calls) in zip(
+        lab.let_end(*(lab.start(runner, n) for n in "ab")), before, strict=True
+    ):
+        assert (result.rollout, result.reward, calls_of(result)[: len(calls)]) == (rollout, 1, calls)
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_dead_sandbox_is_rewound_again_and_again_without_spending_a_try(launch, lab, tmp_path, resumed):
+    started = lab.start(runner := launch(lab.agent, tries=1), "a")
+    early = lab.calls(box := lab.box("a"))
+    runner.save(tmp_path / "1", 1)
+    if resumed:
+        runner.close()
+        (runner := launch(lab.agent, tries=1)).restore(tmp_path / "1", 1)
+        started, box = lab.start(runner, "a"), lab.box("a", but=box)
+    lost = []
+    for _ in range(2):
+        lost += lab.calls(box := lab.box("a", len(lab.calls(box)) + 3))[-1:]
+        lab.kill(box)
+        box = lab.box("a", but=box)
+    (result,) = lab.let_end(started)
+    assert (result.rollout, calls_of(result)[: len(early)]) == (rollout_of(box), early)
+    assert not set(lost) & set(calls_of(result))
+
+
+def test_a_sandbox_that_dies_before_any_save_starts_again_without_spending_a_try(launch, lab):
+    started = lab.start(launch(lab.agent, tries=1), "a")
+    lab.kill(box := lab.box("a"))
+    assert lab.let_end(started)[0].rollout != rollout_of(box)
+
+
+def test_a_task_that_loses_every_sandbox_comes_to_an_end(launch, monkeypatch):
+    async def agent(episode):
+        tries.append(episode)
+        raise SandboxLost("It ran out of memory.")
+
+    tries = []
+    monkeypatch.setattr("rollbook.trainers.tasks.FREE_LOSSES", 2)
+    with pytest.raises(AgentFailed, match="out of memory"):
+        run(launch(agent, tries=2), "a")
+    assert len(tries) == 6
+
+
+def test_a_sandbox_that_dies_in_a_save_goes_on_from_the_save_before(launch, lab, tmp_path, monkeypatch):
+    runner = launch(lab.agent, tries=1)
+    started = [lab.start(runner, name) for name in "abc"]
+    early = lab.calls(dying := lab.box("a"))
+    lab.box("b"), lab.box("c")
+    runner.save(tmp_path / "1", 1)
+
+    def snapshot(box, name, real=lab.boxes.snapshot):
+        if box == dying:
+            lab.kill(box)
+            until(lambda: lab.boxes.state(box) == "lost", "its death")
+        real(box, name)
+
+    monkeypatch.setattr(lab.boxes, "snapshot", snapshot)
+    lab.box("b", len(lab.calls(lab.box("b"))) + 1), lab.box("c", len(lab.calls(lab.box("c"))) + 1)
+    runner.save(tmp_path / "1", 1)
+    until(
+        lambda: lab.box("a", but=dying) and len(saved(tmp_path / "1")["tasks"]) == 3, "a save with all three"
+    )
+    result, *_ = lab.let_end(*started)
+    assert (result.rollout, calls_of(result)[: len(early)]) == (rollout_of(dying), early)
+
+
+@pytest.mark.parametrize("failing", ["snapshot", "wait_until_restorable"])
+def test_a_snapshot_that_fails_costs_only_its_own_rollout(
+    launch, lab, tmp_path, monkeypatch, caplog, failing
+):
+    runner = launch(lab.agent)
+    started = [lab.start(runner, name) for name in "ab"]
+    unlucky, _ = map(lab.box, "ab")
+    spoiled = set()
+
+    def snapshot(box, name, real=lab.boxes.snapshot):
+        if box == unlucky and failing == "snapshot":
+            raise SandboxError("No space left on device.")
+        spoiled.update([name] * (box == unlucky))
+        real(box, name)
+
+    def wait_until_restorable(name):
+        if name in spoiled:
+            raise SandboxError("The upload failed.")
+
+    monkeypatch.setattr(lab.boxes, "snapshot", snapshot)
+    monkeypatch.setattr(lab.boxes, "wait_until_restorable", wait_until_restorable)
+    monkeypatch.setattr(runner._saver, "hurry", lambda: None)
+    runner.save(tmp_path / "1", 1)
+    assert saved(tmp_path / "1")["tasks"].keys() == {"b"} and "no snapshot of them: a" in caplog.text
+    assert set(lab.boxes.snapshots()) == snapshots_in(tmp_path / "1")
+    assert lab.let_end(*started)[0].rollout == rollout_of(unlucky)
+
+
+def test_a_start_on_a_full_disk_is_tried_again_and_spends_no_try(launch, lab, monkeypatch):
+    def start(*arguments, real=lab.boxes.start, **options):
+        if refusals:
+            raise refusals.pop()
+        real(*arguments, **options)
+
+    refusals = [SandboxError("No space left on device.")] * 2
+    monkeypatch.setattr(lab.boxes, "start", start)
+    lab.let_end(lab.start(launch(lab.agent, tries=1), "a"))
+
+
+def test_saves_that_cannot_be_written_pile_up_no_snapshots(launch, lab, tmp_path, monkeypatch):
+    def write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    lab.start(runner := launch(lab.agent), "a")
+    lab.box("a")
+    monkeypatch.setattr("rollbook.trainers.saved.write", write)
+    for _ in range(4):
+        with pytest.raises(OSError, match="No space"):
+            runner.save(tmp_path / "1", 1)
+    assert len(lab.boxes.snapshots()) == 2
+
+
+def test_a_task_whose_snapshot_is_gone_starts_again_without_spending_a_try(launch, lab, tmp_path):
+    lab.start(runner := launch(lab.agent), "a")
+    box = lab.box("a")
+    runner.save(tmp_path / "1", 1)
+    runner.close()
+    lab.boxes.delete(*snapshots_in(tmp_path / "1"))
+    (runner := launch(lab.agent, tries=1)).restore(tmp_path / "1", 1)
+    assert lab.let_end(lab.start(runner, "a"))[0].rollout != rollout_of(box)
+
+
+def test_only_the_snapshots_that_a_folder_names_are_kept(launch, lab, tmp_path):
+    lab.start(runner := launch(lab.agent), "a")
+    lab.boxes.snapshot(lab.box("a"), "someone-elses")
+    for step in 1, 2, 2, 3:
+        if step == 3:
+            shutil.rmtree(tmp_path / "1")
+        runner.save(tmp_path / str(step), step)
+    assert set(lab.boxes.snapshots()) == {"someone-elses", *snapshots_in(tmp_path / "2", tmp_path / "3")}
+
+
+def test_a_job_that_was_replaced_stops_none_of_its_successors_sandboxes(launch, lab, tmp_path):
+    (old := launch(lab.agent)).save(tmp_path / "1", 1)
+    (new := launch(lab.agent, tries=1)).restore(tmp_path / "1", 1)
+    started, box = lab.start(new, "a"), lab.box("a")
+    old._submit(old._saver._tidy([])).result(PATIENCE_S)  # As if it had been suspended just before this.
+    assert lab.let_end(started)[0].rollout == rollout_of(box)
+
+
+def test_a_killed_jobs_rewound_rollout_is_swept(launch, lab, book, tmp_path):
+    lab.start(runner := launch(lab.agent), "a")
+    box = lab.box("a")
+    runner.save(tmp_path / "1", 1)
+    lab.kill(box)
+    lab.box("a", but=box)
+    runner.close()
+    launch(lab.agent).sweep()
+    assert not list(book().rollouts(prefix=rollout_of(box), state="live"))
+
+
+def test_a_command_that_fails_is_named_with_its_output_unless_every_code_is_judged(launch, lab):
+    command = lambda task: ["python3", "-c", "import sys; sys.exit(sys.argv[1])", task["prompt"]]  # noqa: E731
+    with pytest.raises(AgentFailed, match=r"exited with 1: \$\(no shell\)"):
+        run(launch(InSandbox(lab.boxes, command), tries=1), "$(no shell)")
+    judged = InSandbox(lab.boxes, command, lambda exited: -exited.exit_code, exit_codes=None)
+    assert run(launch(judged), "a").reward == -1
+    with pytest.raises(ValueError, match="list of words"):
+        InSandbox(lab.boxes, "python3 agent.py")
+
+
+def test_an_agent_may_call_one(launch, lab, tmp_path):
+    async def agent(episode):
+        return await lab.agent(episode)
+
+    started = lab.start(runner := launch(agent, tries=1), "a")
+    box = lab.box("a")
+    runner.save(tmp_path / "1", 1)
+    lab.kill(box)
+    assert lab.let_end(started)[0].rollout == rollout_of(box)
+
+
+@pytest.mark.parametrize("then", ["nothing", "the source was rewound", "all die", "a resume"])
+def test_forks_go_on_from_their_sources_last_reply_and_train_only_on_their_own(launch, lab, tmp_path, then):
+    source = lab.start(runner := launch(lab.agent, tries=1), "a")
+    box = lab.box("a")
+    runner.save(tmp_path / "1", 1)
+    if then == "the source was rewound":
+        lab.kill(box)
+        box = lab.box("a", but=box)
+    shared = lab.calls(lab.box("a", len(lab.calls(box)) + 2))
+    forks = runner.fork("a", ["a.1", "a.2"])
+    if then == "all die":
+        until(
+            lambda: (
+                sum(bool(lab.calls(each)) and bool(lab.boxes.pid(each)) for each in lab.boxes.sandboxes())
+                == 3
+            ),
+            "the forks",
+        )
+        for each in lab.boxes.sandboxes():
+            lab.kill(each)
+    elif then == "a resume":
+        runner.save(tmp_path / "1", 1)
+        runner.close()
+        runner = launch(lab.agent, tries=1)
+        assert runner.restore(tmp_path / "1", 1) == {"a", "a.1", "a.2"}
+        source, forks = lab.start(runner, "a"), runner.fork("a", ["a.1", "a.2"])
+
+    (parent,) = lab.let_end(source)
+    results = [each.result(PATIENCE_S) for each in forks]
+    for result in results:
+        read, own = lab.judged[result.rollout], calls_of(result)
+        inherited = read[: -len(own)]
+        assert own == read[-len(own) :] and inherited[: len(shared)] == shared
+        assert not set(own) & set(calls_of(parent))
+        if then != "all die":
+            assert (result.samples[0].forked_from.rollout, result.samples[0].forked_from.call) == (
+                parent.rollout,
+                inherited[-1],
+            )
+    assert len({tuple(calls_of(each)) for each in results}) == 2
+
+
+def test_a_fork_of_an_agent_with_no_sandbox_may_name_the_replies_that_it_inherited(launch):
+    class Naming(Chatter):
+        async def __call__(self, episode):
+            state = episode.restored or {
+                "calls": [(await ask(episode, [{"role": "user", "content": "Hi"}]))[0]]
+            }
+            self.calls["a"], episode.snapshot = state["calls"], lambda _: state
+            if not episode.restored:
+                await asyncio.Event().wait()
+            state["calls"].append((await ask(episode, [{"role": "user", "content": "More"}]))[0])
+            return Outcome(1, state["calls"][-1], state["calls"])
+
+    get_stuck(runner := launch(agent := Naming(), tries=1), agent, "a")
+    (fork,) = runner.fork("a", ["b"])
+    assert calls_of(fork.result(PATIENCE_S)) == agent.calls["a"][1:]
+
+
+def test_mistakes_in_a_fork_are_named(small_cluster, tmp_path):
+    with Runner(small_cluster.dir, Chatter(), tmp_path) as runner:
+        with pytest.raises(ValueError, match="has been started"):
+            runner.fork("a", ["b"])
+        run(runner, "a")
+        with pytest.raises(RollbookError, match="has ended"):
+            runner.fork("a", ["b"])
