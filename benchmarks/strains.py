@@ -1,0 +1,143 @@
+"""How long calls wait under one strain: slow rounds, stray rollouts, restarts, a slow host or a lost rack.
+
+    python benchmarks/strains.py slow-rounds ../old
+
+It needs root, five idle cores, `etcd`, `ip`, `nft`, `cc` and cgroups of version 1. It checks no promise.
+A wait is one leg of a call, to the model or back, in seconds.
+"""
+
+import argparse
+import signal
+import sys
+import time
+from functools import partial
+
+from rig.fleet import Fleet
+
+STRAINS = {}
+
+
+def strain(function):
+    STRAINS[function.__name__.replace("_", "-")] = function
+    return function
+
+
+def span(fleet, seconds):
+    began = fleet.now()
+    time.sleep(seconds)
+    return began, fleet.now()
+
+
+def two_busy_shards(fleet, scale):
+    """Each has its load at 100,000 rollouts: 200 calls a second of 250 KB, from four workers."""
+    fleet.play(int(3200 * scale), ramp_s=14, first=("scatter", 0, 4))
+
+
+def syncs_take(fleet, seconds):
+    for host in fleet.hosts:
+        host.syncs_take(seconds)
+
+
+@strain
+def slow_rounds(open_fleet, scale):
+    """Syncs of 0.11 s make a round take about 0.2 s, as it does between busy hosts."""
+    with open_fleet(hosts=3, racks=0, cores=0, workers=12, shards=2, kb=250) as fleet:
+        two_busy_shards(fleet, scale)
+        spans = {"calm": span(fleet, 5)}
+        syncs_take(fleet, 0.11)
+        spans |= {"slow, at first": span(fleet, 6), "slow": span(fleet, 12)}
+        fleet.checkpoint(hold_s=6, after_s=2)
+        report(fleet, spans | {"after the pause": span(fleet, 8)})
+
+
+@strain
+def strays(open_fleet, scale):
+    """One rollout in five goes to any of 66 workers, as after a failover. Syncs take 30 ms."""
+    with open_fleet(hosts=3, racks=0, cores=0, workers=22, shards=2, kb=250) as fleet:
+        two_busy_shards(fleet, scale)
+        syncs_take(fleet, 0.03)
+        spans = {"at home": span(fleet, 6)}
+        fleet.order("scatter", 0.2, 4)
+        time.sleep(5)
+        spans["scattered"] = span(fleet, 15)
+        fleet.checkpoint(hold_s=5, after_s=5)
+        report(fleet, spans)
+
+
+def restarts(open_fleet, scale, restart):
+    with open_fleet(hosts=6, racks=3, drain_s=5) as fleet:
+        fleet.play(int(2400 * scale), first=("patient",))
+        spans, began = {"calm": span(fleet, 5)}, fleet.now()
+        for host in fleet.hosts[1:4]:
+            fleet.mark(f"restarting {host.name}")
+            restart(host)
+            while fleet.health[host.number] or not fleet.whole():
+                time.sleep(0.5)
+        report(fleet, spans | {"three restarts": (began, span(fleet, 2)[1])})
+
+
+@strain
+def restart(open_fleet, scale):
+    """Three hosts in turn, in place. Their drains are short, so they cut the longer calls."""
+    restarts(open_fleet, scale, lambda host: host.restart())
+
+
+@strain
+def stop_and_start(open_fleet, scale):
+    """The same, with SIGTERM and a new node."""
+
+    def stop_and_start(host):
+        host.node.terminate()
+        host.node.wait()
+        host.start()
+        time.sleep(1)
+
+    restarts(open_fleet, scale, stop_and_start)
+
+
+@strain
+def slow_host(open_fleet, scale):
+    """One host of six loses two thirds of its quota for good."""
+    with open_fleet(hosts=6, racks=3, cores=0.6) as fleet:
+        fleet.play(int(3000 * scale))
+        spans = {"calm": span(fleet, 5)}
+        fleet.hosts[3].limit(fleet.cores / 3)
+        report(fleet, spans | {"the first 25 s": span(fleet, 25), "later": span(fleet, 50)})
+
+
+@strain
+def lost_rack(open_fleet, scale):
+    """Two hosts of six are slower. A rack is cut off, so every shard has two copies, and then it returns."""
+    with open_fleet(hosts=6, racks=3, cores=0.7, kb=250) as fleet:
+        fleet.play(int(2400 * scale))
+        fleet.cores = min(0.9, sum(fleet.busy(fleet.now() - 5, fleet.now() - 1)) / 6 / 0.55)
+        for host in fleet.hosts:
+            host.limit(fleet.cores * {2: 0.7, 4: 0.8}.get(host.number, 1))
+        spans = {"calm": span(fleet, 5)}
+        fleet.cut_off(fleet.rack(0))
+        spans["its loss"] = span(fleet, 15)
+        spans["without it"] = span(fleet, 25)
+        fleet.layout()
+        fleet.checkpoint(hold_s=4, after_s=4)
+        fleet.mend()
+        spans["its return"] = span(fleet, 20)
+        fleet.layout()
+        report(fleet, spans)
+
+
+def report(fleet, spans):
+    time.sleep(3)  # For the calls that are still open.
+    fleet.chronicle(20)
+    for name, (since, until) in spans.items():
+        fleet.figures(name, since, until)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("strain", choices=STRAINS)
+    parser.add_argument("checkout", nargs="?", default=".", help="a folder with src/")
+    parser.add_argument("--scale", type=float, default=1, help="times the usual number of rollouts")
+    parser.add_argument("--logs", help="a folder for the hosts' logs")
+    given = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    STRAINS[given.strain](partial(Fleet, given.checkout, given.logs), given.scale)
