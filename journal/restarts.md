@@ -21,8 +21,18 @@ No worker knows that another drains. A call that was redirected once is therefor
 
 A worker that dies twice within 10 s has its port closed. Its successor may never come, and a refusal sends clients with other addresses on at once.
 
+## What it gained
+
+`benchmarks/strains.py` restarted three hosts of six in turn, under 300 calls a second from agents that act as a stock SDK with one URL. `drain_s` was 5. Each row is one run.
+
+| | Calls that ran out of retries | 503s | Failed connections |
+| --- | --- | --- | --- |
+| 0.3.0, SIGTERM and a new start | 1,187 | 2,519 | 3,982 |
+| `--restart` | **0** | 295, for the calls that the drain cut | 1 |
+
 ## What is left
 
+- Calls wait while the new processes start. That took 3 s with cores to spare, and about 10 s on those hosts of 0.75 of a core. An old worker could go on redirecting until its successor accepts, but it would then have to refuse the clients that now wait.
 - A call that is still open when the drain ends gets a 503. A redirect would show the ledger [two tries with one count](quarantine.md#a-redirect-for-agents-with-one-url).
 - SIGTERM and a new start close the port in between. The worker stays for 2 s after it has cut calls, to redirect their retries.
 
