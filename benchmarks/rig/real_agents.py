@@ -16,8 +16,8 @@ from zlib import crc32
 
 from rig import agents
 from rig.events import LENGTH, Events, Link
-from rollbook.agent.rollbook_exec import MOVED_S, another_may_serve
 from rollbook.core.cluster.placement import shard_of
+from rollbook.relay.retrying import MOVED_S, another_may_serve
 
 WELL, BEHIND, UNWELL, SILENT = range(4)
 _RETRY_AFTER = re.compile(rb"(?i)retry-after: (\d+)")
