@@ -3,6 +3,8 @@
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 tools=$PWD/.tools
 export PATH=$tools/bin:$PATH
+# Many images set this. Each of the tests' thousands of processes would then compile all that it imports.
+unset PYTHONDONTWRITEBYTECODE
 
 fail() {
     echo "$*" >&2
