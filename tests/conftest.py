@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 pytest.register_assert_rewrite("tests.support", "tests.clients.harness")
-pytest_plugins = ["tests.support.cpu_limit", "tests.support.slowest_files"]
+pytest_plugins = ["tests.support.cpu_limit", "tests.support.slowest_files", "tests.support.steady_clock"]
 
 # Where the test command puts etcd when the machine has none.
 TOOLS = Path(__file__).parent.parent / ".tools" / "bin"

@@ -1,15 +1,21 @@
 """The test run itself ends, however it was started and whatever a test waits for."""
 
+import asyncio
 import os
 import re
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+import aiohttp
 import pytest
+from aiohttp import web
 
+from tests.support.steady_clock import steadily
+from tests.support.threaded import serving
 from tests.support.tools import missing
 from tests.support.waiting import PATIENCE_S
 
@@ -65,3 +71,19 @@ def test_nothing_imports_a_test_file():
     folder = Path(__file__).parent
     own = [each for each in folder.rglob("*.py") if {".venv", "node_modules"}.isdisjoint(each.parts)]
     assert own and not [each for each in own if importing.search(each.read_text())]
+
+
+@steadily
+async def test_the_steady_clock_counts_waits_and_no_work():
+    async def answer(_):
+        time.sleep(0.1)  # As if this thread were starved.
+        await asyncio.sleep(2)
+        await asyncio.to_thread(time.sleep, 0.1)
+        return web.Response()
+
+    (app := web.Application()).router.add_get("/", answer)
+    with serving(app) as url:
+        began = time.monotonic()
+        async with aiohttp.request("GET", url) as response:
+            assert response.status == 200
+        assert time.monotonic() - began == pytest.approx(2, abs=0.05)

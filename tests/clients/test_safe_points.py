@@ -1,6 +1,7 @@
 """Real agents, restored from copies of their disks. `scripts/test-agents` installs them."""
 
 import os
+import shlex
 import shutil
 from contextlib import ExitStack
 
@@ -22,7 +23,10 @@ def steps_run(sandbox):
 @pytest.mark.parametrize("when", ["now", "in_call"])
 def test_mini_swe_agents_run_a_command_twice_unless_they_were_copied_in_a_call(sandbox, tmp_path, when):
     shell, name = SHELLS["mini-swe-agent"], sandbox.scene.checkpoint().name
-    replies = [{"calls": [shell(f"echo {step} >> log; sleep 2")]} for step in STEPS]
+    # No command ends before this file exists, so an agent that starts early cannot finish before the roll.
+    go = tmp_path / "go"
+    wait = f"until test -e {shlex.quote(str(go))}; do sleep 0.1; done; sleep 2"
+    replies = [{"calls": [shell(f"echo {step} >> log; {wait}")]} for step in STEPS]
     replies.append({"text": DONE, "calls": [shell("echo COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT")]})
     sandbox.model.follow([{"when": TASK, "replies": replies}])
     [recipe] = recipes("mini-swe-agent")
@@ -39,7 +43,10 @@ def test_mini_swe_agents_run_a_command_twice_unless_they_were_copied_in_a_call(s
             running.enter_context(box.running(command, TASK))
         until(lambda: all(map(steps_run, boxes)), "each agent to be in a tool")
         with sandbox.book.rolling(name) as roll:
+            if when == "in_call":
+                go.touch()
             roll.each(snapshot, when=when)
+        go.touch()
     assert roll.snapshots.keys() == by_rollout.keys()
 
     sandbox.book.restore(name)

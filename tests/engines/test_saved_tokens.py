@@ -21,6 +21,7 @@ from tests.engines.support import ENGINES, asking, cut, labels, publish, running
 from tests.engines.timed_stub import HELLO, hello, stub
 from tests.support.cluster import running_cluster
 from tests.support.scene import RETRY, Scene
+from tests.support.steady_clock import steadily
 from tests.support.waiting import until
 
 either_engine = pytest.mark.parametrize("name", ENGINES)
@@ -53,6 +54,7 @@ async def test_a_call_that_is_lost_after_any_tokens_changes_nothing(name, route,
 
 
 @either_engine
+@steadily
 async def test_only_a_long_reply_is_saved(name):
     async with asking(stub(name), save_every_s=0.5) as upstreams:
         short = await (unsaved := Saves()).during(hello(upstreams, 0.05))
@@ -65,12 +67,14 @@ async def test_only_a_long_reply_is_saved(name):
 @pytest.mark.parametrize(
     "fields", [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1}, {"bad_words": ["x"]}]
 )
+@steadily
 async def test_a_reply_that_might_have_to_start_again_is_left_alone(name, fields):
     async with asking(stub(name), save_every_s=0.1) as upstreams:
         made = await (saves := Saves()).during(hello(upstreams, 0.4, **fields))
     assert (made.restarts, saves.chunks, upstreams.outcomes) == (0, [], {"reply": 1})
 
 
+@steadily
 async def test_a_seeded_reply_is_left_alone_if_it_would_come_out_otherwise():
     async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
         await (drawn := Saves()).during(hello(upstreams, 0.5, seed=7))
@@ -81,12 +85,14 @@ async def test_a_seeded_reply_is_left_alone_if_it_would_come_out_otherwise():
 @pytest.mark.xfail(strict=True, reason="Neither engine takes up a grammar or a presence penalty part way")
 @either_engine
 @pytest.mark.parametrize("fields", [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1}])
+@steadily
 async def test_every_long_reply_is_saved(name, fields):
     async with asking(stub(name), save_every_s=0.1) as upstreams:
         await (saves := Saves()).during(hello(upstreams, 0.4, **fields))
     assert saves.chunks
 
 
+@steadily
 async def test_a_long_reply_that_no_stream_could_save_costs_later_calls_nothing():
     paths = []
 
@@ -112,6 +118,7 @@ async def test_the_doctor_says_if_sglang_wants_a_key_for_that():
 
 
 @either_engine
+@steadily
 async def test_a_server_that_aborts_no_request_still_gives_its_reply(name, caplog):
     async with asking(stub(name, refuse), save_every_s=0.1) as upstreams:
         made = await (saves := Saves()).during(hello(upstreams, 1))
@@ -119,6 +126,7 @@ async def test_a_server_that_aborts_no_request_still_gives_its_reply(name, caplo
 
 
 @pytest.mark.parametrize("name, hidden", [("vllm", None), ("sglang", None), ("sglang", "/generate")])
+@steadily
 async def test_each_reply_of_a_full_server_is_saved_as_it_goes(name, hidden):
     """Only where it cannot be streamed does it lose its slot more than once."""
 
@@ -135,6 +143,7 @@ async def test_each_reply_of_a_full_server_is_saved_as_it_goes(name, hidden):
     assert counted.count("interrupted") >= 12 if hidden else counted.count("interrupted") == 3
 
 
+@steadily
 async def test_a_prompt_that_takes_longer_to_read_than_a_save_is_read_in_the_end():
     slow = Ranks(Capacity(prefill_per_s=len(generate(HELLO).prompt_token_ids) / 0.3))
     async with asking(stub("vllm", ranks=slow), save_every_s=0.1) as upstreams:
@@ -142,12 +151,14 @@ async def test_a_prompt_that_takes_longer_to_read_than_a_save_is_read_in_the_end
     assert not made.restarts and slow.each["0"].counts["requests"] > 1
 
 
+@steadily
 async def test_the_answer_to_a_break_is_no_sign_that_its_server_is_well():
     async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
         await Saves(lost_after=1).during(hello(upstreams, 30))
         assert [member.replied for member in upstreams.pool.members.values()] == [-math.inf]
 
 
+@steadily
 async def test_a_reply_is_saved_on_time_while_others_queue():
     async def queue(request, handler):
         await asyncio.sleep(2.1 * (b"rollbook-saving" in await request.read()))
@@ -158,6 +169,7 @@ async def test_a_reply_is_saved_on_time_while_others_queue():
     assert saves.chunks
 
 
+@steadily
 async def test_tokens_of_other_settings_are_not_gone_on_from():
     async with asking(stub("vllm"), save_every_s=0.1) as upstreams:
         await (first := Saves(lost_after=1)).during(hello(upstreams, 0.5))
@@ -165,6 +177,7 @@ async def test_tokens_of_other_settings_are_not_gone_on_from():
     assert first.chunks and other.drawing.inherits
 
 
+@steadily
 async def test_a_call_goes_on_from_its_own_tokens_when_its_server_is_lost():
     prompts = []
 

@@ -12,6 +12,7 @@ from tests.engines.reciter import PROSE, STOPS, TOOLS, WORK, ask, either_engine,
 from tests.engines.saves import Saves
 from tests.engines.support import asking
 from tests.engines.timed_stub import hello, stub
+from tests.support.steady_clock import steadily
 
 
 class Faulty(Splitting):
@@ -69,6 +70,7 @@ async def test_the_old_adapter_may_be_unloaded_before_any_request(fields):
         assert (await unloading_before(number))[0] == whole, number
 
 
+@steadily
 async def test_saving_stops_at_a_server_only_after_several_losses_in_a_row_and_that_is_counted():
     refusing, counted = True, Counter()
 
@@ -118,6 +120,7 @@ async def test_a_request_has_its_name_in_the_header_that_a_gateway_would_fill():
     assert names and all(name == header for name, header in names)
 
 
+@steadily
 async def test_a_reply_that_outlasts_its_aborts_is_counted_as_unsaved():
     async def ignore(request, handler):
         return web.Response() if "abort" in request.path else await handler(request)
@@ -126,6 +129,7 @@ async def test_a_reply_that_outlasts_its_aborts_is_counted_as_unsaved():
 
 
 @either_engine
+@steadily
 async def test_an_abort_that_fails_once_is_asked_for_again(name):
     failures = iter([502, 502])
 
@@ -136,6 +140,7 @@ async def test_an_abort_that_fails_once_is_asked_for_again(name):
     assert await first_outcome(stub(name, fail)) == ["interrupted"]
 
 
+@steadily
 async def test_a_reply_is_saved_by_breaks_if_its_gateway_holds_streams_back(monkeypatch):
     monkeypatch.setattr("rollbook.engines.resume.saving._SILENT_S", 0)
 
@@ -149,6 +154,7 @@ async def test_a_reply_is_saved_by_breaks_if_its_gateway_holds_streams_back(monk
 
 @pytest.mark.parametrize("soon, restarts", [(True, 0), (False, 1)])
 @pytest.mark.parametrize("how", ["503", "retracted"])
+@steadily
 async def test_a_late_try_that_may_hide_its_tokens_is_among_the_restarts(how, soon, restarts, monkeypatch):
     monkeypatch.setattr("rollbook.engines.upstream._MAY_HAVE_BEGUN_S", 600 * soon)
     engine = Faulty("sglang", PROSE, [0] * (how == "503"), 503)

@@ -18,6 +18,7 @@ from rollbook.engines.upstream import Upstreams
 from rollbook.wire.engine_extras import Span
 from tests.engines.reciter import Reciter, ask
 from tests.sim.lookouts import Cluster, in_virtual_time
+from tests.support.steady_clock import steadily
 
 
 @asynccontextmanager
@@ -42,6 +43,7 @@ async def asked(engine, path, times=1):
         await asyncio.sleep(0.01)
 
 
+@steadily
 async def test_the_rest_waits_for_the_server_that_aborted_it_and_has_the_new_version():
     async with two_servers() as (upstreams, first, second):
         first.paused, upstreams._weight_version = True, lambda: "old"
@@ -54,6 +56,7 @@ async def test_the_rest_waits_for_the_server_that_aborted_it_and_has_the_new_ver
         assert not second.requests
 
 
+@steadily
 async def test_the_rest_leaves_a_paused_server_that_is_removed():
     async with two_servers() as (upstreams, first, second):
         first.paused = True
@@ -64,6 +67,7 @@ async def test_the_rest_leaves_a_paused_server_that_is_removed():
         assert ((await call).token_ids, second.generated) == (first.tokens, len(first.tokens) - 2)
 
 
+@steadily
 async def test_a_question_is_taken_back_from_a_server_that_has_hung():
     async with two_servers() as (upstreams, first, second):
         first.silent_on = "/detokenize"
@@ -75,15 +79,17 @@ async def test_a_question_is_taken_back_from_a_server_that_has_hung():
 
 
 @pytest.mark.parametrize("aborts, moves", [([2], False), ([0], False), ([1, 2, 3], True)])
+@steadily
 async def test_an_aborted_reply_stays_with_its_prefix_cache_unless_that_server_only_aborts(
     aborts, moves, monkeypatch
 ):
     monkeypatch.setattr("rollbook.engines.upstream._BETWEEN_UPDATES_S", 600)
     async with two_servers() as (upstreams, first, second):
-        first.aborts = aborts
+        first.aborts = list(aborts)
         assert ((await ask(upstreams, "ids", {})).token_ids, bool(second.requests)) == (first.tokens, moves)
 
 
+@steadily
 async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):
     monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
     async with two_servers(update_patience_s=0.3) as (upstreams, first, second):
@@ -92,6 +98,7 @@ async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):
             await upstreams.models("r")
 
 
+@steadily
 async def test_questions_are_put_again_for_as_long_as_an_update_may_last(monkeypatch):
     monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
     monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
@@ -105,6 +112,7 @@ async def test_questions_are_put_again_for_as_long_as_an_update_may_last(monkeyp
         assert (await call).token_ids == first.tokens
 
 
+@steadily
 async def test_the_rest_leaves_a_server_that_stays_paused_for_one_that_is_not(monkeypatch):
     monkeypatch.setattr(engine_pauses, "STEADY_S", 0.05)
     async with two_servers() as (upstreams, first, second):
@@ -134,6 +142,7 @@ async def test_after_a_long_update_it_does_not_rush_to_the_first_server_that_res
     assert await engine_pauses.Pauses(pool).wait_out("first", 20) == ("first", 0)
 
 
+@steadily
 async def test_a_pause_that_never_ends_uses_up_the_patience(monkeypatch):
     monkeypatch.setattr("rollbook.engines.upstream._BACK_OFF_S", 0)
     async with two_servers(update_patience_s=0.3) as (upstreams, first, second):

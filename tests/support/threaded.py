@@ -4,6 +4,8 @@ from contextlib import contextmanager
 
 from aiohttp import web
 
+from tests.support.steady_clock import result_of
+
 
 @contextmanager
 def serving(app):
@@ -18,10 +20,10 @@ def serving(app):
     thread = threading.Thread(target=loop.run_forever, daemon=True)
     thread.start()
     try:
-        asyncio.run_coroutine_threadsafe(start(), loop).result()
+        result_of(asyncio.run_coroutine_threadsafe(start(), loop))
         yield f"http://127.0.0.1:{runner.addresses[0][1]}"
     finally:
-        asyncio.run_coroutine_threadsafe(runner.cleanup(), loop).result()
+        result_of(asyncio.run_coroutine_threadsafe(runner.cleanup(), loop))
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
         loop.close()
