@@ -124,7 +124,7 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     job.start(*command, HANG_IN_STEP="3")
     job.wait_for(lambda: len(job.notes(0, "hung")) == 2)
     job.kill()
-    job.start(*trl(job, model, settings | {"per_device_train_batch_size": 4}))
+    job.start(*trl(job, model, settings | {"per_device_train_batch_size": 4, "ddp_backend": None}))
     job.wait(status=1)
     assert "inside a batch of rollouts, which 2 ranks" in job.log()
     shutil.rmtree(job.runs.pop())
