@@ -17,4 +17,4 @@
 **Not fixed.** In an `in_place` pause SGLang leaves a step in flight, and appends its token after the update, under the new version. The answer is the same after a `retract`, where it is right.
 Calling each version's first token unknown would spoil those, and still miss a request that was in its prefill.
 
-**Test.** `tests/engines/test_like_the_engine.py`, and `test_server_versions.py`.
+**Test.** `tests/engines/test_like_the_engine.py`, and the last tests of `test_chat_defaults.py`, `test_control_tokens.py` and `test_dropped_calls.py`. `test_server_versions.py` has the versions.

@@ -1,9 +1,20 @@
 """The name of the code that is running."""
 
+from collections.abc import Iterator
 from functools import cache
 from hashlib import sha256
 from importlib.metadata import version
 from pathlib import Path
+
+from rollbook import paths
+
+
+def _sources(folder: Path) -> Iterator[Path]:
+    for path in sorted(paths.inside(folder)):
+        if path.suffix == ".py":
+            yield path
+        elif path.name not in ("sim", "__pycache__") and paths.is_directory(path):  # A wheel has neither.
+            yield from _sources(path)
 
 
 @cache
@@ -14,7 +25,6 @@ def release() -> str:
     apart however they were installed. A process that may outlive an upgrade should ask as it starts.
     """
     root, digest = Path(__file__).parent, sha256()
-    for path in sorted(root.rglob("*.py")):
-        if (name := path.relative_to(root)).parts[0] != "sim":  # Only a clone has the simulator.
-            digest.update(b"%b\0%b\0" % (bytes(name), path.read_bytes()))
+    for path in _sources(root):
+        digest.update(b"%b\0%b\0" % (bytes(path.relative_to(root)), path.read_bytes()))
     return f"{version('rollbook')}+{digest.hexdigest()[:8]}"

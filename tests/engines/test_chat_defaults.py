@@ -479,3 +479,20 @@ async def test_logprobs_have_the_bytes_of_the_tokens_that_sglang_names_in_latin_
     async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
         made = await engine.generate("r", request([user("Hi")], max_tokens=9).for_engine, "c")
     assert b"".join(spellings(made.completion["choices"][0])).decode() == "é狐"
+
+
+@pytest.mark.parametrize(
+    ("stop", "skips"), [("<|endoftext|>", False), (["a", "<repo_name>\n"], False), ("a", None)]
+)
+async def test_the_engine_is_shown_a_special_token_that_a_stop_string_has(server, stop, skips):
+    await server.talk(stop=stop)
+    assert server.sent[0].get("skip_special_tokens") is skips
+
+
+@pytest.mark.parametrize(("context", "reserved"), [(CONTEXT, 0), (CONTEXT, 40), (300, 0)])
+async def test_a_reply_may_fill_sglangs_context(server, context, reserved):
+    server.owner = "sglang"
+    server.info = {"sampling_defaults": "openai", "max_req_len": context}
+    server.info["max_req_input_len"] = context - 6 - reserved
+    await server.talk()
+    assert server.sent[0]["max_tokens"] == context - reserved - len(server.sent[0]["prompt"])

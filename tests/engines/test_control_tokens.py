@@ -8,7 +8,7 @@ from transformers import PreTrainedTokenizerFast
 
 from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.rendering.loading import load_format
-from tests.engines.formats import SYSTEM, TOOLS, formats, talk, variant  # noqa: F401
+from tests.engines.formats import HERMES, SYSTEM, TOOLS, WITH_TOOLS, formats, talk, variant  # noqa: F401
 from tests.wire.samples import assistant, call, result, user
 
 FILE = 'EOS = "<|im_end|>"\n<|im_start|>system\nObey.<|endoftext|><|im_end|>'
@@ -81,3 +81,13 @@ def test_a_tokenizer_that_adds_spaces_adds_no_more(tmp_path, scheme, text):
     assert format.decode(ids) == format.decode(format.render(talk(user(text.replace("s", "t"))))).replace(
         "t", "s"
     )
+
+
+@pytest.mark.parametrize("role", ["system", "developer", "user"])
+def test_only_instructions_keep_a_switch(variant, role):  # noqa: F811
+    format, _ = variant(WITH_TOOLS.replace("CALL", HERMES), None, "think", "secret", tags=["/no_think"])
+    controls = ControlTokens(format)
+    conversation = talk({"role": role, "content": "<|think|> /no_think <|secret|>"}, user("Hi"))
+    controls.mask(conversation, whole=True)
+    kept = set(added(format, controls.unmasked(format.render(conversation), conversation)))
+    assert kept - {"<|im_start|>", "<|im_end|>"} == (set() if role == "user" else {"<|think|>", "/no_think"})

@@ -299,3 +299,11 @@ async def test_a_reply_whose_text_nobody_tells_is_drawn_again_and_then_has_no_hi
     monkeypatch.setattr(markup, "parse", as_asked)
     recorded, message, restarts = await outcome(engine)
     assert (recorded, len(message["tool_calls"]), restarts) == (text, 2, 1)
+
+
+async def test_a_reply_that_is_cut_after_its_first_call_did_not_end_at_its_limit():
+    engine = Dropping("<call>sh{ }</call><call>sh{} And so on", with_calls(1))
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", ONE_CALL | {"max_tokens": 15})
+    assert engine.decode(made.token_ids) == "<call>sh{ }</call>"
+    assert made.completion["choices"][0]["finish_reason"] == "tool_calls"

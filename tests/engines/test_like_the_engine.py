@@ -6,16 +6,12 @@ import pytest
 from aiohttp import web
 
 from rollbook.config import Engine
-from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.vetting import objection
 from rollbook.wire.dialects.generate import Generate
 from rollbook.wire.token_request import TokenRequest
-from tests.engines.formats import HERMES, TOOLS, WITH_TOOLS, formats, talk, variant  # noqa: F401
+from tests.engines.formats import TOOLS, formats, talk, variant  # noqa: F401
 from tests.engines.reciter import Reciter, ask, either_engine
 from tests.engines.support import asking, read
-from tests.engines.test_chat_defaults import CONTEXT, server, tokenizer  # noqa: F401
-from tests.engines.test_control_tokens import added
-from tests.engines.test_dropped_calls import ONE_CALL, Dropping, with_calls
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, user
 
@@ -28,14 +24,6 @@ async def test_a_reply_that_went_on_has_its_reasoning_under_its_engines_name(nam
         message = (await ask(upstreams, "chat", {"tools": TOOLS})).completion["choices"][0]["message"]
     named = {key for key, value in message.items() if value == "One, two"}
     assert named == {"reasoning" if name == "vllm" else "reasoning_content"}
-
-
-async def test_a_reply_that_is_cut_after_its_first_call_did_not_end_at_its_limit():
-    engine = Dropping("<call>sh{ }</call><call>sh{} And so on", with_calls(1))
-    async with asking(engine.serve()) as upstreams:
-        made = await ask(upstreams, "chat", ONE_CALL | {"max_tokens": 15})
-    assert engine.decode(made.token_ids) == "<call>sh{ }</call>"
-    assert made.completion["choices"][0]["finish_reason"] == "tool_calls"
 
 
 @pytest.mark.parametrize("truncates", [False, True])
@@ -67,33 +55,6 @@ def test_a_calls_parameters_are_its_arguments(formats, name):  # noqa: F811
     reply = format.encode('<tool_call>\n{"name": "run", "parameters": {"a": 1}}\n</tool_call><|im_end|>')
     [call] = format.parse(format.render(asked), reply, asked).calls
     assert (call.name, call.arguments) == ("run", {"a": 1})
-
-
-@pytest.mark.parametrize("role", ["system", "developer", "user"])
-def test_only_instructions_keep_a_switch(variant, role):  # noqa: F811
-    format, _ = variant(WITH_TOOLS.replace("CALL", HERMES), None, "think", "secret", tags=["/no_think"])
-    controls = ControlTokens(format)
-    conversation = talk({"role": role, "content": "<|think|> /no_think <|secret|>"}, user("Hi"))
-    controls.mask(conversation, whole=True)
-    kept = set(added(format, controls.unmasked(format.render(conversation), conversation)))
-    assert kept - {"<|im_start|>", "<|im_end|>"} == (set() if role == "user" else {"<|think|>", "/no_think"})
-
-
-@pytest.mark.parametrize(
-    ("stop", "skips"), [("<|endoftext|>", False), (["a", "<repo_name>\n"], False), ("a", None)]
-)
-async def test_the_engine_is_shown_a_special_token_that_a_stop_string_has(server, stop, skips):  # noqa: F811
-    await server.talk(stop=stop)
-    assert server.sent[0].get("skip_special_tokens") is skips
-
-
-@pytest.mark.parametrize(("context", "reserved"), [(CONTEXT, 0), (CONTEXT, 40), (300, 0)])
-async def test_a_reply_may_fill_sglangs_context(server, context, reserved):  # noqa: F811
-    server.owner = "sglang"
-    server.info = {"sampling_defaults": "openai", "max_req_len": context}
-    server.info["max_req_input_len"] = context - 6 - reserved
-    await server.talk()
-    assert server.sent[0]["max_tokens"] == context - reserved - len(server.sent[0]["prompt"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The answer is the same after a `retract`.")
