@@ -6,10 +6,17 @@ import signal
 import socket
 import subprocess
 from contextlib import closing
+from urllib.parse import urlsplit
 
 import pytest
 
+from rollbook import Rollbook
+from rollbook.config import ConfigError
+from rollbook.host.local_config import Wishes, plan
 from tests.host.support import ROLLBOOK, group_members, is_listening, running_in, until
+from tests.support.cluster import running_cluster
+from tests.support.http import bearer, fetch
+from tests.support.ports import listening
 
 
 @pytest.fixture
@@ -107,3 +114,25 @@ def test_the_number_of_shards_is_chosen_once(up, groups, directory, port):
     process.wait()
     again = subprocess.run([ROLLBOOK, "up", "--dir", directory, "--shards", "8"], capture_output=True)
     assert again.returncode == 1 and b"created with --shards 7" in again.stderr
+
+
+def test_listen_moves_every_url_to_that_address_and_a_reopening_keeps_or_changes_it(tmp_path):
+    with running_cluster(tmp_path / "run", hosts=1, workers=1, options=["--listen", "127.0.0.2"]) as cluster:
+        assert Rollbook.from_dir(cluster.dir).base_url("r").startswith("http://127.0.0.2:")
+        assert not listening(urlsplit(cluster.workers[0]).port)
+        assert plan(cluster.dir, Wishes()).config.listen == "127.0.0.2"
+        cluster.stop()
+        cluster.add_options("--listen", "127.0.0.3")
+        cluster.start()
+        book = Rollbook.from_dir(cluster.dir)
+        url = f"{book.base_url('r')}/chat/completions"
+        body = {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "stub": {"latency_s": 0}}
+        assert url.startswith("http://127.0.0.3:") and fetch("POST", url, body, bearer(book.key("r"))).ok()
+
+
+@pytest.mark.parametrize(("listen", "address"), [("0.0.0.0", "127.0.0.1"), ("10.81.0.1", "10.81.0.1")])
+def test_beyond_loopback_the_ports_between_hosts_need_certificates(tmp_path, listen, address):
+    config = plan(tmp_path, Wishes(listen=listen)).config
+    assert config.peer_folder and (config.listen, config.addresses()) == (listen, [address])
+    with pytest.raises(ConfigError, match="IPv4 address"):
+        plan(tmp_path, Wishes(listen=f"{listen}:8400"))

@@ -32,7 +32,16 @@ def up(
         int | None, typer.Option(min=1, help="Parts of the ledger.", show_default="2 for each host")
     ] = None,
     port: Annotated[
-        int | None, typer.Option(min=1, help="The first of 1,000 loopback ports.", show_default="8400")
+        int | None, typer.Option(min=1, help="The first of 1,000 ports.", show_default="8400")
+    ] = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ADDRESS",
+            help="An address of this machine that sandboxes reach, such as their bridge's. URLs then have "
+            "it. Add --tls unless that network is private.",
+            show_default="127.0.0.1",
+        ),
     ] = None,
     upstream: Annotated[
         list[str] | None,
@@ -189,6 +198,7 @@ def up(
         models=pins.tables(models),
         shards=shards,
         racks=racks,
+        listen=listen,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

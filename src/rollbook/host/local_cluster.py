@@ -58,8 +58,10 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         # One download and one clear error, rather than one from each worker.
         vet(config, ask=bool(wishes.upstreams or wishes.models))
         ports = [port for host in config.hosts for port in machine.host_ports(config, host.name)]
-        ports += [planned.stub_port] if planned.stub_port else []
-        machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")
+        machine.require_free_ports(config.listen, [0], "Give --listen an address of this machine.")
+        advice = "Stop the program that has it, or choose another --port."
+        machine.require_free_ports(config.listen, ports, advice)
+        machine.require_free_ports(LOOPBACK, [planned.stub_port] if planned.stub_port else [], advice)
         (directory / "cluster.json").unlink(missing_ok=True)
         if config.certificates:
             certificates.issue(config)

@@ -3,6 +3,7 @@
 import re
 import secrets
 from dataclasses import dataclass, field
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -20,6 +21,7 @@ from rollbook.config import (
     Model,
     http_url,
     in_words,
+    is_loopback,
     load,
 )
 from rollbook.durable import write_private
@@ -55,6 +57,7 @@ class Wishes:
     marks: bool | None = None
     shards: int | None = None
     racks: int | None = None
+    listen: str | None = None
     models: dict[str, Model] = field(default_factory=dict)
     """They take the place of stored `upstreams` and `engine`, as `upstreams` do of stored ones of these."""
 
@@ -90,6 +93,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
     port = wishes.port or (stored.port if stored else 8400)
     if stored and control == "etcd":  # Its members know one another by port.
         fixed("--port", port, stored.port, port)
+    listen = _checked_address(wishes.listen) if wishes.listen else stored.listen if stored else LOOPBACK
+    if stored and control == "etcd":  # And by address.
+        fixed("--listen", listen, stored.listen, listen)
     if port + STUB_OFFSET > 65535:
         raise ConfigError(
             f"--port needs {STUB_OFFSET} ports above it, so it is {65535 - STUB_OFFSET} at most."
@@ -100,6 +106,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
     if not (upstreams or models) and stored and stored.upstreams != [_stub_url(stored.port)]:
         upstreams = stored.upstreams  # Never put the stub's tokens in a real run's ledger unasked.
     tls = bool(stored and stored.https) if wishes.tls is None else wishes.tls
+    certified = tls or control == "etcd" or not is_loopback(listen)  # Sandboxes must reach no other port.
     try:
         config = Config(
             token=stored.token if stored else secrets.token_hex(24),
@@ -108,9 +115,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             dir=str(directory),
             port=port,
             workers=workers,
-            listen=LOOPBACK,
-            certificates=str(directory / "rollbook-tls") if tls or control == "etcd" else None,
-            encrypt_loopback=tls,
+            listen=listen,
+            certificates=str(directory / "rollbook-tls") if certified else None,
+            encrypt_loopback=tls or not is_loopback(listen),
             https=tls,
         )
         # Hosts may have been added and removed since the cluster was created.
@@ -129,7 +136,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             racks = {name: f"r{index * wishes.racks // hosts}" for index, name in enumerate(offsets)}
         changes: dict[str, object] = {
             "hosts": [
-                Host(name, LOOPBACK, port + offset, str(directory / name), racks.get(name))
+                Host(name, _address_at(listen), port + offset, str(directory / name), racks.get(name))
                 for name, offset in offsets.items()
             ],
             "keepers": wishes.keepers or (stored or config).keepers,
@@ -182,7 +189,8 @@ def with_host(directory: Path, name: str) -> Config:
     )
     if not (free := [port for port in starts if port not in taken]):
         raise ConfigError(f"`up` has {STUB_OFFSET} ports, and none are left for {name}.")
-    return replace(config, hosts=[*config.hosts, Host(name, LOOPBACK, free[0], str(directory / name))])
+    added = Host(name, _address_at(config.listen), free[0], str(directory / name))
+    return replace(config, hosts=[*config.hosts, added])
 
 
 def in_rack(config: Config, name: str, rack: str | None) -> Config:
@@ -209,6 +217,20 @@ def store(directory: Path, config: Config) -> None:
     write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
 
 
+def _checked_address(given: str) -> str:
+    try:
+        return str(IPv4Address(LOOPBACK if given == "localhost" else given))
+    except ValueError:
+        raise ConfigError(
+            f"--listen takes an IPv4 address of this machine, or 0.0.0.0, not {given!r}."
+        ) from None
+
+
+def _address_at(listen: str) -> str:
+    """By which the hosts, and the URLs that they give out, name one that listens there."""
+    return LOOPBACK if listen == "0.0.0.0" else listen
+
+
 def _require_stored(directory: Path) -> Config:
     if not (stored := _stored(directory)):
         raise ConfigError(f"{directory} has no {CONFIG_NAME}. Give the directory of `rollbook up`.")
@@ -218,7 +240,7 @@ def _require_stored(directory: Path) -> Config:
 def _stored(directory: Path) -> Config | None:
     if paths.exists(directory / CONFIG_NAME):
         stored = load(directory / CONFIG_NAME)
-        if any(host.address != LOOPBACK for host in stored.hosts):
+        if any(host.address != _address_at(stored.listen) for host in stored.hosts):
             raise ConfigError(
                 f"{directory / CONFIG_NAME} was not written by `rollbook up`. Use another --dir."
             )
