@@ -24,86 +24,18 @@ from rollbook.relay.caller import Caller
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
-from rollbook.relay.messages import Message, in_background
+from rollbook.relay.messages import Message
 from rollbook.relay.pieces import cut
 from rollbook.relay.workers import Cluster
 from rollbook.wire.dialects.messages import Messages
 from tests.agent.relays import relayed
+from tests.agent.stand_ins import COUNT, Try, Worker
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import Scene
 from tests.support.waiting import PATIENCE_S, until
 
-COUNT = "x-stainless-retry-count"
 RECEIPT = b"Rollbook-Receipt: 1:c\r\n"
-
-
-class Try:
-    def __init__(self, sock, headers, body):
-        self.sock, self.headers, self.body = sock, headers, body
-        self.key, self.count = headers["idempotency-key"], int(headers[COUNT])
-
-    def answer(self, body=b"{}", status=200, connection=b"close", more=b""):
-        head = b"HTTP/1.1 %d X\r\nConnection: %b\r\n%b" % (status, connection, more)
-        self.sock.sendall(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
-        return self
-
-    def refuse(self, code, status=503):
-        return self.answer(json.dumps({"error": {"code": code}}).encode(), status)
-
-    def drop(self):
-        self.sock.shutdown(socket.SHUT_RDWR)
-        return self
-
-    def is_left(self):
-        return self.sock.recv(1) == b""
-
-
-class Worker:
-    """It answers probes, and leaves each call to the test."""
-
-    def __init__(self, stack, address=("127.0.0.1", 0)):
-        self._stack, self._tries = stack, queue.Queue()
-        self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
-        self.says, self.receipts = b"", queue.Queue()
-        self.door = stack.enter_context(socket.create_server(address))
-        self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
-        stack.callback(self.refuse_connections)
-        in_background(self._accept)
-
-    def refuse_connections(self):
-        with suppress(OSError):
-            self.door.shutdown(socket.SHUT_RDWR)
-
-    def _accept(self):
-        with suppress(OSError):
-            while True:
-                sock = self._stack.enter_context(self.door.accept()[0])
-                in_background(self._serve, sock)  # A test may have replaced it meanwhile.
-
-    def _serve(self, sock):
-        with suppress(OSError), sock.makefile("rb") as file:
-            sock.settimeout(PATIENCE_S)
-            line, headers = file.readline(), http.client.parse_headers(file)
-            if b"/v1/receipts" in line and "rollbook-receipts" in headers:
-                self.receipts.put(headers["rollbook-receipts"])
-                sock.sendall(b"HTTP/1.1 204 X\r\nConnection: close\r\n\r\n")
-            elif line.startswith(b"POST") and b"/v1/receipts" not in line:
-                self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
-            elif line and not self.frozen:
-                body = json.dumps(self.listing).encode()
-                sock.sendall(
-                    b"HTTP/1.1 200 OK\r\n%bContent-Length: %d\r\n\r\n%b" % (self.says, len(body), body)
-                )
-                sock.shutdown(socket.SHUT_WR)
-                self.probes += 1
-
-    def next(self):
-        return self._tries.get(timeout=PATIENCE_S)
-
-    @property
-    def asked(self):
-        return not self._tries.empty()
 
 
 @pytest.fixture

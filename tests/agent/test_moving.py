@@ -14,7 +14,7 @@ from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
 from rollbook.relay import command, workers
 from rollbook.relay.door import Relay
-from tests.agent.test_exec import Worker
+from tests.agent.stand_ins import Worker
 from tests.support.waiting import PATIENCE_S, until
 
 

@@ -17,6 +17,12 @@ LIMIT_S = 600.0
 """For any one step, such as copying a disk."""
 
 
+class ProgramFailed(SandboxError):
+    def __init__(self, arguments: list[str], said: str) -> None:
+        super().__init__(f"{shlex.join(arguments)[:200]} failed: {said}")
+        self.said = said
+
+
 def run(*words: object, stdin: bytes = b"") -> bytes:
     arguments = [*map(str, words)]
     try:
@@ -24,14 +30,19 @@ def run(*words: object, stdin: bytes = b"") -> bytes:
     except (OSError, subprocess.TimeoutExpired) as error:
         raise SandboxError(f"Cannot run {arguments[0]}: {error}") from error
     if done.returncode:
-        said = done.stderr.decode(errors="replace").strip()[-600:]
-        raise SandboxError(f"{shlex.join(arguments)[:300]} failed: {said}")
+        raise ProgramFailed(arguments, done.stderr.decode(errors="replace").strip()[-600:])
     return done.stdout
 
 
 def copy(source: Path, target: Path) -> None:
     """Keeps owners, links and holes. It shares blocks where the file system can."""
     run("cp", "--archive", "--reflink=auto", "--sparse=always", "--no-target-directory", source, target)
+
+
+def make_file_system(file: Path, size_mib: int, *options: object) -> None:
+    """In a sparse file. It has no journal, since no sandbox outlives a crash of its machine."""
+    features = "^has_journal,^metadata_csum,^resize_inode,uninit_bg,sparse_super2"
+    run("mke2fs", "-q", "-t", "ext4", "-m", "0", "-O", features, *options, file, f"{size_mib}M")
 
 
 def wait_until(test: Callable[[], object], what: str, limit_s: float = LIMIT_S) -> None:
@@ -44,7 +55,7 @@ def wait_until(test: Callable[[], object], what: str, limit_s: float = LIMIT_S) 
 
 def status_of(pid: int | str) -> list[str]:
     """The fields of /proc/PID/stat after the program's name, or none if that process has ended."""
-    with suppress(OSError):
+    with suppress(FileNotFoundError, ProcessLookupError):
         fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].decode().split()
         return fields if fields[0] not in "ZX" else []
     return []
@@ -91,10 +102,16 @@ def read_whole(file: BinaryIO, path: object) -> bytes:
 
 
 def sync_tree(root: Path) -> None:
-    for folder, _, names in os.walk(root):
-        for path in (Path(folder, name) for name in [*names, "."]):
-            if stat.S_IFMT(path.lstat().st_mode) in (stat.S_IFREG, stat.S_IFDIR):
-                _sync(path)
+    """Follows no link. It does not recurse, since an agent chose the depth."""
+    waiting = [root]
+    while waiting:
+        with os.scandir(folder := waiting.pop()) as entries:
+            for entry in entries:
+                if stat.S_ISDIR(mode := entry.stat(follow_symlinks=False).st_mode):
+                    waiting.append(Path(entry))
+                elif stat.S_ISREG(mode):
+                    _sync(Path(entry))
+        _sync(folder)
     _sync(root.parent)
 
 

@@ -14,7 +14,9 @@ from pathlib import Path, PurePosixPath
 
 import msgspec
 
+from rollbook import paths
 from rollbook.trainers.sandboxes import host
+from rollbook.trainers.sandboxes.guest import EXIT, OUTPUT, exit_code_in, first_files
 from rollbook.trainers.sandboxes.protocol import (
     OUTPUT_BYTES,
     Caller,
@@ -29,10 +31,10 @@ from rollbook.trainers.sandboxes.protocol import (
 
 VERSION = 1
 """Of a snapshot's folder."""
-OUTPUT, EXIT = PurePosixPath(".rollbook/output"), PurePosixPath(".rollbook/exit")
-"""On the sandbox's disk, outside its working directory."""
-SUPERVISOR = 'to=$1; shift; (exec "$@") >>"$to/output" 2>&1 </dev/null; echo $? >"$to/exit"'
-"""For `sh -c`. Its arguments are the folder of those two files, and the command, which stays data."""
+CALLER_BYTES = 2**16
+"""ROLLOUT_FILE is padded with spaces to one size, since a memory image may have it open."""
+ENDING_S = 2.0
+"""How long a sandbox that is ending may take to be gone."""
 
 
 class Launch(msgspec.Struct):
@@ -62,9 +64,7 @@ class Local(Sandboxes):
         env: Mapping[str, str] | None = None,
         files: Mapping[str, bytes] | None = None,
     ) -> None:
-        if isinstance(command, str) or not command:
-            raise ValueError(f"A command is a list of words, not {command!r}.")
-        given = {self.workdir / checked_path(path): data for path, data in (files or {}).items()}
+        given = first_files(command, self.workdir, files)
         launch = Launch(type(self).__name__, [*command], dict(env or {}))
         with self._new_box(name, launch, caller) as box:
             self._new_disk(box, given)
@@ -89,9 +89,10 @@ class Local(Sandboxes):
                 with self._paused(box):
                     self._save_memory(box, target)
                     self._save_disk(box, target)
-                    # A command that has written its exit code must not be run again.
-                    return None if self.keeps_memory else self._exit_code(box)
+                return None
             except (SandboxError, OSError):
+                with suppress(SandboxError):
+                    host.wait_until(lambda: not self._process(box), "its end", ENDING_S)
                 if (state := self.state(box.name)) == "running":
                     raise
                 shutil.rmtree(target)
@@ -118,11 +119,7 @@ class Local(Sandboxes):
         box = self._box(name)
         if self._process(box):
             return "running"
-        with suppress(OSError, SandboxError, msgspec.DecodeError):
-            for code in _launch_in(box).exit_code, self._exit_code(box):
-                if code is not None:
-                    return code
-        return "lost"
+        return "lost" if (code := self._exit_code(box)) is None else code
 
     def read(self, name: str, path: str) -> bytes:
         return self._read(self._existing(name), self.workdir / checked_path(path))
@@ -160,7 +157,7 @@ class Local(Sandboxes):
         return self.directory / "sandboxes" / checked_name(name)
 
     def _existing(self, name: str) -> Path:
-        if not (box := self._box(name)).exists():
+        if not paths.exists(box := self._box(name)):
             raise SandboxLost(f"There is no sandbox {name}.")
         return box
 
@@ -196,13 +193,15 @@ class Local(Sandboxes):
 
     @contextmanager
     def _new_box(self, name: str, launch: Launch, caller: Caller) -> Iterator[Path]:
+        if len(said := caller.as_json()) > CALLER_BYTES:
+            raise ValueError(f"The caller's CA and workers are over {CALLER_BYTES >> 10} KiB.")
         with _as_sandbox_error(f"Cannot start {name}"):
             (box := self._box(name)).mkdir()
             with self._held(box):
                 try:
                     (box / "launch.json").write_bytes(msgspec.json.encode(launch))
                     (box / "rollout").mkdir()
-                    (box / "rollout/caller").write_bytes(caller.as_json())
+                    (box / "rollout/caller").write_bytes(said.ljust(CALLER_BYTES))
                     yield box
                 except BaseException:
                     self._remove(box)
@@ -218,15 +217,15 @@ class Local(Sandboxes):
         (box / "pid").write_text(host.identity_of(pid) or "")
 
     def _process(self, box: Path) -> int | None:
-        with suppress(OSError, ValueError):
+        with suppress(FileNotFoundError, ValueError):
             noted = (box / "pid").read_text()
             if host.identity_of(pid := int(noted.partition(" ")[0])) == noted:
                 return pid
         return None
 
     def _exit_code(self, box: Path) -> int | None:
-        with suppress(FileNotFoundError, ValueError):
-            return int(self._read(box, EXIT, last=8))
+        with suppress(FileNotFoundError):
+            return exit_code_in(self._read(box, EXIT, last=8))
         return None
 
     # The disk. These are for one that is a folder.
@@ -259,7 +258,7 @@ class Local(Sandboxes):
 
     @abstractmethod
     def _boot(self, box: Path, launch: Launch) -> int:
-        """Runs the command under `SUPERVISOR`. Returns the process whose death is the sandbox's."""
+        """Runs the command through `supervised`. Returns the process whose death is the sandbox's."""
 
     @abstractmethod
     def _paused(self, box: Path) -> AbstractContextManager[None]: ...

@@ -9,7 +9,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.local import EXIT, SUPERVISOR, Launch, Local
+from rollbook.trainers.sandboxes.guest import EXIT, supervised
+from rollbook.trainers.sandboxes.local import Launch, Local
 from rollbook.trainers.sandboxes.protocol import SandboxLost
 
 
@@ -26,7 +27,7 @@ class Processes(Local):
         work, nowhere = self._root(box) / self.workdir, subprocess.DEVNULL
         env = {"PATH": os.environ.get("PATH", os.defpath), "HOME": str(work), **launch.env}
         env["ROLLOUT_FILE"] = str(box / "rollout/caller")
-        words = ["/bin/sh", "-c", SUPERVISOR, "sh", str(self._root(box) / EXIT.parent), *launch.command]
+        words = supervised(launch.command, self._root(box) / EXIT.parent)
         process = subprocess.Popen(
             words, cwd=work, env=env, stdin=nowhere, stdout=nowhere, stderr=nowhere, start_new_session=True
         )

@@ -1,0 +1,238 @@
+"""Containers through Docker's commands, or podman's. The engine keeps all that the driver knows."""
+
+import io
+import re
+import subprocess
+import tarfile
+import tempfile
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import PurePosixPath
+
+from rollbook.trainers.sandboxes import host
+from rollbook.trainers.sandboxes.guest import EXIT, OUTPUT, exit_code_in, first_files, supervised
+from rollbook.trainers.sandboxes.limits import CAPABILITIES, Limits
+from rollbook.trainers.sandboxes.protocol import (
+    MOST_READ_BYTES,
+    OUTPUT_BYTES,
+    Caller,
+    SandboxError,
+    Sandboxes,
+    SandboxLost,
+    SnapshotMissing,
+    State,
+    checked_name,
+    checked_path,
+)
+
+_CONTAINER = "rollbook-sandbox-"
+_SNAPSHOTS, _RESTORED = "localhost/rollbook-snapshot", "localhost/rollbook-restored"
+"""A restored sandbox gives its image a tag of its own, so that deleting the snapshot only removes a tag."""
+_CALLER = PurePosixPath(".rollbook/caller")
+_ABSENT = re.compile(
+    r"no such (container|image|object|file)|not known|(could )?not (be )?f(ou|i)nd|not a directory", re.I
+)
+
+
+class Docker(Sandboxes):
+    """A snapshot is a commit of the paused container, so it has the disk alone.
+
+    `program` may be `["podman"]`, or have options of its own. `options`, such as `--network`, go to `create`.
+    """
+
+    keeps_memory = False
+
+    def __init__(
+        self,
+        image: str,
+        *,
+        program: Sequence[str] = ("docker",),
+        options: Sequence[str] = (),
+        limits: Limits | None = None,
+        workdir: str = "/work",
+    ) -> None:
+        self.image, self.workdir = image, checked_path(workdir.lstrip("/"))
+        self._program, limits = [*program], limits or Limits()
+        self._options = [
+            *(f"--memory={limits.memory_mib}m", f"--cpus={limits.cpus}", f"--pids-limit={limits.processes}"),
+            *("--cap-drop=ALL", *(f"--cap-add={each}" for each in CAPABILITIES)),
+            *("--security-opt=no-new-privileges", "--no-healthcheck", *options),
+        ]
+
+    def start(
+        self,
+        name: str,
+        command: Sequence[str],
+        caller: Caller,
+        *,
+        env: Mapping[str, str] | None = None,
+        files: Mapping[str, bytes] | None = None,
+    ) -> None:
+        given, (shell, *words) = first_files(command, self.workdir, files), supervised(command)
+        variables = {**(env or {}), "ROLLOUT_FILE": f"/{_CALLER}"}
+        how = [f"--workdir=/{self.workdir}", *(f"--env={each}={value}" for each, value in variables.items())]
+        self._create(name, *how, f"--entrypoint={shell}", self.image, *words)
+        self._begin(name, given | {_CALLER: caller.as_json()}, folders=[self.workdir, EXIT.parent])
+
+    def snapshot(self, name: str, snapshot: str) -> None:
+        image = _image(_SNAPSHOTS, snapshot)
+        if self._run_unless_absent("image", "inspect", "--format={{.Id}}", image) is not None:
+            raise SandboxError(f"The snapshot {snapshot} exists already.")
+        try:
+            self._run("commit", "--pause=true", _container(name), image)
+        except SandboxError:
+            # The command may have exited just as it was to be paused.
+            if (state := self.state(name)) == "running":
+                raise
+            if state != "lost":
+                self._run("commit", "--pause=false", _container(name), image)
+        if self.state(name) == "lost":  # An engine commits a dead container too, which may lack a reply.
+            self.delete(snapshot)
+            raise SandboxLost(f"The sandbox {name} has died.")
+
+    def wait_until_restorable(self, snapshot: str) -> None:
+        """The commit has written it to the engine's store."""
+        if (
+            self._run_unless_absent("image", "inspect", "--format={{.Id}}", _image(_SNAPSHOTS, snapshot))
+            is None
+        ):
+            raise SnapshotMissing(f"The engine has no snapshot {snapshot}.")
+
+    def restore(self, name: str, snapshot: str, caller: Caller) -> None:
+        self.wait_until_restorable(snapshot)
+        self._create(name, "--pull=never", image := _image(_SNAPSHOTS, snapshot))
+        self._begin(name, {_CALLER: caller.as_json()}, keeping=image)
+
+    def state(self, name: str) -> State:
+        status = self._run_unless_absent(
+            "container", "inspect", "--format={{.State.Status}}", _container(name)
+        )
+        return self._state(name, (status or b"").decode().strip())
+
+    def read(self, name: str, path: str) -> bytes:
+        return self._read(name, self.workdir / checked_path(path))
+
+    def output(self, name: str) -> bytes:
+        with suppress(FileNotFoundError):
+            return self._read(name, OUTPUT, last=OUTPUT_BYTES)
+        return b""
+
+    def stop(self, name: str) -> None:
+        with suppress(SandboxError):  # podman's `rm` would first wait 10 s for it to stop.
+            self._run("kill", _container(name))
+        self._run_unless_absent("rm", "--force", "--volumes", _container(name))
+        self._run_unless_absent("rmi", _image(_RESTORED, name))
+
+    def delete(self, snapshot: str) -> None:
+        self._run_unless_absent("rmi", _image(_SNAPSHOTS, snapshot))
+
+    def sandboxes(self, prefix: str = "") -> dict[str, State]:
+        listed = self._run("ps", "--all", f"--filter=name={_CONTAINER}", "--format={{.Names}} {{.State}}")
+        lines = (line.partition(" ") for line in listed.decode().splitlines())
+        found = {
+            name.removeprefix(_CONTAINER): status
+            for name, _, status in lines
+            if name.startswith(_CONTAINER + prefix)
+        }
+        return {name: self._state(name, status) for name, status in sorted(found.items())}
+
+    def snapshots(self, prefix: str = "") -> list[str]:
+        listed = self._run("images", "--format={{.Repository}}:{{.Tag}}", _SNAPSHOTS).decode().split()
+        return sorted(
+            {each.partition(":")[2] for each in listed if each.startswith(f"{_SNAPSHOTS}:{prefix}")}
+        )
+
+    def pid(self, name: str) -> int | None:
+        """Of the container's first process on the engine's machine, while that runs."""
+        said = self._run_unless_absent("container", "inspect", "--format={{.State.Pid}}", _container(name))
+        return int(said or 0) or None
+
+    def _run(self, *words: object, stdin: bytes = b"") -> bytes:
+        return host.run(*self._program, *words, stdin=stdin)
+
+    def _run_unless_absent(self, *words: object) -> bytes | None:
+        """An engine that cannot be reached must not pass for one that has lost a sandbox."""
+        try:
+            return self._run(*words)
+        except host.ProgramFailed as error:
+            if not _ABSENT.search(error.said):
+                raise
+        self._run("version")
+        return None
+
+    def _create(self, name: str, *words: str) -> None:
+        self._run("create", f"--name={_container(name)}", *self._options, *words)
+
+    def _begin(
+        self,
+        name: str,
+        files: Mapping[PurePosixPath, bytes],
+        *,
+        folders: Sequence[PurePosixPath] = (),
+        keeping: str | None = None,
+    ) -> None:
+        try:
+            if keeping:
+                self._run("tag", keeping, _image(_RESTORED, name))
+            self._run("cp", "--archive", "-", f"{_container(name)}:/", stdin=_packed(folders, files))
+            self._run("start", _container(name))
+        except BaseException:
+            self.stop(name)
+            raise
+
+    def _state(self, name: str, status: str) -> State:
+        """The container's own exit code would not tell a command that was killed from a sandbox that was."""
+        if status.lower().startswith(("running", "paused", "up ")):  # podman 4 lists "Up 5 seconds".
+            return "running"
+        with suppress(FileNotFoundError, SandboxLost):
+            if status and (code := exit_code_in(self._read(name, EXIT, last=8))) is not None:
+                return code
+        return "lost"
+
+    def _read(self, name: str, path: PurePosixPath, *, last: int | None = None) -> bytes:
+        """The engine sends an archive, and follows links only inside the container."""
+        words = [*self._program, "cp", f"{_container(name)}:/{path}", "-"]
+        with tempfile.TemporaryFile() as errors:
+            with (
+                subprocess.Popen(
+                    words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=errors
+                ) as copy,
+                suppress(tarfile.ReadError),
+                tarfile.open(fileobj=copy.stdout, mode="r|") as archive,
+            ):
+                if not ((entry := archive.next()) and entry.isreg() and (file := archive.extractfile(entry))):
+                    raise FileNotFoundError(f"No plain file: {path}")
+                if last is None and entry.size > MOST_READ_BYTES:
+                    raise SandboxError(f"{path} is over {MOST_READ_BYTES >> 20} MiB.")
+                data = file.read(-1 if last is None else 2**20)
+                while more := file.read(2**20):
+                    data = data[-(2**20) :] + more
+                return data[-(last or 0) :]
+            errors.seek(0)
+            said = errors.read().decode(errors="replace").strip()
+        if self._run_unless_absent("container", "inspect", "--format={{.Id}}", _container(name)) is None:
+            raise SandboxLost(f"There is no sandbox {name}.")
+        if _ABSENT.search(said):
+            raise FileNotFoundError(f"No plain file: {path}")
+        raise SandboxError(f"Cannot read {path} from {name}: {said}")
+
+
+def _container(name: str) -> str:
+    return _CONTAINER + checked_name(name)
+
+
+def _image(repository: str, name: str) -> str:
+    return f"{repository}:{checked_name(name)}"
+
+
+def _packed(folders: Sequence[PurePosixPath], files: Mapping[PurePosixPath, bytes]) -> bytes:
+    with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as archive:
+        for folder in folders:
+            entry = tarfile.TarInfo(str(folder))
+            entry.type, entry.mode = tarfile.DIRTYPE, 0o755
+            archive.addfile(entry)
+        for path, data in files.items():
+            entry = tarfile.TarInfo(str(path))
+            entry.size = len(data)
+            archive.addfile(entry, io.BytesIO(data))
+    return packed.getvalue()

@@ -1,0 +1,155 @@
+"""Containers under runc, with snapshots of the disk alone or, through CRIU, of memory too."""
+
+import json
+import os
+import subprocess
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from hashlib import sha256
+from pathlib import Path, PurePosixPath
+from typing import Any
+
+from rollbook import paths
+from rollbook.trainers.sandboxes import host, oci
+from rollbook.trainers.sandboxes.guest import GUEST_ENV, supervised
+from rollbook.trainers.sandboxes.limits import Limits
+from rollbook.trainers.sandboxes.local import Launch, Local
+from rollbook.trainers.sandboxes.network import Bridge, inside
+from rollbook.trainers.sandboxes.protocol import SandboxError, checked_path
+
+
+class Runc(Local):
+    """A snapshot freezes the container and copies what it has written. It needs root.
+
+    `image` is a folder with a root file system, which must not change while it has sandboxes or snapshots.
+    Each sandbox writes to a layer of its own above that.
+    """
+
+    keeps_memory = False
+
+    def __init__(
+        self,
+        directory: str | os.PathLike[str],
+        image: str | os.PathLike[str],
+        *,
+        network: Bridge | None = None,
+        limits: Limits | None = None,
+        workdir: str = "/work",
+    ) -> None:
+        self.image, self.workdir = Path(image).resolve(), checked_path(workdir.lstrip("/"))
+        if not paths.is_directory(self.image / "usr"):
+            raise ValueError(f"{image} is no root file system: it has no folder usr.")
+        super().__init__(directory)
+        self.network, self.limits = network or Bridge(), limits or Limits()
+
+    # The disk is a file system in a sparse file, so that a sandbox can fill only its own.
+
+    def _root(self, box: Path) -> Path:
+        return box / "root"
+
+    def _mount(self, box: Path, saved: Path | None) -> None:
+        for each in "layer", "root":
+            (box / each).mkdir()
+        host.make_file_system(box / "layer.img", self.limits.disk_mib)
+        host.run("mount", "-o", "loop,nodev,noinit_itable,nobarrier", box / "layer.img", box / "layer")
+        (box / "layer/work").mkdir()
+        if saved:
+            host.copy(saved, box / "layer/upper")
+        else:
+            (box / "layer/upper").mkdir()
+            (box / "layer/upper").chmod(0o755)
+        (box / "image").symlink_to(self.image)  # The options below could not spell every path.
+        layers = "lowerdir=image,upperdir=layer/upper,workdir=layer/work,index=off,metacopy=off"
+        host.run("env", "--chdir", box, "mount", "-t", "overlay", "overlay", "-o", layers, "root")
+
+    def _new_disk(self, box: Path, files: Mapping[PurePosixPath, bytes]) -> None:
+        self._mount(box, None)
+        super()._new_disk(box, files)
+
+    def _load_disk(self, box: Path, source: Path) -> None:
+        self._mount(box, source / "disk")
+
+    def _save_disk(self, box: Path, target: Path) -> None:
+        host.copy(box / "layer/upper", target / "disk")
+
+    def _release(self, box: Path) -> None:
+        for each in box / "root", box / "layer":
+            if (found := paths.status(each)) and found.st_dev != box.stat().st_dev:
+                host.run("umount", "--lazy", each)
+        self.network.detach(box)
+
+    # The container
+
+    def _id(self, box: Path) -> str:
+        return f"rollbook-{sha256(os.fsencode(box)).hexdigest()[:24]}"
+
+    def _runc(self, box: Path) -> list[object]:
+        return ["runc", "--root", box / "state", "--log", box / "runc.log"]
+
+    def _configuration(self, box: Path, launch: Launch) -> dict[str, Any]:
+        words, env = (
+            supervised(launch.command),
+            GUEST_ENV | launch.env | {"ROLLOUT_FILE": "/run/rollout/caller"},
+        )
+        return oci.configuration(box, self._id(box), words, env, f"/{self.workdir}", self.limits)
+
+    def _launch(self, box: Path, launch: Launch, *how: object) -> int:
+        self.network.attach(box, tap=False)
+        (box / "config.json").write_text(json.dumps(self._configuration(box, launch)))
+        where = ["--detach", "--bundle", box, "--pid-file", box / "first", self._id(box)]
+        words = [*map(str, [*inside(box), *self._runc(box), *how, *where])]
+        nowhere = subprocess.DEVNULL  # The container inherits these, and CRIU can save no file of ours.
+        if subprocess.run(words, stdin=nowhere, stdout=nowhere, stderr=nowhere, check=False).returncode:
+            raise SandboxError(f"runc could not {how[0]} {box.name}: {_errors(box)}")
+        return int((box / "first").read_text())
+
+    def _boot(self, box: Path, launch: Launch) -> int:
+        return self._launch(box, launch, "run")
+
+    @contextmanager
+    def _paused(self, box: Path) -> Iterator[None]:
+        host.run(*self._runc(box), "pause", self._id(box))
+        try:
+            yield
+        finally:
+            host.run(*self._runc(box), "resume", self._id(box))
+
+    def _kill(self, box: Path) -> None:
+        if paths.exists(box / "state"):
+            host.run(*self._runc(box), "delete", "--force", self._id(box))
+
+
+class Criu(Runc):
+    """`Runc`, whose snapshots have the processes too. A `criu` that suits the kernel must be on PATH."""
+
+    keeps_memory = True
+    _OPTIONS = "--tcp-established", "--file-locks"
+    """The agent's connections to its relay are among those that must be kept."""
+
+    def _configuration(self, box: Path, launch: Launch) -> dict[str, Any]:
+        # A file that was deleted while it is open goes into the image.
+        (box / "criu.conf").write_text(
+            f"network-lock nftables\nghost-limit {min(self.limits.disk_mib, 2047)}M\n"
+        )
+        return super()._configuration(box, launch) | {
+            "annotations": {"org.criu.config": str(box / "criu.conf")}
+        }
+
+    def _save_memory(self, box: Path, target: Path) -> None:
+        options = [*self._OPTIONS, "--leave-running", "--image-path", target / "memory", "--work-path", box]
+        try:
+            host.run(*inside(box), *self._runc(box), "checkpoint", *options, self._id(box))
+        except SandboxError:
+            raise SandboxError(f"CRIU could not save {box.name}: {_errors(box)}") from None
+
+    def _resume(self, box: Path, launch: Launch, source: Path) -> int:
+        options = [*self._OPTIONS, "--image-path", source / "memory", "--work-path", box]
+        return self._launch(box, launch, "restore", *options)
+
+
+def _errors(box: Path) -> str:
+    """From the logs of runc and CRIU."""
+    lines = [
+        line for log in paths.inside(box, "*.log") for line in log.read_text(errors="replace").splitlines()
+    ]
+    return " ".join([line for line in lines if "error" in line.lower()][-5:])[-1500:] or "is it installed?"

@@ -1,0 +1,51 @@
+import json
+import os
+import signal
+
+import pytest
+
+from rollbook.trainers.sandboxes import Caller, Docker, Qemu, SandboxLost, check_driver
+from tests.sandboxes.real.drivers import LIMITS
+from tests.sandboxes.real.tour import PATIENCE_S, Tour
+from tests.support.upstream import running_upstream
+from tests.support.waiting import until
+
+CALLER = Caller("http://rollbook.invalid/r/a", "k")
+GREEDY = """
+import json, os, subprocess
+found = {"privileges": [line for line in open("/proc/self/status") if line.startswith(("CapEff", "NoNew"))]}
+found["memory"] = subprocess.run(["python3", "-S", "-c", "b'x' * 2**29"]).returncode
+json.dump(found, open("found", "w"))
+if os.environ["FILL"]:
+    subprocess.run(["dd", "if=/dev/zero", "of=/large", "bs=64K", "count=1024"])
+raise SystemExit(os.environ["FILL"] and os.path.getsize("/large") >> 20 or 0)
+"""
+
+
+def test_it_keeps_the_protocols_promises(driver):
+    check_driver(driver)
+
+
+def test_an_agent_is_exact_through_a_fork_a_rewind_and_a_resume_elsewhere(driver, tmp_path):
+    with running_upstream() as upstream:
+        Tour(driver, tmp_path, upstream).run()
+
+
+def test_a_sandbox_that_is_killed_is_lost(driver):
+    driver.start("a", ["sleep", "600"], CALLER)
+    os.kill(driver.pid("a"), signal.SIGKILL)
+    until(lambda: driver.sandboxes() == {"a": "lost"}, "its death")
+    with pytest.raises(SandboxLost):
+        driver.snapshot("a", "s")
+    assert driver.snapshots() == []
+
+
+def test_a_greedy_sandbox_meets_its_limits_and_still_has_an_exit_code(driver):
+    fills = not isinstance(driver, Docker)
+    driver.start("a", ["python3", "-S", "-c", GREEDY], CALLER, env={"FILL": "1" * fills})
+    until(lambda: driver.state("a") != "running", "its end", PATIENCE_S)
+    written_mib, found = driver.state("a"), json.loads(driver.read("a", "found"))
+    assert 0 < written_mib < LIMITS.disk_mib if fills else written_mib == 0
+    assert found["memory"] != 0
+    if not isinstance(driver, Qemu):
+        assert found["privileges"] == ["CapEff:\t00000000000000fb\n", "NoNewPrivs:\t1\n"]
