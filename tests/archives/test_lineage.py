@@ -120,6 +120,10 @@ class Story:
             None,
         )
 
+    async def delete(self):
+        if saved := sorted(self.kept.keys() - {each.name for each in self.unsaved}):
+            del self.kept[self.random.choice(saved)]
+
     async def outage(self):
         self.down = not self.down
 
@@ -170,7 +174,7 @@ class Story:
             assert (chosen and chosen.name) in allowed | {expected}, self.told
 
     async def play(self, steps):
-        acts = [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job] * 2
+        acts = [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job, self.delete] * 2
         acts += [self.load_another_runs, self.load_an_older, self.load_an_older, self.drop, self.start_afresh]
         await marks.note_prefix(self.archive, "step-")
         await self.commit()
