@@ -60,6 +60,14 @@ an entry's name must be its number alone, so its facts go in its contents, which
 So the dates stay, as that logical clock. An archive keeps its latest in the name of an empty file, in a folder of its own. A cluster lists that folder before each checkpoint, beside the look for the name that it already took, and before each restore and resume.
 It writes to the control store only if another cluster has been there since. Whatever could have known of an event is now dated after it.
 
+In a directory of 10 and of 3,000 tiny checkpoints, on a busy machine, these were the medians of five:
+
+| Step | 10 | 3,000 |
+| --- | --- | --- |
+| The look at the latest date, before each checkpoint | 0.4 ms | 0.4 ms |
+| What `keep_last` must spare | 6.5 ms | 261 ms |
+| What a resume takes. It still reads every manifest with its prefix, as `keep_last` first did | 5 ms | 2.3 s |
+
 ## What is left
 
 Clocks still order two events of which neither could know of the other, as in the first story above. If the first job's clock is ahead by more than the gap between the jobs, `a2` is newest until the second job commits again.

@@ -59,7 +59,8 @@ def listing(cluster, path):
 
 
 def files(location, pattern="*/*"):
-    return set(Path(location).glob(pattern))
+    """Without the marks of the latest dates, which are empty and belong to no checkpoint."""
+    return {file for file in Path(location).glob(pattern) if file.parent.name != "dates"}
 
 
 def rot(file):

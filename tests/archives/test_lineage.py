@@ -174,7 +174,9 @@ class Story:
             assert (chosen and chosen.name) in allowed | {expected}, self.told
 
     async def play(self, steps):
-        acts = [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job, self.delete] * 2
+        acts = (
+            [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job, self.delete] * 2
+        )
         acts += [self.load_another_runs, self.load_an_older, self.load_an_older, self.drop, self.start_afresh]
         await marks.note_prefix(self.archive, "step-")
         await self.commit()

@@ -208,9 +208,7 @@ def test_a_prune_frees_a_full_disk(new_scene, tmp_path):
     asyncio.run(upkeep.prune(archive, 1, ()))
     needed = asyncio.run(archive.manifest(kept.name)).files
     notes = [f"pruned/{checkpoint.name}.note" for checkpoint in dropped]
-    assert files(location) - files(location, "dates/*") == {
-        location / file for file in (*needed, *notes, manifest_file(kept.name))
-    }
+    assert files(location) == {location / file for file in (*needed, *notes, manifest_file(kept.name))}
     verify(location, kept.name)
 
 
