@@ -38,3 +38,18 @@ Printing a roll's ids was the other option. The advised `checkpoint commit NAME`
 
 A bare commit from another machine cannot be helped. If the first try never arrived, the cluster has seen a `prepare` and a commit with no metadata, which is the manual's first example.
 A `prepare` could announce that metadata will follow, but a script does not know that when it prepares.
+
+## One rule at the server
+
+The run's record had four lists of ids, each with its own size and rules, and an `after::` form of id on top. Nineteen bugs came from them, and a copy that was 64 requests late still acted.
+Now a request names the run's serial as its sender last read it, and acts only if nothing of its kind has been answered since (`core/cluster/answers.py`). The client's trick above, of spending an id, is gone.
+
+| Option | Verdict |
+| --- | --- |
+| One counter for all requests | A `set_weights` in a pause would outdate the commit, which puts a round trip in the stall. Frequent ones could starve a load |
+| A counter for each subject | It needs a floor for the subjects that it has forgotten, and gains only among concurrent requests of one kind |
+| Require the number | Every `curl` in the manual would need a read first |
+| **A serial for each of nine kinds, in a header** | Chosen. Every answer carries it, so the client never reads first, and the retry is in the transport alone |
+
+Ids stay, in one list for each kind, since a repeat must learn that its first try acted. An attempt and a timeline still name the request that began them, which says whose they are.
+A change with no `timeline` is for the first one, as a bare key is. That replaced a guess about which `finish` could only be an old trainer's.

@@ -714,7 +714,7 @@ def test_the_command_starts_without_loading_the_client():
     [
         (
             "checkpoint commit step --epoch 7 --without a --without -",
-            {"epoch": 7, "without": ["a", "b", "c"], "request_id": ANY},
+            {"epoch": 7, "without": ["a", "b", "c"], "must_exist": ["a", "b", "c"], "request_id": ANY},
         ),
         ("rollout cancel r --last-call c1", {"last_call": "c1", "timeline": 3}),
         (
@@ -800,7 +800,10 @@ def test_a_commit_that_is_asked_again_keeps_what_its_first_try_had(worker):
     bodies = [body for _, body in only.requests[-2:]]
     again, other = (body.pop("request_id") for body in bodies)
     assert only.requests[0][1]["request_id"] == again != other
-    assert bodies == [{"epoch": 7, "metadata": {"step": 1}, "without": ["r"]}, {"epoch": 8}]
+    assert bodies == [
+        {"epoch": 7, "metadata": {"step": 1}, "without": ["r"], "must_exist": ["r"]},
+        {"epoch": 8},
+    ]
 
 
 def test_keep_last_names_what_a_try_with_a_lost_answer_deleted(worker):
@@ -827,4 +830,10 @@ def test_a_commit_that_is_asked_again_cannot_change_what_its_first_try_had(worke
         book.commit("step", epoch=7, **change)
     book.commit("step")
     metadata = {"step": 1, "rollbook.snapshots": {"a": "old"}}
-    assert only.requests[-1][1] == {"epoch": 7, "metadata": metadata, "without": ["r"], "request_id": ANY}
+    assert only.requests[-1][1] == {
+        "epoch": 7,
+        "metadata": metadata,
+        "without": ["r"],
+        "must_exist": ["r"],
+        "request_id": ANY,
+    }

@@ -15,8 +15,10 @@ from typer.testing import CliRunner
 from rollbook import CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
 from rollbook.cli.main import app
 from rollbook.cli.unanswered import UnansweredFiles
+from rollbook.client.encoding import encode
 from rollbook.client.transport import Transport
 from tests.cluster.support import begun
+from tests.support.http import bearer, fetch
 from tests.support.upstream import running_upstream
 
 FATES = pytest.mark.parametrize("arrives", [True, False], ids=["its answer is lost", "it comes late"])
@@ -41,20 +43,20 @@ def unanswered(monkeypatch):
         copies = []
 
         async def request(self, method, path, *rest, **options):
-            async def send():
-                await asyncio.gather(real(self, method, path, *rest, **options), return_exceptions=True)
+            headers = bearer(self._cluster.token) | {"Rollbook-After": self._serial.text}
 
             if method == "GET" or part not in path:
                 return await real(self, method, path, *rest, **options)
-            copies.append(send)
+            body = encode(rest[0]) if rest and rest[0] is not None else None
+            copies.append(partial(fetch, method, self._cluster.urls[0] + path, body, headers))
             if arrives:
-                await send()
+                await asyncio.gather(real(self, method, path, *rest, **options), return_exceptions=True)
             raise Unavailable("No answer came.")
 
         with monkeypatch.context() as patch, pytest.raises(Unavailable):
             patch.setattr(Transport, "request", request)
             ask()
-        return lambda: asyncio.run(copies[0]())
+        return copies[0]
 
     return unanswered
 

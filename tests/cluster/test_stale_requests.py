@@ -2,15 +2,17 @@
 
 import json
 import random
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import zstandard
 
 from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
 from rollbook.client.transport import Transport
-from rollbook.core.cluster.obeyed import KEPT
+from rollbook.core.cluster.answers import KEPT
 from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.waiting import until
@@ -23,6 +25,16 @@ def present(scene):
 def state_of(cluster):
     paths = "/v1/weights", "/v1/checkpoints"
     return [cluster.get(path).body for path in paths], cluster.get("/v1/engines").ok()["upstreams"]
+
+
+def serial(scene):
+    return scene.cluster.get("/v1/weights").headers["Rollbook-Serial"]
+
+
+def send(scene, path, after=None, method="POST", **body):
+    headers = {"Rollbook-After": after} if after else {}
+    body = {"timeline": present(scene)} | body
+    return scene.cluster.request_as_given(method, path, body, headers=headers)
 
 
 def test_no_request_of_an_ended_timeline_changes_anything(scene, tmp_path):
@@ -55,6 +67,8 @@ def test_no_request_of_an_ended_timeline_changes_anything(scene, tmp_path):
         assert cluster.request(method, path, body | {"timeline": old}).error == (410, "timeline_ended"), path
         assert cluster.request(method, f"{path}?timeline={old}", body).error == (410, "timeline_ended"), path
         assert cluster.request(method, path, body | {"timeline": timeline + 1}).error[1] == "unknown_timeline"
+        if not re.search("/hosts/|/verify|/save", path):  # A restore takes nothing of theirs back.
+            assert cluster.request_as_given(method, path, body).error == (410, "timeline_ended"), path
     assert (state_of(cluster), present(scene)) == (before, timeline)
     assert new.commit(timeline=timeline).ok()["state"] == "committed"
 
@@ -98,7 +112,6 @@ def test_a_restore_is_repeated_only_by_its_own_request_id(scene):
     answers = [base.restore(timeline=old, request_id="once").ok() for _ in range(2)]
     assert answers == [{"timeline": old + 1}] * 2
     assert base.restore(timeline=old, request_id="other").error == (410, "timeline_ended")
-    assert base.restore(request_id="once").error == (409, "timeline_changed")
     assert base.restore(timeline=old + 1, request_id="once").ok() == {"timeline": old + 2}
 
 
@@ -216,12 +229,12 @@ def test_a_late_copy_of_a_refused_restore_restores_nothing(scene, guard, before)
         assert checkpoint.restore(**body | {"request_id": "second"}).ok()["timeline"] == timeline + 1
 
 
-@pytest.mark.parametrize(("refused", "late"), [("first", "first"), ("after::repeat", "after::first")])
-def test_a_late_copy_of_a_refused_load_loads_nothing(scene, tmp_path, refused, late):
+def test_a_late_copy_of_a_refused_load_loads_nothing(scene, tmp_path):
+    refused = late = scene.checkpoint().name
     checkpoint, archive = scene.checkpoint().take(), str(tmp_path / "archive")
 
     def load(request_id):
-        return scene.cluster.post(f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
+        return send(scene, f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
 
     scene.cluster.post(f"{scene.checkpoint().take().path}/save", to=archive).ok()
     for _ in range(2):
@@ -234,12 +247,12 @@ def test_a_late_copy_of_a_refused_load_loads_nothing(scene, tmp_path, refused, l
     assert load(late).ok()["state"] == "committed"
 
 
-@pytest.mark.parametrize(("first", "late"), [("first", "first"), ("after::repeat", "after::first")])
-def test_a_late_copy_of_a_load_brings_back_no_deleted_checkpoint(scene, tmp_path, first, late):
+def test_a_late_copy_of_a_load_brings_back_no_deleted_checkpoint(scene, tmp_path):
+    first = late = "first"
     checkpoint, archive = scene.checkpoint().take(), str(tmp_path / "archive")
 
     def load(request_id):
-        return scene.cluster.post(f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
+        return send(scene, f"{checkpoint.path}/load", **{"from": archive}, request_id=request_id)
 
     scene.cluster.post(f"{checkpoint.path}/save", to=archive).ok()
     scene.cluster.request("DELETE", checkpoint.path).ok()
@@ -250,13 +263,14 @@ def test_a_late_copy_of_a_load_brings_back_no_deleted_checkpoint(scene, tmp_path
     assert Rollbook.from_dir(scene.cluster.dir).load(checkpoint.name, archive).state == "committed"
 
 
-def test_a_restore_with_no_id_may_be_tried_again_after_a_load(scene, tmp_path):
+def test_a_late_copy_of_a_refused_restore_with_no_id_spares_a_loaded_checkpoint(scene, tmp_path):
     checkpoint = scene.checkpoint().take()
     scene.cluster.post(f"{checkpoint.path}/save", to=str(tmp_path)).ok()
     scene.cluster.request("DELETE", checkpoint.path).ok()
     assert checkpoint.restore().status == 404
     scene.cluster.post(f"{checkpoint.path}/load", **{"from": str(tmp_path)}).ok()
-    checkpoint.restore().ok()
+    assert checkpoint.restore().error == (409, "request_spent")
+    checkpoint.restore(request_id="again").ok()
 
 
 def uncut_roll(scene):
@@ -288,14 +302,12 @@ def test_a_late_copy_of_a_refused_commit_commits_and_excludes_nothing(scene):
 
 
 @pytest.mark.parametrize("size", [1, 5000])
-def test_a_commit_is_told_that_a_refused_one_with_no_id_has_overtaken_it(scene, size):
+def test_a_refused_commit_with_no_id_is_known_by_its_contents(scene, size):
     checkpoint, cut = uncut_roll(scene)
     assert checkpoint.commit(metadata="a" * size).json["reason"] == "uncut"
     cut()
-    for _ in range(2):
-        checkpoint.commit(metadata="a" * size).ok()
-    assert checkpoint.commit(metadata="b" * size).error == (409, "metadata_changed")
-    assert checkpoint.commit().ok()["metadata"] == "a" * size
+    assert checkpoint.commit(metadata="a" * size).error == (409, "request_spent")
+    assert checkpoint.commit(metadata="b" * size).ok()["metadata"] == "b" * size
 
 
 @pytest.mark.parametrize("size", [1, 5000])
@@ -304,7 +316,7 @@ def test_metadata_with_its_keys_in_another_order_has_not_changed(scene, size):
     metadata = {"step": 1, "snapshots": {"a": "a" * size, "b": "b"}}
     assert checkpoint.commit(metadata=metadata).json["reason"] == "uncut"
     cut()
-    checkpoint.commit(metadata=metadata).ok()
+    checkpoint.commit(metadata=metadata, request_id="again").ok()
     reordered = {"snapshots": {"b": "b", "a": "a" * size}, "step": 1}
     assert checkpoint.commit(metadata=reordered).ok()["metadata"] == metadata
     assert checkpoint.commit(metadata=reordered | {"step": True}).error == (409, "metadata_changed")
@@ -375,7 +387,7 @@ def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(sce
 
     async def delay_first(self, method, target, *args, **kwargs):
         if target == path and not delayed:
-            delayed.append(args[0])
+            delayed.append((args[0], self._serial.text))
             raise Unavailable("The request is delayed.")
         return await request(self, method, target, *args, **kwargs)
 
@@ -386,68 +398,73 @@ def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(sce
     cut()
     if verb == "restore":
         checkpoint.commit().ok()
-    late = scene.cluster.post(path, **delayed[0])
+    late = scene.cluster.request_as_given(
+        "POST", path, delayed[0][0], headers={"Rollbook-After": delayed[0][1]}
+    )
     checkpoint.abort()
     assert late.status == 409
 
 
-@pytest.mark.parametrize("verb", ["commit", "restore"])
-def test_each_refusal_spends_the_ordered_ids_before_it_and_a_client_that_waits_goes_on(scene, verb):
-    checkpoint, timeline = scene.checkpoint(), present(scene)
-
-    def ask(request_id=None, **body):
-        return scene.cluster.post(
-            f"{checkpoint.path}/{verb}", timeline=timeline, request_id=request_id, **body
-        )
-
-    if verb == "commit":
-        checkpoint, clear = uncut_roll(scene)
-        excused = {
-            "without": [each["rollout"] for each in scene.cluster.get(f"{checkpoint.path}/uncut").rows()]
-        }
-    request_id = "after::mine"
-    for refused in "another program's", None:
-        assert ask(refused).status in (404, 409)
-        if verb == "restore":
-            checkpoint.take()
-        late = ask(request_id, **excused if verb == "commit" else {})
-        assert late.error == (409, "request_spent")
-        request_id = late.json["error"]["next_id"]
-        if verb == "restore":
-            scene.cluster.request("DELETE", checkpoint.path).ok()
-    book = Rollbook.from_dir(scene.cluster.dir)
-    if verb == "commit":
-        clear()
-        assert book.commit(checkpoint.name, metadata="new").metadata == "new"
-    else:
-        assert book.restore(checkpoint.take().name) == timeline + 1
-
-
-def test_a_refusal_spends_no_id_of_another_checkpoint(scene):
-    checkpoint, timeline = scene.checkpoint().take(), present(scene)
-    assert scene.checkpoint().restore(request_id="after::other").status == 404
-    assert checkpoint.restore(request_id="after::mine").ok() == {"timeline": timeline + 1}
-
-
 @pytest.mark.parametrize(
-    ("refused", "late"), [("first", "first"), ("after::repeat", "after::first"), (None, None)]
+    "verb", ["prepare", "open", "commit", "restore", "resume", "load", "weights", "engines", "host", "delete"]
 )
-def test_a_commit_that_was_refused_while_preparing_does_not_pass_for_the_real_one(scene, refused, late):
+def test_any_answer_shuts_out_the_earlier_requests_of_its_kind(scene, tmp_path, verb):
+    checkpoint, method, body = scene.checkpoint(), "POST", {}
+    path, between = f"{checkpoint.path}/{verb}", lambda: None
+    if verb in ("prepare", "open"):
+        between = checkpoint.abort
+    elif verb == "commit":
+        checkpoint, between = uncut_roll(scene)
+        path = f"{checkpoint.path}/commit"
+    elif verb == "restore":
+        between = checkpoint.take
+    elif verb == "resume":
+        path, body, between = "/v1/resume", {"prefix": checkpoint.name, "take_over": True}, checkpoint.take
+        scene.checkpoint().take()
+    elif verb == "load":
+        scene.cluster.post(f"{checkpoint.take().path}/save", to=str(tmp_path)).ok()
+        body, between = {"from": str(tmp_path)}, lambda: scene.cluster.request("DELETE", checkpoint.path)
+    elif verb == "weights":
+        path, body = "/v1/weights", {"version": "1"}
+    elif verb == "engines":
+        path, method, body = "/v1/engines", "PUT", {"upstreams": [scene.upstream.url]}
+    elif verb == "host":
+        path = "/v1/hosts/h0/add"
+    else:
+        path, method, between = checkpoint.path, "DELETE", checkpoint.take
+    read = serial(scene)
+    send(scene, path, None, method, **body, request_id=f"another's {checkpoint.name}")
+    between()
+    before, own = (state_of(scene.cluster), present(scene)), f"own {checkpoint.name}"
+    late = send(scene, path, read, method, **body, request_id=own)
+    assert late.error == (409, "request_outdated")
+    assert (state_of(scene.cluster), present(scene)) == before
+    send(scene, path, late.headers["Rollbook-Serial"], method, **body, request_id=own).ok()
+
+
+def test_a_late_copy_is_shut_out_however_many_requests_follow(scene):
+    late = partial(send, scene, "/v1/weights", serial(scene), version="old", request_id="old")
+    late().ok()
+    book = Rollbook.from_dir(scene.cluster.dir)
+    with ThreadPoolExecutor(8) as pool:  # Each of these outdates the others, which then ask again.
+        list(pool.map(book.set_weights, ["new"] * (KEPT + 1)))
+    assert late().error == (409, "request_outdated")
+    assert book.status().weight_version == "new"
+
+
+@pytest.mark.parametrize("request_id", ["first", None])
+def test_a_commit_that_was_refused_while_preparing_does_not_pass_for_the_real_one(scene, request_id):
     agent, checkpoint = scene.agent(), scene.checkpoint()
     agent.generating()
     with ThreadPoolExecutor() as pool:
         prepare = pool.submit(checkpoint.prepare, drain_s=20)
         until(lambda: scene.cluster.get(checkpoint.path).json.get("state") == "preparing", "the close")
-        early = checkpoint.commit(metadata="old", request_id=refused)
+        early = checkpoint.commit(metadata="old", request_id=request_id)
         agent.let_generate()
         prepare.result().ok()
     assert (early.status, early.json["state"]) == (409, "preparing")
-    copy = checkpoint.commit(metadata="old", request_id=late)
-    if late:
-        assert copy.error == (409, "request_spent")
-        assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
-    else:
-        assert checkpoint.commit(metadata="new").error == (409, "metadata_changed")
+    assert checkpoint.commit(metadata="old", request_id=request_id).error == (409, "request_spent")
+    assert Rollbook.from_dir(scene.cluster.dir).commit(checkpoint.name, metadata="new").metadata == "new"
 
 
 def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
@@ -469,10 +486,7 @@ def test_two_refused_copies_of_a_commit_exclude_nothing(scene):
             assert spared.rollout in checkpoint.rollouts()
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retry has the very same bytes.")
-
-
-@pytest.mark.parametrize("verb", ["prepare", "open", pytest.param("commit", marks=ALIKE), "restore"])
+@pytest.mark.parametrize("verb", ["prepare", "open", "commit", "restore"])
 def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, verb):
     checkpoint, body = scene.checkpoint(), {"timeline": present(scene)}
     if verb == "commit":
@@ -559,27 +573,24 @@ def test_a_client_does_not_abort_anothers_attempt_of_a_name_that_it_failed_to_be
     first.commit().ok()
 
 
-@pytest.mark.xfail(strict=True, reason="The new trainer may send the very same request.")
 def test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout(scene):
-    (agent := scene.agent()).turn()
-    scene.checkpoint().take().restore().ok()
-    assert scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish").status == 410
+    call = (agent := scene.agent()).turn()
+    timeline, path = scene.checkpoint().take().restore().ok()["timeline"], f"/v1/rollouts/{agent.rollout}"
+    words = {"finish": {}, "cancel": {}, "abandon": {}, "ack": {"call": call}, "start": {}}
+    requests = [("POST", f"{path}/{verb}", body) for verb, body in words.items()]
+    requests += [("DELETE", path, {}), ("DELETE", f"{path}?request_id=a", {})]
+    for request in *requests, ("POST", "/v1/rollouts/delete", {"rollouts": [agent.rollout]}):
+        assert scene.cluster.request_as_given(*request).error == (410, "timeline_ended"), request
+    assert agent.tell("finish", timeline=timeline).ok()["state"] == "finished"
 
 
-@pytest.mark.parametrize("begun", [True, False])
-@pytest.mark.parametrize("proof", ["the timeline", "a new call"])
-def test_a_reward_that_only_discarded_calls_can_have_earned_needs_proof(scene, begun, proof):
-    agent = scene.agent()
-    if begun:
-        agent.turn()
-    checkpoint, restored = scene.checkpoint().take(), agent.snapshot()
-    agent.turn()
-    body, path = checkpoint.restore().ok(), f"/v1/rollouts/{agent.rollout}/finish"
-    assert scene.cluster.post(path, metadata={"reward": 1}).error == (409, "timeline_changed")
-    if proof == "a new call":
-        restored.turn()
-        body = {}
-    assert scene.cluster.post(path, **body).ok()["state"] == "finished"
+@pytest.mark.xfail(strict=True, reason="The next attempt's commit has the very same bytes.")
+def test_a_late_commit_that_names_nothing_spares_the_next_attempt(scene):
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    checkpoint.abort().ok()
+    assert checkpoint.commit().status == 409
+    checkpoint.prepare().ok()
+    assert checkpoint.commit().status == 409
 
 
 def test_a_guard_in_the_query_is_not_ignored(scene):

@@ -188,7 +188,12 @@ class Cluster:
         )
 
     def post(self, path, **body):
-        return self.ask("POST", "/v1/" + path, body)
+        """One that names no timeline is for the present one."""
+        answer = self.ask("POST", "/v1/" + path, body)
+        named = "timeline=" in path or body.get("timeline")
+        if answer.status == 410 and b"names no `timeline`" in answer.body and not named:
+            return self.ask("POST", "/v1/" + path, body | {"timeline": self.get("timeline").json["timeline"]})
+        return answer
 
     def get(self, path):
         return self.ask("GET", "/v1/" + path)

@@ -120,11 +120,22 @@ class Cluster:
         until(lambda: all(map(health, self.workers)), lambda: f"healthy workers{self.logs()}")
 
     def request(self, method, path, body=None, *, at=None):
-        """A control request, repeated while the answer is 503, which means "ask again"."""
-        answers = []
+        """A control request. Tests share clusters, so one that names no timeline is for the present one."""
+        answer = self.request_as_given(method, path, body, at=at)
+        named = "timeline=" in path or (isinstance(body, dict) and body.get("timeline"))
+        if answer.status == 410 and b"names no `timeline`" in answer.body and not named:
+            present = self.get("/v1/timeline", at=at).ok()["timeline"]
+            return self.request_as_given(
+                method, f"{path}{'&' if '?' in path else '?'}timeline={present}", body, at=at
+            )
+        return answer
+
+    def request_as_given(self, method, path, body=None, *, at=None, headers=None):
+        """It is repeated while the answer is 503, which means "ask again"."""
+        answers, headers = [], bearer(self.token) | (headers or {})
 
         def settled():
-            answers.append(fetch(method, (at or self.next_worker()) + path, body, bearer(self.token)))
+            answers.append(fetch(method, (at or self.next_worker()) + path, body, headers))
             return answers[-1].status != 503
 
         until(settled, lambda: f"{method} {path}, which answers {answers[-1]}")

@@ -16,8 +16,8 @@ from rollbook.archive.parts import Load, LoadPart, Moved
 from rollbook.archive.readback import noting_damage
 from rollbook.core import commands
 from rollbook.core.cluster import retention
+from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.metadata import filled
-from rollbook.core.cluster.obeyed import Guard
 from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records
@@ -40,22 +40,26 @@ class Loader:
         self._view = worker.process.view
 
     async def load(
-        self, name: str, location: str, timeline: int | None = None, request_id: str | None = None
+        self,
+        name: str,
+        location: str,
+        timeline: int | None = None,
+        request_id: str | None = None,
+        after: int | None = None,
     ) -> Checkpoint:
-        guard = Guard(f"load {name}", request_id or "", request_id)
+        guard = Guard("load", request_id and f"{name} {request_id}", after)
         job = Load(location, (files.manifest_file(name),), name, timeline, guard)
         try:
             moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
         except ApiError as error:
             if error.code == "archive_damaged":
                 await self.abandon(name)
-            if error.code == "request_spent":  # Another worker's answer lacks the next id.
-                guard.require((await self._view.read()).run)
-            elif request_id:
+            if error.code not in ("request_spent", "request_outdated"):
                 await note_refusal(self._view, guard, error, timeline)
+            else:  # Another worker may have said so, and the answer must have the serial to go on from.
+                await self._view.read()
             raise
-        if request_id:  # Or a late copy would undo the checkpoint's deletion.
-            await spend(self._view, guard, timeline)
+        await spend(self._view, guard, timeline)  # Or a late copy would undo the checkpoint's deletion.
         assert moved.loaded
         return moved.loaded
 

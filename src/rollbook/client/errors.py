@@ -16,9 +16,6 @@ class RollbookError(Exception):
 class RequestRejected(RollbookError):
     """The cluster understood the request and said no. Asking again will not help."""
 
-    next_id: str | None = None
-    """With `request_spent`, the id for a sender that still wants the request, if the cluster gave one."""
-
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(status, code, message)
         self.status = status

@@ -31,11 +31,9 @@ class Request(Struct, eq=False):
     id: str = field(default_factory=new_id)
     found: dict[str, Any] = {}
     repeated: bool = False
-    replaced: bool = False
-    """Its id has gone with two sets of arguments, so it may have acted for either."""
 
     def is_repeated_by(self, verb: str, arguments: dict[str, Any], id: str | None) -> bool:
-        return not self.replaced and (self.verb, self.arguments, self.id) == (verb, arguments, id or self.id)
+        return (self.verb, self.arguments, self.id) == (verb, arguments, id or self.id)
 
     async def once(self, name: str, look_up: Callable[[], Awaitable[T]]) -> T:
         if name not in self.found:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from rollbook.core.cluster.obeyed import Spent
+from rollbook.core.cluster.answers import Late
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
@@ -191,7 +191,7 @@ class Requests:
         async def restore(worker: Worker, session: Session) -> int | None:
             try:
                 return await restoring.restore(worker.process, session.ledger, name, start, None, id)
-            except Spent:
+            except Late:
                 if name not in self._history.deleted_names:
                     raise
                 return None

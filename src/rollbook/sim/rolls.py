@@ -3,12 +3,15 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
+from rollbook.core.cluster.answers import Late
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import HoldOutcome, OnDoubt, Released
 from rollbook.protocol import timing
 from rollbook.protocol.control.rolling import Roller
+from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
@@ -47,11 +50,21 @@ class RollRequests:
 
     async def _ask(self, what: str, work: Callable[[Roller], Awaitable[T]]) -> T:
         world, asked_at = self._world, self._world.now
-        answer = await self._requests.ask(
-            f"{what} in {self.name} {self.epoch}",
-            lambda worker, session: work(Roller(worker.process, session)),
-            lambda: self.name in world.history.deleted_names,
-        )
+
+        async def send(after: int, worker: Worker, session: Session) -> T | None:
+            try:
+                return await work(Roller(worker.process, session, after=after))
+            except Late:
+                return None
+
+        while True:  # As the client does, it asks again with the new serial.
+            answer = await self._requests.ask(
+                f"{what} in {self.name} {self.epoch}",
+                partial(send, self._cluster.store.run.serial),
+                lambda: self.name in world.history.deleted_names,
+            )
+            if answer is not None:
+                break
         if isinstance(answer, Checkpoint):
             live.check_answer(world, answer, asked_at)
             if answer.state != "rolling" or self.epoch not in (0, answer.epoch):

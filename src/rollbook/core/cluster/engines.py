@@ -8,7 +8,8 @@ from hashlib import blake2b
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster.run import REQUESTS_KEPT, Change, EngineList, Run
+from rollbook.core.cluster.answers import Guard
+from rollbook.core.cluster.run import Change, EngineList, Run, obeying
 from rollbook.core.models import DEFAULT, request_for
 
 
@@ -21,17 +22,21 @@ def list_of(run: Run, model: str) -> EngineList | None:
 
 
 def set_engines(
-    run: Run, urls: Sequence[str], configured: bytes, request_id: str | None, model: str = DEFAULT
+    run: Run,
+    urls: Sequence[str],
+    configured: bytes,
+    request_id: str | None,
+    model: str = DEFAULT,
+    after: int | None = None,
 ) -> Change | None:
-    request_id = request_for(model, request_id)
+    guard = Guard("engines", request_for(model, request_id), after)
     same = (before := list_of(run, model)) and (before.urls, before.configured) == (tuple(urls), configured)
-    if request_id in run.engine_requests or (same and not request_id):
+    if same and not request_id and after is None:
         return None
-    requests = (*run.engine_requests, request_id)[-REQUESTS_KEPT:] if request_id else run.engine_requests
-    run, listed = replace(run, engine_requests=requests), EngineList(tuple(urls), configured, run.serial + 1)
+    listed = EngineList(tuple(urls), configured, run.serial + 1)
     if model == DEFAULT:
-        return Change(replace(run, engines=listed))
-    return Change(replace(run, named_engines=run.named_engines | {model: listed}))
+        return obeying(run, guard, Change(replace(run, engines=listed)))
+    return obeying(run, guard, Change(replace(run, named_engines=run.named_engines | {model: listed})))
 
 
 def in_force(run: Run, configured: bytes, started: int, model: str = DEFAULT) -> EngineList | None:

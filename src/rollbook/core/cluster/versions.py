@@ -6,7 +6,8 @@ policy keeps them when a cluster gets tables or loses them. Each named model als
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster.run import REQUESTS_KEPT, Change, Checkpoint, Rolling, Run
+from rollbook.core.cluster.answers import Guard
+from rollbook.core.cluster.run import Change, Checkpoint, Rolling, Run, obeying
 from rollbook.core.models import DEFAULT, ONLY, Role, request_for
 from rollbook.core.weights import Opening, Weights
 
@@ -48,25 +49,27 @@ def opening_of(roll: Rolling, role: Role) -> Opening:
 
 
 def set_weights(
-    run: Run, version: str, request_id: str | None, role: Role = ONLY, served_as: str | None = None
+    run: Run,
+    version: str,
+    request_id: str | None,
+    role: Role = ONLY,
+    served_as: str | None = None,
+    after: int | None = None,
 ) -> Change | None:
     """With no `served_as` the name stays, and an empty one takes it away."""
-    before, request_id = weights_of(run, role), request_for(role.name, request_id)
-    after = Weights(version, before.served_as if served_as is None else served_as or None, role.only)
-    if request_id in run.weight_requests or (not request_id and after == before):
-        return None
+    before, guard = weights_of(run, role), Guard("weights", request_for(role.name, request_id), after)
+    wanted = Weights(version, before.served_as if served_as is None else served_as or None, role.only)
     models = {name: each for name, each in run.models.items() if name != role.name}
     if role.only:
         models = {
             name: replace(each, only=False) for name, each in models.items() if role != ONLY or not each.only
         }
-        run = replace(run, weight_version=version, served_as=after.served_as)
+        run = replace(run, weight_version=version, served_as=wanted.served_as)
     elif role.trained or before.only:
         models = {name: replace(each, only=False) for name, each in models.items()}
         run = replace(run, weight_version=None, served_as=None)
-    models |= {} if role == ONLY else {role.name: after}
-    requests = (*run.weight_requests, request_id)[-REQUESTS_KEPT:] if request_id else run.weight_requests
-    return Change(replace(run, models=models, weight_requests=requests))
+    models |= {} if role == ONLY else {role.name: wanted}
+    return obeying(run, guard, Change(replace(run, models=models)))
 
 
 def note_labelled(run: Run, role: Role) -> Change | None:

@@ -20,10 +20,12 @@ async def set_weights(
     timeline: int | None = None,
     role: Role = ONLY,
     served_as: str | None = None,
+    after: int | None = None,
 ) -> Weights:
     """Returns the model's weights, once every worker in the roster labels new calls with them."""
     reading = await process.view.update(
-        lambda run, _: versions.set_weights(run, version, request_id, role, served_as), timeline=timeline
+        lambda run, _: versions.set_weights(run, version, request_id, role, served_as, after),
+        timeline=timeline,
     )
     await tell_everyone(process, "The version is set")
     return versions.weights_of(reading.run, role)

@@ -7,10 +7,10 @@ from typing import Any
 
 from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
+from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.obstacles import obstacle, unfitness
 from rollbook.core.cluster.placement import host_of
-from rollbook.core.cluster.run import Change, Run, Site
+from rollbook.core.cluster.run import Change, Run, Site, obeying
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
@@ -19,6 +19,8 @@ from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 
 logger = logging.getLogger(__name__)
+
+_UNNAMED = Guard("hosts")
 
 
 async def register(
@@ -59,54 +61,49 @@ async def add(
     site: Site | None,
     ports: int,
     timeline: int | None = None,
-    request: str | None = None,
+    guard: Guard = _UNNAMED,
     rack: str | None = None,
 ) -> None:
-    await _change(view, lambda run: hosts.add(run, host, site, ports, rack), timeline, request)
+    await _change(view, lambda run: hosts.add(run, host, site, ports, rack), timeline, guard)
 
 
-async def drain(view: View, host: str, timeline: int | None = None, request: str | None = None) -> None:
-    await _change(view, lambda run: hosts.drain(run, host), timeline, request)
+async def drain(view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED) -> None:
+    await _change(view, lambda run: hosts.drain(run, host), timeline, guard)
 
 
-async def remove(view: View, host: str, timeline: int | None = None, request: str | None = None) -> None:
-    await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline, request)
+async def remove(view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED) -> None:
+    await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline, guard)
 
 
 async def quarantine_host(
-    view: View, host: str, at: float, timeline: int | None = None, request: str | None = None
+    view: View, host: str, at: float, timeline: int | None = None, guard: Guard = _UNNAMED
 ) -> None:
-    await _change(view, lambda run: quarantine.by_hand(run, host, at), timeline, request)
+    await _change(view, lambda run: quarantine.by_hand(run, host, at), timeline, guard)
 
 
-async def release_host(
-    view: View, host: str, timeline: int | None = None, request: str | None = None
-) -> None:
-    await _change(view, lambda run: quarantine.release(run, host), timeline, request)
+async def release_host(view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED) -> None:
+    await _change(view, lambda run: quarantine.release(run, host), timeline, guard)
 
 
 async def _change(
-    view: View, decide: Callable[[Run], Change | None], timeline: int | None, request: str | None
+    view: View, decide: Callable[[Run], Change | None], timeline: int | None, guard: Guard
 ) -> None:
     await view.refresh()
     if not _is_placed(view):
         raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
-    refused, refusal = request and f"refused {request}", None
+    refusal = None
 
     def once(run: Run, _: object) -> Change | None:
-        """A refusal is noted apart, since a repeat of that request must not be told that it was obeyed."""
         nonlocal refusal
         refusal = None
-        if was_obeyed(run, request):
+        if guard.is_done(run):
             return None
         try:
             change = decide(run)
         except ApiError as error:
             refusal = error
-            return obeying(run, refused)
-        if change:
-            require_unrefused(run, refused)
-        return obeying(run, request, change)
+            return Change(guard.noted(run, done=False))
+        return obeying(run, guard, change)
 
     await view.update(once, timeline=timeline)
     if refusal:

@@ -6,7 +6,7 @@ It may be repeated on any worker, even at the same time.
 from typing import NamedTuple, Protocol
 
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.obeyed import Guard
+from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.ownership import Claim, other_prefix
 from rollbook.core.cluster.resuming import Archived, choose, note_date
 from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
@@ -47,9 +47,10 @@ async def resume(
     claim: Claim,
     *,
     fresh: bool = False,
+    after: int | None = None,
 ) -> Resumed:
     """Returns once no worker can take a call into `timeline`. With `fresh`, no checkpoint is chosen."""
-    view, guard = process.view, Guard("restore *", request_id, request_id)
+    view, guard = process.view, Guard("restore", request_id, after)
     try:
         guard.require((await view.read(timeline=timeline)).run)
         archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
@@ -119,11 +120,9 @@ async def _try(
         run = claim.staked(run)
         if checkpoint:
             chosen = bool(saves and saves.foreign and source == "archive")
-            return barrier.restore(
-                run, checkpoint, guard.request_id, process.unix_time(), source, chosen=chosen
-            )
+            return barrier.restore(run, checkpoint, guard.request, process.unix_time(), source, chosen=chosen)
         return barrier.start_afresh(
-            run, guard.request_id, process.unix_time(), beside_archive=bool(saves), chosen=not archived
+            run, guard.request, process.unix_time(), beside_archive=bool(saves), chosen=not archived
         )
 
     await view.update(write, checkpoint.name if checkpoint else None, timeline=timeline)

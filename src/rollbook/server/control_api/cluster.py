@@ -28,7 +28,7 @@ async def set_weights(request: Request) -> dict[str, str | None]:
     role = role_named(request.config, body.model)
     await worker.enrolled()
     now_set = await announcements.set_weights(
-        worker.process, str(body.version), body.request_id, body.timeline, role, body.served_as
+        worker.process, str(body.version), body.request_id, body.timeline, role, body.served_as, request.after
     )
     return _weights_json(now_set)
 

@@ -41,7 +41,7 @@ class FeedQuery(sample_forms.Query):
         return Part(int(match[1]), int(match[2]), self.group_until)
 
 
-class Repartition(forms.Body, kw_only=True):
+class Repartition(forms.Timeless, kw_only=True):
     cursors: Annotated[
         list[str | None], Meta(description="Each old rank's in order, or null if it has none.")
     ]

@@ -49,7 +49,7 @@ async def change(request: Request) -> dict[str, Any]:
         # Another host may have read a later file than this one has.
         listed = engines.list_of(run, model)
         configured = listed.configured if listed else engines.digest(table.upstreams)
-        return engines.set_engines(run, with_logins(run), configured, body.request_id, model)
+        return engines.set_engines(run, with_logins(run), configured, body.request_id, model, request.after)
 
     await request.worker.enrolled()
     await request.view.update(decide, timeline=body.timeline)

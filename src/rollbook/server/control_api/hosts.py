@@ -23,32 +23,32 @@ async def add(request: Request) -> dict[str, Any]:
     site = None if as_it_is else _site(config, request.host, body)
     if body.rack and not re.fullmatch(HOST_NAME, body.rack):
         raise ApiError(400, "invalid_request", RACK_NAME_RULE)
-    ports, identity = config.ports_per_host, request.identity(body)
-    await hosts.add(request.view, request.host, site, ports, body.timeline, identity, body.rack)
+    ports, guard = config.ports_per_host, request.guard("hosts", body)
+    await hosts.add(request.view, request.host, site, ports, body.timeline, guard, body.rack)
     return _answer(request)
 
 
 async def drain(request: Request) -> dict[str, Any]:
-    body = await request.body(forms.Body)
-    await hosts.drain(request.view, request.host, body.timeline, request.identity(body))
+    body = await request.body(forms.HostChange)
+    await hosts.drain(request.view, request.host, body.timeline, request.guard("hosts", body))
     return _answer(request)
 
 
 async def remove(request: Request) -> dict[str, Any]:
-    body = await request.body(forms.Body)
-    await hosts.remove(request.view, request.host, body.timeline, request.identity(body))
+    body = await request.body(forms.HostChange)
+    await hosts.remove(request.view, request.host, body.timeline, request.guard("hosts", body))
     return _answer(request)
 
 
 async def quarantine(request: Request) -> dict[str, Any]:
-    body, at = await request.body(forms.Body), request.worker.process.unix_time()
-    await hosts.quarantine_host(request.view, request.host, at, body.timeline, request.identity(body))
+    body, at = await request.body(forms.HostChange), request.worker.process.unix_time()
+    await hosts.quarantine_host(request.view, request.host, at, body.timeline, request.guard("hosts", body))
     return _answer(request)
 
 
 async def release(request: Request) -> dict[str, Any]:
-    body = await request.body(forms.Body)
-    await hosts.release_host(request.view, request.host, body.timeline, request.identity(body))
+    body = await request.body(forms.HostChange)
+    await hosts.release_host(request.view, request.host, body.timeline, request.guard("hosts", body))
     return _answer(request)
 
 

@@ -1,6 +1,7 @@
 """One control request: reading its names and options, and streaming a list in answer."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import wraps
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from rollbook.config import Config
 from rollbook.core import limits
+from rollbook.core.cluster.answers import Guard, Kind
 from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
@@ -26,6 +28,8 @@ from rollbook.server.control_api import forms
 from rollbook.server.control_api.list_forms import LINES, ListForm
 from rollbook.server.http import arrival, intake
 
+AFTER, SERIAL = "Rollbook-After", "Rollbook-Serial"
+"""The headers of the rule in `core/cluster/answers.py`."""
 _GUARDS = ("timeline", "epoch", "dry_run", "force")
 _HIDE_SIZE = ("Content-Encoding", "Transfer-Encoding")
 _AT_ONCE_BYTES = 2**14
@@ -74,24 +78,32 @@ class Request:
 
     async def body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
         body = await self._body(kind, most_bytes)
-        return replace(body, timeline=self.named_timeline(body.timeline))
+        return replace(body, timeline=self.timeline_of(body))
 
     async def _body(self, kind: type[forms.B], most_bytes: int = limits.CONTROL_BODY_BYTES) -> forms.B:
         return forms.parse(await self.read(most_bytes), kind)
 
-    def identity(self, body: forms.Body) -> str | None:
-        """Equal for the copies of one request, if it has a `request_id`."""
-        return body.request_id and f"{self.http.path} {body.request_id}"
+    def guard(self, kind: Kind, body: forms.Body) -> Guard:
+        return Guard(kind, body.request_id and f"{self.http.path} {body.request_id}", self.after)
 
-    def named_timeline(self, in_body: int | None) -> int | None:
+    @property
+    def after(self) -> int | None:
+        """The run's serial as its sender last read it."""
+        if (text := self.http.headers.get(AFTER)) is None:
+            return None
+        if not re.fullmatch("[0-9]{1,18}", text):
+            raise ApiError(400, "invalid_request", f"`{AFTER}` takes the number in an answer's `{SERIAL}`.")
+        return int(text)
+
+    def timeline_of(self, body: forms.Body) -> int | None:
         """The query of a request with a body may have `timeline`. Any other guard there would go unread."""
         if others := sorted(self.http.query.keys() - {"timeline"}):
             message = f"This request takes its options in the body, and its query has {others[0]!r}."
             raise ApiError(400, "invalid_request", message)
         queried = self.query(forms.TimelineQuery).timeline
-        if in_body and queried not in (None, in_body):
+        if body.timeline and queried not in (None, body.timeline):
             raise ApiError(400, "invalid_request", "The query and the body name different timelines.")
-        return in_body or queried
+        return body.timeline or queried or body.implied_timeline()
 
     def query(self, kind: type[forms.Q]) -> forms.Q:
         query = self.http.query
@@ -106,13 +118,14 @@ class Request:
             return await self.body(kind)
         if await self._body(kind) != kind():
             raise ApiError(400, "invalid_request", "Give the options in the query or the body, not in both.")
-        return self.query(kind)
+        body = self.query(kind)
+        return replace(body, timeline=body.timeline or body.implied_timeline())
 
     async def coordinator(self, timeline: int | None = None) -> Coordinator:
-        return Coordinator(self.worker.process, await self.worker.enrolled(), timeline)
+        return Coordinator(self.worker.process, await self.worker.enrolled(), timeline, self.after)
 
     async def roller(self, timeline: int | None = None) -> Roller:
-        return Roller(self.worker.process, await self.worker.enrolled(), timeline)
+        return Roller(self.worker.process, await self.worker.enrolled(), timeline, self.after)
 
     async def with_progress(self, checkpoint: Checkpoint) -> Checkpoint:
         return (
