@@ -183,7 +183,7 @@ class Loader:
         Every worker runs it once, and the first in the roster acts. A `load` request does as well.
         """
         view, trouble = self._view, Trouble(logger, "Finishing an earlier release's load")
-        await self._worker.enrolled()
+        await view.changed.until(lambda: self._worker.session)  # However long joining takes.
         for name in list(view.run.loading):
             while name in view.run.loading:
                 with trouble.catching(ApiError, ControlUnavailable):
