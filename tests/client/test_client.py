@@ -719,7 +719,7 @@ def test_the_command_starts_without_loading_the_client():
         ("rollout cancel r --last-call c1", {"last_call": "c1", "timeline": 3}),
         (
             "rollout finish r --last-call c1 --metadata 1 --timeline 2",
-            {"last_call": "c1", "metadata": 1, "timeline": 2},
+            {"last_call": "c1", "metadata": 1, "timeline": 2, "must_exist": True},
         ),
         ("rollout ack r c1 --timeline 2", {"call": "c1", "timeline": 2}),
         (

@@ -59,6 +59,18 @@ def test_without_takes_no_id_that_nobody_has_used(scene, book):
     assert book.commit(name, without=known).counts.without == 3
 
 
+def test_a_mistyped_id_cannot_be_finished(scene, book):
+    typo, launched, keyed = (agent.rollout for agent in scene.agents(3))
+    for _ in range(2):
+        with pytest.raises(RequestRejected, match="404 unknown_rollout"):
+            book.finish(typo, last_call=None, metadata={"reward": 1})
+    assert typo not in {each.rollout for each in book.rollouts()}
+    book.key(launched)
+    assert book.finish(launched, last_call=None).state == "finished"
+    key = Rollbook.from_dir(scene.cluster.dir).key(keyed)
+    assert book.finish(keyed, last_call=None, key=key).state == "finished"
+
+
 def test_only_a_rollout_that_exists_has_samples(scene, book):
     (gone := scene.agent()).turn()
     book.cancel(gone.rollout)
