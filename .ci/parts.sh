@@ -1,4 +1,4 @@
-# Sourced by .ci/run. A part is a command with a log of its own. One that fails stops no other.
+# Sourced by .ci/run. A part is a command whose log is printed as it ends. One that fails stops no other.
 
 logs=$(mktemp -d)
 names=()
@@ -13,22 +13,19 @@ part() {
         TIMEFORMAT="began at $SECONDS s, took %0R s and %0U + %0S s of CPU"
         { time { (set -e && "${@:2}") >"$logs/$name" 2>&1; }; } 2>"$logs/$name.time"
         status=$?
-        echo "$name ended at $SECONDS s, with status $status."
+        exec 9>"$logs/printing" && flock 9
+        printf '\n######## %s ended at %s s, with status %s\n' "$name" "$SECONDS" "$status"
+        grep -avE '^[.sx]+ +\[ *[0-9]+%\]$' "$logs/$name" # Those are lines of progress with no failure.
         exit $status
     ) &
     names+=("$name") pids[$name]=$!
     (($(nproc) >= 12)) || tail --pid $! -f /dev/null
 }
 
-# Waits for every part, and prints each one's log. The summary comes last, where a cut log still has it.
+# Waits for every part. The summary comes last, where a cut log still has it.
 report_parts() {
     local name failed=()
     for name in "${names[@]}"; do wait "${pids[$name]}" || failed+=("$name"); done
-    for name in "${names[@]}"; do
-        printf '\n######## %s\n' "$name"
-        grep -avE '^[.sx]+ +\[ *[0-9]+%\]$' "$logs/$name" || true # Progress, with no failure in it.
-    done
-
     printf '\n######## Summary, after %s s\n' "$SECONDS"
     for name in "${names[@]}"; do printf '%-10s %s\n' "$name" "$(<"$logs/$name.time")"; done
     for name in "${failed[@]}"; do
