@@ -19,6 +19,20 @@ _AGAIN_S = 10
 _SETTINGS = pytest.StashKey()
 
 
+class _Folder(pytest.Package):
+    """A package with no `__init__.py`, so that a fixture of that scope ends as its runner leaves the folder.
+
+    Otherwise each runner would keep every shared cluster that it had ever used running until the end.
+    """
+
+    def setup(self):
+        pass
+
+
+def pytest_collect_directory(path, parent):
+    return _Folder.from_parent(parent, path=path)
+
+
 @pytest.fixture(autouse=True)
 def _own_state(tmp_path_factory):
     """Commands keep their unanswered requests there, and one test's must not reach the next."""

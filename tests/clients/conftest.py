@@ -9,7 +9,7 @@ from tests.support.scene import Scene
 from tests.support.threaded import serving
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="package")
 def scripted_cluster(tmp_path_factory):
     model = ScriptedModel()
     app = make_app(model)

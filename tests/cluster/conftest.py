@@ -10,13 +10,13 @@ from tests.support.scene import Scene
 from tests.support.upstream import running_upstream
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="package")
 def upstream():
     with running_upstream() as running:
         yield running
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="package")
 def shared_cluster(upstream, tmp_path_factory):
     with ExitStack() as stack:
 

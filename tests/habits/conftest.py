@@ -11,7 +11,7 @@ from tests.support.scene import Scene
 from tests.support.threaded import serving
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="package")
 def scene_with(tmp_path_factory):
     """Two workers, so that each call lands on another one than its parent."""
     with ExitStack() as stack:

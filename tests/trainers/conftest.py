@@ -10,7 +10,7 @@ from tests.support.cluster import running_cluster
 pytest.register_assert_rewrite("tests.trainers.jobs")
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="package")
 def small_cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("trainers") / "run"
     with running_cluster(directory, hosts=1, workers=1, options=["--stub-args=--vary --tokens 8"]) as cluster:
