@@ -7,7 +7,6 @@ import anthropic
 import openai
 import pytest
 
-from rollbook import Rollbook
 from tests.support.http import fetch
 from tests.support.scene import LONG_REPLY
 from tests.support.waiting import PATIENCE_S, until
@@ -17,10 +16,10 @@ BACK = SDK | {"x-stainless-retry-count": "1"}
 
 
 @pytest.fixture
-def scene(start_scene):
-    with start_scene(hosts=3, workers=1) as scene:
+def scene(start_scene, request):
+    with start_scene(hosts=3, workers=1, options=getattr(request, "param", ())) as scene:
         scene.relay = scene.cluster.hosts[0].workers[0]
-        Rollbook([scene.relay], scene.cluster.token).quarantine_host("h0")
+        scene.cluster.post("/v1/hosts/h0/quarantine", at=scene.relay).ok()
         scene.cluster.next_worker = lambda: scene.cluster.hosts[1].workers[0]
         until(lambda: scene.cluster.get("/r/r/v1/workers").ok()["absent"], "it to leave the roster")
         scene.pid = fetch("GET", f"{scene.relay}/healthz").json["pid"]
@@ -54,6 +53,7 @@ def test_sdks_that_follow_no_redirect_are_served_linked_and_checkpointed(scene):
     assert one.link(ids[1]) == ("verified", ids[0])
 
 
+@pytest.mark.parametrize("scene", [[], ["--tls"]], indirect=True, ids=["http", "https"])
 def test_a_checkpoint_holds_a_relayed_call_only_if_its_agent_stayed(scene):
     stays, leaves, checkpoint = redirected(scene), redirected(scene), scene.checkpoint()
     kept, left = (agent.generating(BACK, at=scene.relay) for agent in (stays, leaves))

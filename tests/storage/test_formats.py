@@ -10,6 +10,7 @@ from rollbook.adapters.storage.index import Database
 from rollbook.core import facts
 from rollbook.core.asked import Asked
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
+from rollbook.core.cluster.placement import Placement
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard.state import legacy_snapshots, summary
@@ -266,3 +267,9 @@ def test_an_index(tmp_path):
     assert shelf.card("r") == CARD
     assert (shelf.by_number(0, 9), shelf.by_age(9)) == ([(1, "r")], [(5, "r")])
     assert shelf.by_ending(0, 9) == [(8, "r"), (9, "r")]
+
+
+def test_a_placement_of_the_first_version_has_declined_nothing():
+    stored = {"voters": ["a", "b"], "term": 2, "leader": "b", "home": "a", "format": 1}
+    placement = msgpack.decode(msgpack.encode(stored), type=Placement)
+    assert (placement.favourite, placement.leader, placement.is_declined) == ("a", "b", False)
