@@ -11,13 +11,15 @@ Such an SDK has two retries, and spends them within 2 s. A host refused new call
 | --- | --- | --- |
 | The drain | A redirect, as from a quarantined worker | Passing the call on: the acknowledgement that proves delivery would be the relay's |
 | The same, for a client that follows no redirect | It is served, since the worker is still in the roster. If the drain cuts its call, the retry waits for the successor | Holding it until the drain ends: that is up to 30 s for every call |
-| Between two workers | The node holds the listening socket, and connections wait in its queue | |
+| Between two workers | The node listens on the port as soon as the old one has ended, and hands the socket to the next. Connections wait in its queue | Holding the socket all along, which we first did. A frozen host's workers are killed by a timer so that their ports close, and the frozen node kept those open |
 | Between two nodes | The node runs its own command again, and keeps the sockets | A new node that takes the sockets from the old one, as HAProxy's does: a service manager would take the old one's exit for the end. A process that holds them after SIGTERM: it would make a real stop hang its clients, and systemd or a container would kill it |
 | The new worker | It accepts once it has joined | At once: the waiting calls would get `not_joined` after 1 s |
 
 Nothing in a request shows whether its SDK follows redirects, since that is up to its HTTP client. So a first try is redirected, with `x-should-retry`, and any later one is served.
 
 No worker knows that another drains. A call that was redirected once is therefore never redirected again, or two draining hosts would pass it back and forth.
+
+A host's workers all stay for the whole drain, or calls to an idle one would wait for the busiest.
 
 A worker that dies twice within 10 s has its port closed. Its successor may never come, and a refusal sends clients with other addresses on at once.
 

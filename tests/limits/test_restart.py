@@ -109,6 +109,18 @@ def test_a_restart_sends_new_calls_on_and_serves_those_who_cannot_go(scene):
         assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
 
 
+def test_an_idle_worker_goes_on_redirecting_while_another_of_its_host_drains(start_scene):
+    with start_scene(hosts=3, workers=2) as scene:
+        cluster, agent, (busy, idle) = scene.cluster, scene.agent(), scene.cluster.hosts[0].workers
+        exchange = agent.generating(at=busy)
+        with restart(cluster.hosts[0]) as command:
+            until(lambda: is_draining(busy) and is_draining(idle), "the drain")
+            scene.checkpoint().take()  # It would have left by now.
+            assert as_an_sdk(cluster, f"{idle}/r/r/v1/chat/completions").status == 307
+            agent.let_generate()
+            assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+
+
 def test_a_stop_redirects_once_and_also_the_retries_of_the_calls_that_it_cut(scene):
     cluster, hosts = scene.cluster, scene.cluster.hosts[:2]
     exchanges = [
@@ -133,6 +145,7 @@ def test_a_call_waits_for_a_dead_workers_successor_unless_that_dies_too(scene):
     [worker], agent = scene.cluster.hosts[0].workers, scene.agent()
     os.kill(pid := health(worker)["pid"], signal.SIGKILL)
     until(lambda: not os.path.exists(f"/proc/{pid}"), "its death")
+    until(lambda: not refuses(worker), "the node to take the port")
     assert agent.ask(at=worker).ok()
     while not refuses(worker):
         os.kill(pid := until(lambda: health(worker), "its successor")["pid"], signal.SIGKILL)

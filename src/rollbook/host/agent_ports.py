@@ -1,7 +1,10 @@
-"""The workers' HTTP ports, which their node holds so that a port can outlast its worker.
+"""The workers' HTTP ports, which their node holds between one worker's end and the next one's start.
 
 An SDK that is refused a connection spends its retries in a second and a half, and a restart takes longer. A
 connection to a port that is held just waits in the kernel's queue, until the next worker accepts it.
+
+The node has no hold on the port of a worker that runs. If the whole host freezes, the kernel's timer kills
+its workers, and their ports must close with them, so that clients go on to another address.
 """
 
 import json
@@ -11,7 +14,7 @@ import socket
 import time
 from contextlib import suppress
 
-from rollbook.adapters.net.client_socket import bind
+from rollbook.adapters.net.client_socket import listen
 from rollbook.config import Config
 from rollbook.host.process import STEADY_S
 
@@ -23,7 +26,7 @@ class AgentPorts:
     def __init__(self, config: Config, host: str) -> None:
         self._wanted = [(config.listen, config.http_endpoint(host, at)[1]) for at in range(config.workers)]
         self._held: dict[int, socket.socket] = {}
-        self._ended_at: dict[int, float] = {}
+        self._died_at: dict[int, float] = {}
         for address, port, descriptor in json.loads(os.environ.pop(_VARIABLE, "[]")):
             if (address, port) in self._wanted:
                 self._held[self._wanted.index((address, port))] = socket.socket(fileno=descriptor)
@@ -35,22 +38,20 @@ class AgentPorts:
     def numbers(self) -> set[int]:
         return {self._wanted[index][1] for index in self._held}
 
-    def descriptor(self, index: int) -> int:
-        """For that worker. A new port refuses connections until the worker is ready to listen on it."""
-        if index not in self._held:
-            self._held[index] = bind(*self._wanted[index])
-        return self._held[index].fileno()
+    def hold(self, index: int) -> None:
+        """Its worker has just ended. If the port cannot be had, the next worker says why."""
+        with suppress(OSError):
+            self._held[index] = self._held.get(index) or listen(*self._wanted[index])
 
-    def worker_ended(self, index: int) -> None:
-        """If it keeps dying, its clients do better to be refused, since some then try another worker."""
-        before, self._ended_at[index] = self._ended_at.get(index, -math.inf), time.monotonic()
-        if self._ended_at[index] - before < STEADY_S:
-            self.close(index)
+    def hold_after_death(self, index: int) -> None:
+        """If its worker keeps dying, clients do better to be refused, since some then try another."""
+        before, self._died_at[index] = self._died_at.get(index, -math.inf), time.monotonic()
+        if self._died_at[index] - before >= STEADY_S:
+            self.hold(index)
 
-    def close(self, index: int) -> None:
-        if sock := self._held.pop(index, None):
-            with sock, suppress(OSError):  # It may never have listened.
-                sock.shutdown(socket.SHUT_RD)
+    def take(self, index: int) -> socket.socket | None:
+        """For the next worker. The caller closes it once that has its own descriptor."""
+        return self._held.pop(index, None)
 
     def bequeath(self) -> dict[str, str]:
         """The variables with which the program that replaces this one finds the ports."""
