@@ -44,20 +44,12 @@ async def _release(config: Config, host: str) -> str:
     trust = ssl.create_default_context(cafile=ca) if (ca := tls.https_ca(config)) else True
     with suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
         async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_VERSION_S), raise_for_status=True) as http,
-            http.get(
-                f"{config.worker_urls(host)[0]}/v1/openapi.json",
-                headers={"Authorization": f"Bearer {config.token}"},
-                ssl=trust,
-            ) as response,
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_VERSION_S)) as http,
+            http.get(f"{config.worker_urls(host)[0]}/readyz", ssl=trust) as response,
         ):
-            return f"rollbook {msgspec.json.decode(await response.read(), type=_Document).info.version}"
+            return f"rollbook {msgspec.json.decode(await response.read(), type=_Health).version}"
     return "another release"
 
 
-class _Info(msgspec.Struct):
-    version: str
-
-
-class _Document(msgspec.Struct):
-    info: _Info
+class _Health(msgspec.Struct):
+    version: str = "0.3.0 or earlier"
