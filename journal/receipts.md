@@ -1,6 +1,6 @@
 # What an agent's receipt proves
 
-A receipt still settles a doubt. Since [proofs](proofs.md), it counts for nothing in samples.
+A receipt still settles a doubt. Since [proofs](proofs.md), it counts for nothing in samples. Since [delivery by receipt](exact-delivery.md), it leaves at once.
 
 A host that is lost between a send and its outcome leaves the call in doubt, which refuses checkpoints. The agent's next call settles that by quoting the reply, but an agent
 may run a tool for minutes, or have no next call. In a run with 60 unmodified agents, a loss of power left two doubts, and the checkpoint 15 s later was refused.

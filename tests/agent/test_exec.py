@@ -329,9 +329,9 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
     unread = send(body=b"1")
     own.next().answer(more=b"Rollbook-Receipt: 1:unread\r\n")
     assert unread.has_bytes(PATIENCE_S)
-    unread.close()
+    unread.close(), added.get(timeout=PATIENCE_S)
     read = send(body=b"2")
-    own.next().answer(more=RECEIPT)
+    assert own.next().answer(more=RECEIPT).headers["rollbook-receipts"] == "1:unread-unread"
     read.answer(), added.get(timeout=PATIENCE_S)
     for _ in range(2):  # It is sent again until a call that carries it gets a reply.
         exchange = send()

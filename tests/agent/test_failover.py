@@ -334,6 +334,10 @@ def test_a_receipt_rides_on_the_next_call_that_is_served_and_goes_alone_at_the_c
     assert (own.receipts, other.receipts) == ([("chat/completions", "1:c1")], [("receipts", "1:c3")])
 
 
+def receipts_at(worker):
+    return sorted(each for _, header in worker.receipts for each in header.split(","))
+
+
 def test_a_stream_has_a_receipt_only_if_it_is_read_to_its_end(workers):
     own, _ = workers
     with sdk(own.url) as client:
@@ -341,8 +345,8 @@ def test_a_stream_has_a_receipt_only_if_it_is_read_to_its_end(workers):
         with client.chat.completions.create(**ASK, stream=True) as stream:
             next(stream), next(stream)
         assert len(list(client.chat.completions.create(**ASK, stream=True))) == 3
-        until(lambda: own.receipts, "a receipt that goes by itself")
-    assert own.receipts == [("receipts", "1:c3")]
+        until(lambda: "1:c3" in receipts_at(own), "a receipt that goes by itself")
+    assert receipts_at(own) == ["1:c3", "1:unread-c1", "1:unread-c2"]
 
 
 @pytest.mark.parametrize("how", ["gives up", "dies"])
@@ -432,7 +436,7 @@ def test_a_body_that_is_read_in_part_has_no_receipt(workers):
         with client.chat.completions.with_streaming_response.create(**ASK) as response:
             assert len(next(response.iter_bytes(16))) == 16
         client.chat.completions.create(**ASK)
-    assert workers[0].receipts == [("receipts", "1:c2")]
+    assert receipts_at(workers[0]) == ["1:c2", "1:unread-c1"]
 
 
 def test_only_a_model_call_carries_receipts(workers, monkeypatch):

@@ -1,5 +1,6 @@
 """Long histories from the official SDKs, through both of our clients, to a real cluster."""
 
+import asyncio
 import os
 import shutil
 from contextlib import contextmanager
@@ -78,8 +79,8 @@ async def test_each_request_makes_one_exact_call_through_a_proxy(scene, book, tm
                     reply = await sdk.chat.completions.create(messages=asked[-1], **agent.fields)
                     said = {"role": "assistant", "content": reply.choices[0].message.content}
                     asked.append([*asked[-1], said, long_message()])
+        await asyncio.to_thread(agent.wait_for_fates, *["delivered"] * 6)  # The last receipt needs the proxy.
     assert [each["messages"] for each in scene.upstream.requests[agent.rollout]] == asked[:-1]
-    agent.wait_for_fates(*["delivered"] * 6)
 
 
 def test_pieces_outlast_a_restore_and_a_call_outlasts_their_loss(scene, book):

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import pytest
 from openai import AsyncOpenAI
 
 from rollbook.agent import AsyncHttpClient
+from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
 
 AGENT = """
@@ -93,7 +95,7 @@ def test_a_receipt_comes_at_exit_after_a_rolling_hold(scene, book, generating):
 
 
 async def test_a_memory_image_whose_connection_is_gone_gets_the_reply_that_it_is_owed(scene, book):
-    """The relay stands for the sandbox that took the reply at the reopening, and was then thrown away."""
+    """The relay stands for the sandbox that read the reply at the reopening, and was then thrown away."""
     agent, checkpoint, worker = scene.agent(), scene.checkpoint(), urlsplit(scene.cluster.next_worker())
     restored = asyncio.Event()
 
@@ -101,12 +103,18 @@ async def test_a_memory_image_whose_connection_is_gone_gets_the_reply_that_it_is
         while data := await source.read(2**16):
             sink.write(data)
 
+    async def read_as_original(source):
+        receipt = re.search(r"Rollbook-Receipt: (\S+)", (await source.readuntil(b"\r\n\r\n")).decode())[1]
+        headers = bearer(book.key(agent.rollout)) | {"Rollbook-Receipts": receipt}
+        await asyncio.to_thread(fetch, "POST", f"{book.base_url(agent.rollout)}/receipts", None, headers)
+        await restored.wait()
+
     async def relay(from_agent, to_agent):
         from_worker, to_worker = await asyncio.open_connection(worker.hostname, worker.port)
         with closing(to_agent), closing(to_worker):
             to_worker.write(first := await from_agent.read(2**16))
             imaged = b"/chat/completions" in first and not restored.is_set()
-            back = restored.wait() if imaged else copy(from_worker, to_agent)
+            back = read_as_original(from_worker) if imaged else copy(from_worker, to_agent)
             ways = [asyncio.create_task(each) for each in (copy(from_agent, to_worker), back)]
             for way in (await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED))[1]:
                 way.cancel()

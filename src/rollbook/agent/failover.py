@@ -53,7 +53,8 @@ async def fail_over(route: Route, request: Request) -> Answer:
                 untrusted = isinstance(error, aiohttp.ClientConnectorCertificateError)
             else:
                 if not another_may_serve(answer.status, answer.body, behind=BEHIND in answer.headers):
-                    if BEHIND in answer.headers:
+                    # A worker asks a share of its calls to move, but says it on every answer to a receipt.
+                    if BEHIND in answer.headers and request.body:
                         route.ease_off(worker)
                     return answer
                 worker.refused = time.monotonic()

@@ -14,10 +14,11 @@ from functools import cache, cached_property
 from typing import Any, NamedTuple
 
 import aiohttp
+from aiohttp.connector import Connection
 from yarl import URL
 
 from rollbook.connections import new_socket
-from rollbook.relay.retrying import Pulse
+from rollbook.relay.retrying import DELIVERY, Pulse, by_receipt
 from rollbook.threads import addresses_of
 
 CONNECT_S = 3.0
@@ -186,8 +187,19 @@ class Body(aiohttp.Payload):
         await writer.write(self._value)
 
 
+class _Request(aiohttp.ClientRequest):
+    async def send(self, conn: Connection) -> aiohttp.ClientResponse:
+        """Only now does it have a socket to name."""
+        if DELIVERY in self.headers and (
+            own_end := conn.transport and conn.transport.get_extra_info("sockname")
+        ):
+            self.headers[DELIVERY] = by_receipt(own_end)
+        return await super().send(conn)
+
+
 def _session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
+        request_class=_Request,
         connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=new_socket),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_S),
         cookie_jar=aiohttp.DummyCookieJar(),

@@ -11,7 +11,7 @@ from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
 from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
 from rollbook.relay.receipts import Outbox, wait_for_reading
-from rollbook.relay.retrying import FLUSH_S
+from rollbook.relay.retrying import FLUSH_S, unread
 from rollbook.relay.workers import TICK_S
 
 
@@ -47,19 +47,26 @@ class Relay:
         if request.headers.get(b"expect", b"").lower() == b"100-continue":
             agent.sendall(b"HTTP/1.1 100 Continue\r\n\r\n")
         request.body = b"".join(reader.body(request))
+        exchange = Exchange(self._following, self._outbox, agent, reader, request)
         call, sent = self._calls.begin(request, agent), False
         try:
-            exchange = Exchange(self._following, self._outbox, agent, reader, request)
             rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
             self._calls.answer(call, agent, replied=replied)
             agent.sendall(rest)
             sent, rest, request.body = True, b"", b""
             if request.closes:
                 agent.shutdown(socket.SHUT_WR)
-            if exchange.receipt and wait_for_reading(agent) and self._calls.is_read(call, agent):
-                self._outbox.add(*exchange.receipt)
+            if exchange.receipt:
+                self._report(exchange, read=wait_for_reading(agent) and self._calls.is_read(call, agent))
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)
         finally:
+            self._report(exchange, read=False)
             self._calls.end(call, agent, unread=not sent)
         return not request.closes
+
+    def _report(self, exchange: Exchange, *, read: bool) -> None:
+        """Tells the cluster what became of a reply, unless that has been done."""
+        if exchange.receipt:
+            (cluster, receipt), exchange.receipt = exchange.receipt, None
+            self._outbox.add(cluster, [(receipt if read else unread(receipt)).encode("latin-1")])

@@ -24,7 +24,16 @@ from rollbook.relay.messages import (
 )
 from rollbook.relay.pieces import IN_PIECES, MISSING, Upload
 from rollbook.relay.receipts import Outbox
-from rollbook.relay.retrying import BEHIND, PATIENCE_S, RECEIPT, RECEIPTS, Patience, another_may_serve
+from rollbook.relay.retrying import (
+    BEHIND,
+    DELIVERY,
+    PATIENCE_S,
+    RECEIPT,
+    RECEIPTS,
+    Patience,
+    another_may_serve,
+    by_receipt,
+)
 from rollbook.relay.workers import CONNECT_S, PROBE_EVERY_S, TICK_S, Cluster, Untrusted, Worker
 
 
@@ -38,11 +47,11 @@ class Exchange:
         self._agent, self._reader, self._request = agent, reader, request
         self._framing = {b"connection": b"close"} if request.closes else {}
         self._is_call = bool(MODEL_CALL.search(request.line.decode("latin-1").rpartition(" ")[0]))
-        self._vouches = self._is_call and RECEIPTS.encode() not in request.headers
+        self.vouches = self._is_call and RECEIPTS.encode() not in request.headers
         """An agent that has rollbook's HTTP client gives its own receipts, and wants no keep-alives."""
         self._keep_alives = KeepAlives(request, self._framing)
-        self.receipt: tuple[Cluster, list[bytes]] | None = None
-        """To give once the agent has read the reply."""
+        self.receipt: tuple[Cluster, str] | None = None
+        """To give once the agent has read the reply, or has left it."""
 
     def run(self, next_try: "Callable[[], dict[bytes, bytes]]") -> "tuple[bytes, bool]":
         """Returns what is left to send to the agent, and whether that is a reply."""
@@ -69,8 +78,8 @@ class Exchange:
                 continue
             except NoCaller as error:
                 return refusal(503, "no_caller", str(error))
-            if self._vouches and RECEIPT.encode() in answer.headers:
-                self.receipt = cluster, [answer.headers.pop(RECEIPT.encode())]
+            if self.vouches and RECEIPT.encode() in answer.headers:
+                self.receipt = cluster, answer.headers.pop(RECEIPT.encode()).decode("latin-1")
             return answer
 
     def _fail_over(self, cluster: Cluster, next_try: "Callable[[], dict[bytes, bytes]]") -> Message:
@@ -105,8 +114,8 @@ class Exchange:
         given = self._following.addressed(self._request, cluster)
         sent = cluster.sent if self._is_call and b"content-encoding" not in given.headers else None
         upload, headers = Upload(given.body, sent), dict(given.headers)
-        carried = self._outbox.take(cluster) if self._vouches else []
-        if self._vouches:
+        carried = self._outbox.take(cluster) if self.vouches else []
+        if self.vouches:
             headers[RECEIPTS.encode()] = b",".join(carried) or b"none"
         try:
             while True:
@@ -126,7 +135,7 @@ class Exchange:
         self.wait({}, seconds)
 
     def wait(self, wanted: "dict[socket.socket, int]", timeout_s: float) -> None:
-        due = self._keep_alives.due() if self._vouches else b""
+        due = self._keep_alives.due() if self.vouches else b""
         if due:
             self.pass_on(due)
         if self._agent.fileno() in ready({self._agent: select.POLLIN, **wanted}, timeout_s):
@@ -157,6 +166,8 @@ class Try:
         try:
             self._exchange.check(self._cluster)
             headers = {b"host": self._worker.name.encode(), **next_try()}
+            if self._exchange.vouches:
+                headers[DELIVERY.encode()] = by_receipt(self._sock.getsockname()).encode()
             with suppress(ConnectionError, ssl.SSLError):  # A refusal may come before all has been sent.
                 self._send(memoryview(request.whole(headers)))
             answer = reader.head()

@@ -1,6 +1,6 @@
 """Telling the cluster which replies the agent has read from the relay.
 
-A receipt rides on the next call, where it costs nothing. It goes by itself only if none comes soon.
+A call is not delivered until its receipt comes. That rides on the next call if one follows at once.
 """
 
 import select

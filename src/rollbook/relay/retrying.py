@@ -20,11 +20,23 @@ MOVED_S = 120.0
 ASKED_TO_TAKE_OVER = 2
 RECEIPT, RECEIPTS = "rollbook-receipt", "rollbook-receipts"
 """The header of a reply, and that of a request."""
-RIDE_WAIT_S = 1.0
-"""How long a receipt waits for a call to carry it."""
+DELIVERY = "rollbook-delivery"
+"""The header by which a call asks that only its receipt deliver it."""
+RIDE_WAIT_S = 0.01
+"""How long a receipt waits for a call to carry it. A commit or a hold may be waiting for the receipt."""
 RECEIPTS_AT_ONCE = 32
 FLUSH_S = 12.0
 """For the last receipts. It is long enough to notice a silent worker and reach another."""
+
+
+def by_receipt(own_end: "tuple[str, int]") -> str:
+    """That header's value. A worker that sees the same address knows that no proxy is in between."""
+    return f"receipt; from={own_end[0]}:{own_end[1]}"
+
+
+def unread(receipt: str) -> str:
+    """What to send in place of a receipt, if the agent has left the reply without reading to its end."""
+    return receipt.replace(":", ":unread-", 1)
 
 
 def code_of(body: bytes) -> "str | None":

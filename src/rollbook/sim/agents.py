@@ -220,6 +220,9 @@ class Fleet(Prompter):
         if agent:
             exchange.credential, exchange.receipts = agent.sandbox.sender, agent.outbox.take()
             exchange.home = agent.sandbox.timeline, agent.sandbox.life
+            exchange.by_receipt = "by_receipt" in world.habits
+            exchange.tunnelled = exchange.by_receipt and world.tends("tunnels", 0.7)
+            exchange.races |= exchange.tunnelled and not pinned  # It outlasts the agent that a restore stops.
         text = "%s is sent to %s by the agent of %s, counting %s: %s"
         world.note("client", text, exchange, worker, exchange.home, exchange.retry, prompt)
         self._connections.append(

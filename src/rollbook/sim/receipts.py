@@ -2,22 +2,27 @@
 
 from contextlib import suppress
 
-from rollbook.core.commands import Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import Receipt
+from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import Exchange, Word
+from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
+
+_SURELY_IN_TIME_S = timing.RECEIPT / timing.CLOCK_RATIO
+"""No worker that stays in the roster stops waiting for a receipt sooner."""
 
 
 class Outbox:
     def __init__(self, world: World, cluster: Cluster, rollout: str, process: Loop) -> None:
         self._world, self._cluster, self._rollout, self._process = world, cluster, rollout, process
-        self._on = world.tends("receipts", 0.7)
+        self._prompt = "by_receipt" in world.habits
+        self._on = self._prompt or world.tends("receipts", 0.7)
+        self._awaited: dict[str, Exchange] = {}
         self._waiting: list[Receipt] = []
 
     def take(self) -> tuple[Receipt, ...]:
@@ -30,7 +35,12 @@ class Outbox:
             self._waiting += (
                 [Receipt(over.timeline, over.call, over.told_life)] if over.read else over.receipts
             )
-            self._process.call_later(self._world.about(2 * self._world.shape.think_s), self.flush)
+            if over.read and over.by_receipt:
+                self._awaited[over.call] = over
+            elif over.by_receipt and over.taken_at < NEVER:
+                self._waiting.append(Receipt(over.timeline, over.call, over.told_life, read=False))
+            wait_s = self._world.about(0.01 if self._prompt else 2 * self._world.shape.think_s)
+            self._process.call_later(wait_s, self.flush)
 
     def flush(self) -> None:
         """Once, and perhaps so slowly that a checkpoint, an ending or a restore comes first."""
@@ -40,7 +50,8 @@ class Outbox:
             word = Word(
                 "receipt", self._rollout, receipt.call, receipt.timeline, world.now, life=receipt.life
             )
-            world.history.receipts.append(word)
+            if receipt.read:
+                world.history.receipts.append(word)
             delay_s = world.about(world.shape.generate_s) if world.chance(0.3) else world.latency()
             world.scheduler.after(delay_s, self._arrive, receipt, word)
 
@@ -48,8 +59,12 @@ class Outbox:
         async def tell(worker: Worker) -> None:
             with suppress(ApiError):
                 shards = Shards(await worker.enrolled())
-                await records.declare(shards, Declare(word.rollout, 0, receipts=(receipt,)))
+                await records.give_receipts(shards, word.rollout, (receipt,))
                 if shards.timeline == receipt.timeline:
                     word.answered_at = self._world.now
+                    if sent and self._world.now < sent.written_at + _SURELY_IN_TIME_S:
+                        sent.seen = "taken"
 
-        self._cluster.run_on(self._cluster.pick_worker(), tell)
+        sent = self._awaited.pop(receipt.call, None) if receipt.read else None
+        same = sent and self._world.chance(0.7)
+        self._cluster.run_on(sent.worker if sent and same else self._cluster.pick_worker(), tell)

@@ -145,6 +145,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "drops"))
         if Random(duration_s + 8).random() < 0.3:
             shape = replace(shape, habits=(*shape.habits, "receipts"))
+        if Random(duration_s + 8.5).random() < 0.25:
+            shape = replace(shape, habits=(*shape.habits, "by_receipt", "tunnels"))
         if Random(duration_s + 9).random() < 0.15:
             shape = replace(shape, habits=(*shape.habits, "streams"))
         if Random(duration_s + 11).random() < 0.3:

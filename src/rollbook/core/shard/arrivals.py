@@ -59,7 +59,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     arrived_in = max(arrived_in, branch.since)  # Its worker may be behind.
     epoch = max(arrived_in, entry.book.summary.open_epoch)
     if request.receipts:
-        receipts.note(entry, request.rollout, request.receipts, epoch, entry.prove, parent.id)
+        receipts.note(entry, request.rollout, request.receipts, epoch, parent.id)
     was_open = branch.was_open(request.fingerprint.request, request.key)
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)

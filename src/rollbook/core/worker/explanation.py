@@ -46,6 +46,8 @@ Reason = Literal[
 _CAUSES = {
     "client_left": "its client left",
     "client_silent": "its client went silent",
+    "no_receipt": "its client, or a proxy, took the reply, and no receipt followed",
+    "unread": "its client said that the agent did not read the reply to its end",
     "cut_off": "its client closed the connection",
     NO_ROOM: "its client stopped reading or answering, so the end of the reply was never sent",
     "asked_again": "the restored client asked again",

@@ -1,5 +1,6 @@
 """The trainer's requests about rollouts and rows."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 
 from msgspec.structs import replace
@@ -8,7 +9,9 @@ from rollbook.core import commands
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.core.models import Settings
+from rollbook.core.request import Receipt
 from rollbook.core.tally import Tally
+from rollbook.protocol import timing
 from rollbook.protocol.control.announcements import some_of
 from rollbook.protocol.control.shards import ANY_TIMELINE, Shards
 from rollbook.protocol.waiting import every
@@ -17,6 +20,16 @@ from rollbook.protocol.waiting import every
 async def declare(shards: Shards, word: commands.Declare) -> str:
     """Returns the rollout's state."""
     return (await tell(shards, word)).state
+
+
+async def give_receipts(shards: Shards, rollout: str, receipts: Sequence[Receipt]) -> None:
+    """Returns once the ledger has them. One that a send here is waiting for needs no entry of its own."""
+    heard = {receipt: shards.session.hear_receipt(rollout, receipt) for receipt in receipts}
+    if waits := [stored for stored in heard.values() if stored]:
+        await asyncio.wait(waits, timeout=timing.CLIENT_SILENCE)
+    kept = {receipt for receipt, stored in heard.items() if stored and stored.done() and stored.result()}
+    if rest := tuple(receipt for receipt in heard if receipt not in kept):
+        await tell(shards, commands.Declare(rollout, 0, receipts=rest))
 
 
 async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:

@@ -3,7 +3,6 @@
 from aiohttp import web
 
 from rollbook.config import Config
-from rollbook.core.commands import Declare
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import now
@@ -27,7 +26,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
     async def take_receipts(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
         """With none it asks nothing of the ledger, and serves as a probe."""
         if given := receipts.parse(http.headers.get(receipts.HEADER)):
-            await records.declare(Shards(await worker.enrolled()), Declare(rollout, 0, receipts=given))
+            await records.give_receipts(Shards(await worker.enrolled()), rollout, given)
         return web.Response(status=204)
 
     async def say_if_behind(http: web.Request, response: web.StreamResponse) -> None:

@@ -1,5 +1,6 @@
 """How an agent's receipts are spelled in HTTP headers."""
 
+import asyncio
 import re
 
 from rollbook.core.errors import ApiError
@@ -7,8 +8,11 @@ from rollbook.core.request import Receipt
 
 HEADER = "rollbook-receipts"
 """A request that has it, if only to say `none`, gets a receipt with its reply."""
+DELIVERY = "rollbook-delivery"
+"""With `receipt`, the reply is delivered by its receipt, and not by its socket."""
+_DELIVERY = re.compile(r"receipt(?:\s*;\s*from=(\S{1,64}):([0-9]{1,5}))?")
 MOST = 64
-_RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:([\w-]{1,200})\s*", re.ASCII)
+_RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:(unread-)?([\w-]{1,200})\s*", re.ASCII)
 
 
 def parse(header: str | None) -> tuple[Receipt, ...]:
@@ -18,7 +22,18 @@ def parse(header: str | None) -> tuple[Receipt, ...]:
     if len(found) > MOST or not all(found):
         message = f"`Rollbook-Receipts` is `none`, or up to {MOST} receipts with commas between."
         raise ApiError(400, "invalid_request", message)
-    return tuple(Receipt(int(each[1]), each[3], int(each[2] or 1)) for each in found if each)
+    return tuple(Receipt(int(each[1]), each[4], int(each[2] or 1), not each[3]) for each in found if each)
+
+
+def parse_delivery(header: str | None, transport: asyncio.Transport | None) -> tuple[bool, bool]:
+    """`CallRequest.by_receipt` and `CallRequest.direct`."""
+    if header is None:
+        return False, False
+    if not (found := _DELIVERY.fullmatch(header)):
+        message = "`Rollbook-Delivery` is `receipt`, or `receipt; from=ADDRESS:PORT`."
+        raise ApiError(400, "invalid_request", message)
+    peer = transport and transport.get_extra_info("peername")
+    return True, bool(peer and found[1] and (found[1], int(found[2])) == peer[:2])
 
 
 def header_line(timeline: int, life: int, call: str) -> bytes:

@@ -374,6 +374,7 @@ class Book(Lookup):
             assert call.claim
             shard.ticks += 1
             call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
+            call.claim.by_receipt = fact.by_receipt
             call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
             if call.claim.maybe_old and (sent_in := self.open_epoch_of(branch)) not in call.sent_to_old:
                 call.sent_to_old += (sent_in,)

@@ -1,0 +1,53 @@
+# Delivery by receipt, through any proxy
+
+## The problem
+
+A worker took a socket's acknowledgement for delivery. Behind a tunnel or a balancer, that is the tunnel's. With a virtual machine behind three HAProxy set-ups,
+a sandbox that vanished in a pause left an unread row in two of them. The row was masked, so training was right, but the first promise was broken, and hosted sandboxes are always behind something.
+
+`rollbook exec` and the HTTP client know whether the agent read a reply, and already said so. The ledger just did not wait for their word.
+
+## Where the wait is
+
+| Option | Why not |
+| --- | --- |
+| The worker settles at once as in doubt, and the receipt proves the call later | Every ordinary call would pass through `in_doubt` and `unconfirmed`. Verdicts after a restore read "was once unconfirmed", the status counts doubts, and each call would have two more facts and a trail. The seal would need a timer in the shard |
+| A new state, between open and delivered | Every rule that looks at states would get a case, and so would the formats of snapshots and archives |
+| The receipt comes back on the call's own connection | A proxy that speaks HTTP does not keep one request's connection for the next |
+| **The send stays open at its worker until the receipt comes** | Chosen |
+
+Only the last was built. Commits, holds, rewinds, retries and readers of ended rollouts already wait for open sends, so none of them changed. A receipt that reaches the sending worker goes into the ledger with the
+send's outcome, in the entry that was due anyway. One that reaches another worker proves the call in the shard, which tells the sender to stop waiting. If that message is lost, the wait runs out, and the call stays delivered.
+
+## How long it waits
+
+| While | It waits | Because |
+| --- | --- | --- |
+| Nothing needs the outcome | 3 s | Holds and rewinds count on sends ending by then. A later receipt still delivers the call |
+| The gate is closed | Until it opens | A sandbox may be frozen just after `prepare`, a moment before its receipt would leave |
+| A checkpoint needs it | 10 s | As for a lost acknowledgement. Calls flow meanwhile |
+| A retry or an ending has come | 0.5 s | The retry shows that the client lacks the reply. An ending races with the last receipt |
+| The socket was reset | 0.5 s | A proxy may reset a connection whose reply it has passed on |
+
+**A prepare waits for no receipt.** One agent whose event loop is blocked would otherwise hold the whole fleet for up to 3 s. Nothing is gained by waiting, either: a reply that a tunnel keeps until after
+the snapshot is read later and is then a row, and the restored agent's repeat gets it by its key. So `prepare`'s `delivered` count may lack the last few replies. The commit's has them.
+
+## A sandbox that is only paused
+
+"Only a receipt" and "a paused sandbox's held reply is a row" conflict if the trainer commits before it thaws the sandbox: a frozen process sends nothing. An existing test does just that, and it worked with the socket's rule.
+Behind a tunnel, frozen and vanished look the same, so the call is unconfirmed, and a restored agent draws it again.
+
+Without one, they do not. The client names its own socket in the request. If the worker sees that same address and port, the acknowledgement is from the sandbox's own kernel. That is a comparison and no guess: a proxy or an address translator
+makes it fail, which only costs the wait. So a send that a checkpoint needs is delivered after 0.5 s if that kernel took all of it and still has the connection.
+
+This needs a running client to say when its agent left a reply unread, or it would pass for paused. Closing the connection was the first idea. But the connection is by then back in a pool, perhaps under another rollout's long generation,
+and a proxy would not pass the close on. So the client sends the receipt with `unread-` in it. An earlier release takes that for an unknown call, and ignores it. It also spares a commit its 10 s wait.
+
+## What went wrong on the way
+
+- Receipts now go alone after 10 ms, and not 1 s. A worker that is behind says so on every answer but a call's, so each receipt would have moved its rollout, where the worker meant to move a share of them.
+- The HTTP client counted a stream as read at its last event. A harness that stops at `finish_reason` would have had every reply abandoned until it was quoted, and `"latest"` refused. The end is now the event that says why the reply ended.
+- The first rule for "a checkpoint needs it" was the gate's stamp. In a roll the shard picks the stamp, so a released reply waited 3 s and not 10. A script caught it.
+- A sandbox that ends with its agent may never send its last receipt. `"latest"` therefore accepts a call that lacks only that. It refuses one that the client reported unread.
+
+In the simulator, a quarter of the seeds have such clients, mostly behind a tunnel that acknowledges everything and passes on no close.

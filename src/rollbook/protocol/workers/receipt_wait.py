@@ -1,0 +1,74 @@
+"""A send whose client gives receipts, so that its socket's acknowledgement is not enough.
+
+Behind a proxy or a tunnel, that acknowledgement is the proxy's. So the send stays open until the receipt
+comes, and is in doubt if none does. journal/exact-delivery.md has the reasons for each wait.
+"""
+
+import asyncio
+import math
+
+from rollbook.core.call import CUT, NO_RECEIPT, NO_ROOM, TAKEN, UNKNOWN, UNREAD
+from rollbook.protocol import timing
+from rollbook.protocol.ports import Caller, Presence
+from rollbook.protocol.waiting import now, running_loop
+from rollbook.protocol.workers.sending import Send
+
+_LOOK_S = 0.25
+
+
+class ReceiptWait:
+    read_here = False
+    """The receipt has come to this worker, and says that the reply was read."""
+    stored: asyncio.Future[bool] | None = None
+    """Once the receipt has come to this worker: whether it has reached the ledger, with the outcome."""
+    _read: bool | None = None
+    _taken_at = _wanted_at = math.inf
+
+    def __init__(self, send: Send, caller: Caller, *, direct: bool) -> None:
+        """`direct` says that the socket's other end is the client's own."""
+        self._send, self._caller, self._direct = send, caller, direct
+
+    def hear(self, *, read: bool, here: bool = False) -> None:
+        """What does not come `here` comes from the shard, which has already acted on it."""
+        self._read = self._read or read
+        if here:
+            self.read_here |= read
+            self.stored = self.stored or running_loop().create_future()
+
+    def cut_short(self) -> None:
+        """A retry waits for the outcome, or the reader of a rollout that has ended."""
+        self._wanted_at = min(self._wanted_at, now())
+
+    def look(self, *, held: bool, paused: bool) -> float | None:
+        """Returns the time to the next look, or None once the outcome that its socket gave is put right."""
+        send = self._send
+        if self.read_here and send.outcome is not TAKEN:
+            send.outcome, send.cause = TAKEN, "taken"
+        elif self._read is False and send.outcome is TAKEN:
+            send.outcome, send.cause = CUT, UNREAD
+        if self._read is not None or send.outcome is UNKNOWN or send.cause == NO_ROOM:
+            return None
+        self._taken_at = min(self._taken_at, now())
+        counted = held or send.hurried_at < math.inf
+        if not send.called_off and (left_s := self._deadline(counted, paused) - now()) > 0:
+            return min(left_s, _LOOK_S)
+        if send.outcome is CUT:
+            return None
+        # A client says so if its agent leaves a reply unread, and one that has died has no connection. So if
+        # its own kernel has the reply and still answers, its agent has stayed, and is only paused.
+        if not (counted and self._direct and self._caller.presence() is Presence.THERE):
+            send.outcome, send.cause = UNKNOWN, NO_RECEIPT
+        return None
+
+    def _deadline(self, counted: bool, paused: bool) -> float:
+        """`counted` says that a checkpoint has the call as a row only if this wait ends well."""
+        taken_at, hurried_at = self._taken_at, self._send.hurried_at
+        if self._send.outcome is CUT:  # Whoever reset the connection may have had all of the reply.
+            own = taken_at + timing.RECEIPT
+        elif counted:
+            since = max(taken_at, hurried_at) if hurried_at < math.inf else taken_at
+            patience_s = timing.RECEIPT if self._direct else timing.COMMIT_SILENCE
+            own = min(since + patience_s, hurried_at + timing.TAKING + timing.RECEIPT)
+        else:  # In a pause, its sandbox may have been frozen just before it could send the receipt.
+            own = math.inf if paused else taken_at + timing.CLIENT_SILENCE
+        return min(own, max(taken_at, self._wanted_at) + timing.RECEIPT)

@@ -1,0 +1,197 @@
+"""Under `rollbook exec` or the HTTP client, no acknowledgement by a proxy or a tunnel delivers a reply."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import pytest
+from openai import OpenAI
+
+from rollbook.agent import HttpClient
+from tests.agent.relays import relayed
+from tests.agent.tunnel import Tunnel
+from tests.support.cluster import ROLLBOOK
+from tests.support.http import bearer, fetch
+from tests.support.waiting import PATIENCE_S, until
+
+BY_RECEIPT = {"Rollbook-Delivery": "receipt"}
+UNDER_EXEC = """
+import json, os, sys, urllib.request
+url = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
+headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
+print(json.load(urllib.request.urlopen(urllib.request.Request(url, sys.argv[1].encode(), headers)))["id"])
+"""
+WITH_THE_CLIENT = """
+import json, os, sys
+from rollbook.agent import HttpClient
+with HttpClient() as http:
+    url, key = os.environ["ROLLOUT_URL"] + "/chat/completions", os.environ["ROLLOUT_KEY"]
+    headers = {"Authorization": "Bearer " + key}
+    print(http.post(url, json=json.loads(sys.argv[1]), headers=headers, timeout=None).json()["id"])
+"""
+WAYS = {
+    "exec": [ROLLBOOK, "exec", "--", sys.executable, "-c", UNDER_EXEC],
+    "client": [sys.executable, "-c", WITH_THE_CLIENT],
+}
+
+
+class Sandbox:
+    """An agent that makes one call. It and its relay have a process group of their own."""
+
+    def __init__(self, stack, book, agent, way, origin):
+        self.agent, key = agent, book.key(agent.rollout)
+        env = os.environ | {"ROLLOUT_URL": f"{origin}/r/{agent.rollout}/v1", "ROLLOUT_KEY": key}
+        command = [*WAYS[way], json.dumps({"messages": agent.messages, **agent.fields})]
+        self._process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, start_new_session=True)
+        stack.enter_context(self._process)
+        stack.callback(self.signal, signal.SIGKILL)
+
+    def signal(self, number):
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
+
+    def reply(self):
+        return self._process.communicate(timeout=PATIENCE_S)[0].decode().strip()
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def tunnel(stack, book):
+    return stack.enter_context(Tunnel(book.urls[0]))
+
+
+@pytest.fixture
+def generating(stack, scene, book):
+    def start(origin, ways=tuple(WAYS)):
+        agents = scene.agents(len(ways))
+        scene.upstream.stalled |= {agent.rollout for agent in agents}
+        sandboxes = [Sandbox(stack, book, *each, origin) for each in zip(agents, ways, strict=True)]
+        until(lambda: all(agent.generated for agent in agents), "the calls")
+        return sandboxes
+
+    return start
+
+
+def hold(scene, sandboxes):
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    for each in sandboxes:
+        each.agent.let_generate()
+    scene.cluster.wait_for_calls("held", len(sandboxes))
+    return checkpoint
+
+
+def test_behind_a_tunnel_a_held_reply_is_a_row_if_its_sandbox_was_paused_and_not_if_it_vanished(
+    scene, tunnel, generating
+):
+    sandboxes = generating(tunnel.url, [*WAYS] * 2)
+    paused, vanished, checkpoint = sandboxes[:2], sandboxes[2:], hold(scene, sandboxes)
+    for each in sandboxes:
+        each.signal(signal.SIGSTOP if each in paused else signal.SIGKILL)
+    tunnel.passing.clear()
+    with ThreadPoolExecutor(1) as trainer:
+        committing = trainer.submit(checkpoint.commit)
+        assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+        tunnel.passing.set()
+        for each in paused:
+            each.signal(signal.SIGCONT)
+        assert committing.result().ok()["counts"]["unconfirmed"] == len(vanished)
+    assert checkpoint.kinds() == {each.reply(): "held" for each in paused}
+    for each in vanished:
+        each.agent.wait_for_fates("in_doubt")
+
+
+def test_on_its_own_connection_a_sandbox_may_stay_paused_through_the_commit(scene, book, generating):
+    checkpoint = hold(scene, sandboxes := generating(book.urls[0]))
+    for each in sandboxes:
+        each.signal(signal.SIGSTOP)
+    checkpoint.commit().ok()
+    for each in sandboxes:
+        each.signal(signal.SIGCONT)
+    assert checkpoint.kinds() == {each.reply(): "held" for each in sandboxes}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_reply_that_a_tunnel_kept_delays_no_prepare_and_is_a_row_once_it_is_read(
+    scene, tunnel, generating, way
+):
+    [sandbox] = generating(tunnel.url, [way])
+    tunnel.passing.clear()
+    sandbox.agent.let_generate()
+    assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    assert "delivered" not in sandbox.agent.fates().values()
+    tunnel.passing.set()
+    sandbox.agent.wait_for_fates("delivered")
+    checkpoint.commit().ok()
+    assert checkpoint.kinds() == {sandbox.reply(): "delivered"}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_reply_that_a_tunnel_lost_is_replayed_at_whichever_worker(stack, scene, book, generating, way):
+    tunnel = stack.enter_context(Tunnel(*book.urls))
+    [sandbox] = generating(tunnel.url, [way])
+    tunnel.passing.clear()
+    sandbox.agent.let_generate()
+    assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+    tunnel.drop_clients()
+    tunnel.passing.set()
+    sandbox.agent.wait_for_fates("delivered")
+    assert scene.checkpoint().take().kinds() == {sandbox.reply(): "delivered"}
+    assert sandbox.agent.generated == 1
+
+
+def test_a_reply_that_the_agent_leaves_unread_in_its_socket_is_no_row(scene, book):
+    agent = scene.agent()
+    with relayed(book, agent.rollout, book.urls[0]) as origin:
+        exchange = agent.send(at=origin)
+        assert exchange.has_bytes(PATIENCE_S)
+        exchange.reset()
+        until(lambda: agent.fates() and "open" not in agent.fates().values(), "its outcome")
+    assert "delivered" not in agent.fates().values() and scene.checkpoint().take().kinds() == {}
+
+
+@pytest.mark.parametrize(("stops_at", "fate"), [("content", "abandoned"), ("finish_reason", "delivered")])
+def test_a_stream_is_delivered_if_the_agent_reads_as_far_as_why_it_ended(scene, book, stops_at, fate):
+    agent = scene.agent()
+    url, key = book.base_url(agent.rollout), book.key(agent.rollout)
+    with OpenAI(base_url=url, api_key=key, http_client=HttpClient()) as sdk:
+        with sdk.chat.completions.create(messages=agent.messages, stream=True, **agent.fields) as stream:
+            choices = (chunk.choices[0] for chunk in stream)
+            next(each for each in choices if stops_at == "content" or each.finish_reason)
+        agent.wait_for_fates(fate)
+
+
+def test_a_quote_or_the_trainers_word_does_for_a_receipt(scene, book):
+    agent = scene.agent()
+    headers = BY_RECEIPT | bearer(book.key(agent.rollout))
+    first = agent.take(agent.ask(headers))
+    last = agent.ask(headers).id
+    agent.wait_for_fate(last, "in_doubt")
+    assert agent.fates()[first] == "delivered"
+    book.finish(agent.rollout, last_call="latest")
+    assert [sample.calls for sample in book.samples(agent.rollout)] == [[first, last]]
+
+
+def test_only_the_rollouts_own_receipt_of_this_life_delivers_it(scene, book):
+    agent, other = scene.agents(2)
+    answer, worker = agent.ask(BY_RECEIPT, at=book.urls[0]), book.urls[0]
+
+    def give(rollout, receipt):
+        headers = bearer(book.key(rollout)) | {"Rollbook-Receipts": receipt}
+        assert fetch("POST", f"{worker}/r/{rollout}/v1/receipts", None, headers).status == 204
+        return agent.fates()[answer.id]
+
+    timeline = (receipt := answer.headers["Rollbook-Receipt"]).partition(":")[0]
+    assert give(other.rollout, receipt) != "delivered"
+    assert give(agent.rollout, f"{timeline}.2:{answer.id},{int(timeline) + 1}:{answer.id}") != "delivered"
+    assert give(agent.rollout, receipt) == "delivered"
+    assert agent.ask({"Rollbook-Delivery": "socket"}).status == 400

@@ -1,0 +1,55 @@
+"""A tunnel at its worst: it acknowledges whatever a worker sends, and passes on no client's leaving."""
+
+import itertools
+import socket
+import threading
+from contextlib import ExitStack, suppress
+from urllib.parse import urlsplit
+
+from rollbook.relay.messages import in_background
+
+
+class Tunnel(ExitStack):
+    """Each connection goes to the next of the workers."""
+
+    def __init__(self, *workers):
+        super().__init__()
+        self._workers = itertools.cycle([(urlsplit(each).hostname, urlsplit(each).port) for each in workers])
+        self._door = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{self._door.getsockname()[1]}"
+        self.passing = threading.Event()
+        """While it is clear, replies stay in the tunnel."""
+        self.keeps_a_reply = threading.Event()
+        self._clients = []
+        self.passing.set()
+        self.callback(self.passing.set)
+        self.callback(_end, self._door)
+        in_background(self._accept)
+
+    def drop_clients(self):
+        """The workers hear nothing of it."""
+        while self._clients:
+            _end(self._clients.pop())
+
+    def _accept(self):
+        with suppress(OSError):
+            while True:
+                client, worker = self._door.accept()[0], socket.create_connection(next(self._workers))
+                self._clients.append(client)
+                for source, target in (client, worker), (worker, client):
+                    self.callback(_end, source)
+                    in_background(self._carry, source, target)
+
+    def _carry(self, source, target):
+        with suppress(OSError):
+            while data := source.recv(2**20):
+                if b"Rollbook-Receipt:" in data and not self.passing.is_set():
+                    self.keeps_a_reply.set()
+                    self.passing.wait()
+                with suppress(OSError):
+                    target.sendall(data)
+
+
+def _end(sock):
+    with sock, suppress(OSError):
+        sock.shutdown(socket.SHUT_RDWR)

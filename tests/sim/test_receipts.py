@@ -1,0 +1,175 @@
+"""Sends that wait for a receipt. Each script fails without the rule that it is about."""
+
+import asyncio
+
+from rollbook.core.request import Receipt
+from rollbook.core.shard import receipts
+from rollbook.core.shard.fates import Ruling
+from rollbook.core.worker.gate import Gate
+from rollbook.protocol import timing
+from rollbook.protocol.control import records
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.receipt_wait import ReceiptWait
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import PLANTS, Plant
+from tests.sim.retrying import Client
+from tests.sim.rolling_steps import committed, opened, state_of_hold
+from tests.sim.stage import Scripts, perform
+from tests.sim.support import generating_until
+
+script = Scripts()
+
+
+def by_receipt(connection, *, tunnelled=True):
+    connection.exchange.by_receipt, connection.exchange.tunnelled = True, tunnelled
+    return connection
+
+
+async def give_receipt(stage, connection, *, elsewhere=False, read=True):
+    sent = connection.exchange
+    worker = next(each for each in stage.workers if (each != sent.worker) == elsewhere)
+    shards, receipt = Shards(stage.program(worker).session), Receipt(1, sent.call, read=read)
+    await stage.start(worker, records.give_receipts(shards, sent.prompt.rollout, [receipt]))
+
+
+async def prepare(stage):
+    """Returns how to commit, which gives the counts of rows and of unconfirmed calls."""
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    assert prepared.state == "prepared", f"Refused: {prepared.detail}"
+
+    async def commit():
+        checkpoint = await stage.requests.commit("c", prepared.epoch)
+        assert checkpoint.state == "committed", f"Refused: {checkpoint.detail}"
+        await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
+        return checkpoint.counts.delivered + checkpoint.counts.held, checkpoint.counts.unconfirmed
+
+    return commit
+
+
+async def held(stage, **how):
+    worker = stage.workers[0]
+    connection = generating_until(stage, worker, lambda: stage.program(worker).session.gate.closed)
+    by_receipt(connection, **how)
+    await stage.until(lambda: connection.exchange.admitted_at < NEVER)
+    commit = await prepare(stage)
+    await stage.until(lambda: connection.exchange.ready_at < NEVER)
+    return connection, commit
+
+
+async def timed(stage, work):
+    began = stage.world.now
+    return await work, stage.world.now - began
+
+
+@script(PLANTS["socket_speaks_for_receipt"], "is a row")
+async def a_sandbox_vanishes_behind_a_tunnel_while_its_reply_is_held(stage):
+    connection, commit = await held(stage)
+    connection.leave("close")
+    assert await commit() == (0, 1), "It is a row."
+
+
+@script(Plant(ReceiptWait._deadline, "else timing.COMMIT_SILENCE", "else timing.CLIENT_SILENCE"), "no row")
+async def a_held_replys_receipt_takes_seconds(stage):
+    connection, commit = await held(stage)
+    committing = asyncio.ensure_future(commit())
+    await asyncio.sleep(8)
+    await give_receipt(stage, connection)
+    assert await committing == (1, 0), "It is no row."
+
+
+@script(Plant(ReceiptWait._deadline, "math.inf if paused else ", ""), "no row")
+async def a_sandbox_is_frozen_for_the_pause_just_before_it_gives_its_receipt(stage):
+    await (connection := by_receipt(stage.send(stage.workers[0]))).over
+    commit = await prepare(stage)
+    await asyncio.sleep(20)
+    committing = asyncio.ensure_future(commit())
+    await asyncio.sleep(2)
+    await give_receipt(stage, connection)
+    assert await committing == (1, 0), "It is no row."
+
+
+@script(Plant(Gate.await_receipt, "self._awaiting.add(attempt)", "pass"), "Refused")
+async def a_prepare_waits_for_no_receipt(stage):
+    await by_receipt(stage.send(stage.workers[0])).over
+    commit, took_s = await timed(stage, prepare(stage))
+    assert took_s < 1 and await commit() == (0, 1)
+
+
+@script(Plant(ReceiptWait.look, "counted and self._direct", "False"), "no row")
+async def a_sandbox_with_no_proxy_stays_paused_through_the_commit(stage):
+    _, commit = await held(stage, tunnelled=False)
+    counts, took_s = await timed(stage, commit())
+    assert counts == (1, 0) and took_s < 2, "It is no row."
+
+
+@script(Plant(ReceiptWait.look, " and self._caller.presence() is Presence.THERE", ""), "is a row")
+async def one_that_dies_as_its_kernel_takes_the_reply_leaves_no_row(stage):
+    connection, commit = await held(stage, tunnelled=False)
+    connection.at_step["settled"] = lambda: connection.leave("close")
+    assert await commit() == (0, 1), "It is a row."
+
+
+@script(Plant(receipts.note, "entry.end_wait(call, commands.LEFT_UNREAD)", "pass"), "is a row")
+async def nor_does_one_that_tells_another_worker_that_it_left_the_reply_unread(stage):
+    connection, commit = await held(stage, tunnelled=False)
+    committing = asyncio.ensure_future(commit())
+    await connection.over
+    await give_receipt(stage, connection, elsewhere=True, read=False)
+    assert await committing == (0, 1), "It is a row."
+
+
+@script(Plant(Ruling.prove, "self.end_wait(call, commands.PROVEN_READ)", "pass"), "waited")
+async def a_receipt_goes_to_another_worker(stage):
+    connection, commit = await held(stage)
+    committing = asyncio.ensure_future(timed(stage, commit()))
+    await connection.over
+    await give_receipt(stage, connection, elsewhere=True)
+    counts, took_s = await committing
+    assert counts == (1, 0) and took_s < 2, "The commit waited."
+
+
+@script(Plant(ReceiptWait._deadline, "own = taken_at + timing.RECEIPT", "own = taken_at"), "no row")
+async def a_reply_is_read_and_only_a_reset_and_the_receipt_get_through(stage):
+    connection, commit = await held(stage)
+    connection._hear_ack = lambda left: connection._hear_close(True)
+    committing = asyncio.ensure_future(commit())
+    await connection.over
+    await asyncio.sleep(timing.RECEIPT / 2)
+    await give_receipt(stage, connection)
+    assert await committing == (1, 0), "It is no row."
+
+
+@script(Plant(Attempt.wake, "self._receipt.cut_short()", "pass"), "waited")
+async def a_retry_in_a_pause_ends_the_wait_for_its_first_trys_receipt(stage):
+    client = Client(stage)
+    by_receipt(first := client.send()).leave("close")
+    await stage.until(lambda: first.exchange.settled_at < NEVER)
+    commit, retry = await prepare(stage), client.send()
+    await asyncio.sleep(5)
+    counts, took_s = await timed(stage, commit())
+    assert counts == (0, 1) and took_s < 2, "The retry waited."
+    assert await client.generations() == 1 and retry.exchange.call == first.exchange.call
+
+
+@script(Plant(ReceiptWait.look, "held or send", "send"), "no row")
+async def a_released_reply_is_a_row_of_its_roll_though_its_receipt_takes_seconds(stage):
+    worker, may_answer = stage.workers[0], []
+    sent = (connection := by_receipt(generating_until(stage, worker, lambda: may_answer))).exchange
+    await stage.until(lambda: sent.admitted_at < NEVER)
+    may_answer.append(await state_of_hold(roll := await opened(stage), sent.prompt.rollout))
+    await stage.until(lambda: stage.program(worker).session.gate.withheld)
+    await roll.release({sent.prompt.rollout: True})
+    await asyncio.sleep(5)
+    committing = asyncio.ensure_future(committed(stage, roll))
+    await asyncio.sleep(2)
+    await give_receipt(stage, connection)
+    assert await committing == {sent.call: "held"}, "It is no row."
+
+
+@script.each()
+def test_a_script_passes_only_with_its_rule(function, undone, symptom, shape):
+    for seed in range(1, 6):
+        assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
+    assert any(failure and symptom in failure.message for failure in failures)
