@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 import time
-from urllib.parse import urlsplit
 
 import openai
 import pytest
@@ -14,7 +13,6 @@ from rollbook.drill.settings import Proxy
 from rollbook.server import auth
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
-from tests.support.ports import listening
 from tests.support.tools import missing
 from tests.support.waiting import until
 
@@ -42,8 +40,7 @@ def test_a_host_is_kept_out_through_a_restart_until_it_is_released(own_scene):
     assert 'rollbook_cluster_quarantined{host="h0",reason="operator"} 1.0' in metrics
 
     cluster.stop()
-    cluster.start()  # It waits for no worker of a quarantined host.
-    until(lambda: listening(urlsplit(victim).port), "its worker to start")
+    cluster.start()
     status = command("status")
     assert status.returncode == 5 and "`rollbook host release h0`" in status.stdout
     assert not cluster.post("/v1/hosts/h0/release", at=victim).ok()["hosts"][0]["quarantined"]
