@@ -13,7 +13,7 @@ import pytest
 from rollbook import Rollbook
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
-from rollbook.client import rolling
+from rollbook.client import paused, rolling
 from tests.support.cluster import ROLLBOOK
 from tests.support.scene import RETRY
 from tests.support.waiting import until
@@ -118,6 +118,7 @@ def recover(cluster, *options):
 def book(scene, monkeypatch):
     """With no live rollout of an earlier test, for which a roll would wait."""
     monkeypatch.setattr(rolling, "RETRY_S", 0.01)
+    monkeypatch.setattr(paused, "RETRY_S", 0.01)
     book = Rollbook.from_dir(scene.cluster.dir)
     book.open(name := scene.checkpoint().name)
     for each in book.uncut(name):

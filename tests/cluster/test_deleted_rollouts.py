@@ -26,7 +26,8 @@ def test_earlier_checkpoints_keep_it_and_later_ones_omit_it(scene, book):
     earlier = scene.checkpoint().take()
     for _ in range(2):
         assert scene.cluster.request("DELETE", f"/v1/rollouts/{agent.rollout}").ok()["state"] == "deleted"
-    assert (agent.rows(), book.samples(agent.rollout), agent.ask().status) == ({}, [], 410)
+    assert (agent.rows(), agent.ask().status) == ({}, 410)
+    assert scene.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").error == (404, "rollout_deleted")
     assert {each.rollout for each in book.endings()} & scene.rollouts == {other.rollout}
     assert scene.checkpoint().take().kinds() == {spared: "delivered"}
     assert earlier.kinds() == {call: "delivered", spared: "delivered"}

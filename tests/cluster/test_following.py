@@ -86,7 +86,10 @@ def test_packed_samples_are_those_that_the_json_gives(scene):
 def test_samples_are_packed_only_for_a_client_that_names_that_version(scene, accept, packed):
     cluster = Cluster.from_dir(scene.cluster.dir)
     headers = {"Authorization": f"Bearer {cluster.token}", "Accept": accept}
-    with urlopen(Request(f"{cluster.urls[0]}/v1/rollouts/none/samples", headers=headers)) as answer:
+    (agent := scene.agent()).turn()
+    with urlopen(
+        Request(f"{cluster.urls[0]}/v1/rollouts/{agent.rollout}/samples", headers=headers)
+    ) as answer:
         assert answer.headers["Content-Type"] == (PACKED if packed else "application/x-ndjson")
 
 
@@ -194,8 +197,8 @@ def test_a_deleted_rollout_is_not_given_as_live(scene):
     [name] = finished(scene, 1)
     scene.cluster.request("DELETE", f"/v1/rollouts/{name}").ok()
     [chosen] = json.loads(scene.cluster.get(f"/v1/samples?rollouts={name}").body)["rollouts"]
-    alone = json.loads(scene.cluster.get(f"/v1/rollouts/{name}/samples").body)
-    assert chosen["state"] == alone["state"] == "deleted"
+    assert chosen["state"] == "deleted"
+    assert scene.cluster.get(f"/v1/rollouts/{name}/samples").error == (404, "rollout_deleted")
 
 
 def test_chosen_rollouts_come_in_order_with_what_is_known_of_each(scene):

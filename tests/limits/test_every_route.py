@@ -30,6 +30,7 @@ IDS = [f"{number:0200}" for number in range(1000)]
 FULL = limits.CONTROL_BODY_BYTES - 100
 BODIES = {
     "hold": lambda: {"rollouts": IDS},
+    "reopen": lambda: {"epoch": 1, "rollouts": IDS},
     "release": lambda: {"rollouts": [{"rollout": id, "token": 1} for id in IDS]},
     "rewind": lambda: {
         "timeline": 1,

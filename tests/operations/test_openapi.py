@@ -82,7 +82,8 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
 
     ask("POST /v1/weights", {"version": 7})
     ask("PUT /v1/engines", {"upstreams": scene.cluster.get("/v1/engines").ok()["upstreams"]})
-    ask(f"POST {checkpoint}/prepare", {"drain_s": 0.1, "on_doubt": "cancel"})
+    ask(f"POST {checkpoint}/prepare", {"drain_s": 0.1, "on_doubt": "cancel", "name_sending": True})
+    ask(f"POST {checkpoint}/reopen", {"epoch": scene.cluster.status()["epoch"], "rollouts": [agent.rollout]})
     ask("GET /v1/status")
     ask(f"POST {checkpoint}/prepare", status=409, checkpoint="meanwhile")
     ask(f"POST {checkpoint}/abort")

@@ -5,16 +5,10 @@ import asyncio
 from rollbook.core.worker.gate import Gate
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
+from tests.sim.pauses import commit, generating
 from tests.sim.stage import Scripts, perform
 
 script = Scripts()
-
-
-async def generating(stage, seconds):
-    connection = stage.send(stage.workers[0])
-    connection.generate_s = seconds
-    await stage.until(lambda: connection.exchange.call)
-    return connection
 
 
 async def prepare(stage, name, *, ahead=True):
@@ -24,14 +18,8 @@ async def prepare(stage, name, *, ahead=True):
     return prepared
 
 
-async def commit(stage, prepared):
-    checkpoint = await stage.requests.commit(prepared.name, prepared.epoch)
-    await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
-    return checkpoint.counts
-
-
-@script(Plant(Gate.reopen, "if attempt in self._ahead", "if False"), "counts a call that went ahead")
-@script(Plant(Gate._census_of_epoch, "in self._ahead", "in ()"), "counts a call that went ahead")
+@script(Plant(Gate.reopen_for, "if ahead else", "if False else"), "counts a call that went ahead")
+@script(Plant(Gate.reopen_for, "+= not ahead", "+= 1"), "counts a call that went ahead")
 async def only_the_calls_from_before_the_close_are_held_or_carried(stage):
     calls = [await generating(stage, 3), await generating(stage, 15)]
     prepared = await prepare(stage, "first")

@@ -24,6 +24,7 @@ from rollbook.cli import (
     launch,
     matrix,
     node,
+    paused,
     post_mortem,
     read_token,
     recover,
@@ -96,6 +97,8 @@ app.command()(verify.verify)
 app.command()(recover.recover)
 app.command()(stub.stub)
 app.add_typer(checkpoint.app, name="checkpoint")
+checkpoint.app.command()(paused.take)
+checkpoint.app.command()(paused.reopen)
 checkpoint.app.command()(rolling.roll)
 checkpoint.app.command("open")(rolling.open_roll)
 checkpoint.app.command()(rolling.uncut)

@@ -2,7 +2,9 @@
 
 import subprocess
 import sys
-from typing import TYPE_CHECKING, Annotated, Literal
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
 
 import typer
 from typer import Argument, Option
@@ -21,8 +23,9 @@ from rollbook.cli.output import print_json
 
 if TYPE_CHECKING:
     from rollbook.client import Hold
-    from rollbook.client.blocking import BlockingRoll
+    from rollbook.client.blocking import BlockingAttempt, BlockingRoll
 
+A = TypeVar("A", bound="BlockingAttempt")
 Limit = Annotated[float, Option(metavar="SECONDS", help="When the roll is refused, unless it has committed.")]
 HoldLimit = Annotated[
     float | None,
@@ -32,6 +35,11 @@ When = Annotated[
     Literal["now", "in_call"],
     Option(help="Hold a rollout at once, or only while its agent waits for the model and so runs no tool."),
 ]
+SnapshotCommand = Annotated[
+    str,
+    Option(metavar="COMMAND", help='For sh, with a rollout as "$1". Its last line is the snapshot\'s id.'),
+]
+AtOnce = Annotated[int, Option(min=1, help="The most snapshots that run together.")]
 OnDoubt = Annotated[
     Literal["refuse", "cancel", "keep"],
     Option(help="If a lost worker left a call in doubt: refuse, cancel its rollout, or keep it unconfirmed."),
@@ -42,17 +50,12 @@ OnDoubt = Annotated[
 def roll(
     target: Target,
     name: Name,
-    snapshot: Annotated[
-        str,
-        Option(
-            metavar="COMMAND", help='For sh, with a rollout as "$1". Its last line is the snapshot\'s id.'
-        ),
-    ],
+    snapshot: SnapshotCommand,
     first: Annotated[
         str | None,
         Option(metavar="COMMAND", help="Saves the trainer's state, and prints the metadata as JSON."),
     ] = None,
-    at_once: Annotated[int, Option(min=1, help="The most snapshots that run together.")] = 64,
+    at_once: AtOnce = 64,
     over: Annotated[float, Option(min=0, metavar="SECONDS", help="Spread the snapshots over this long.")] = 0,
     limit: Limit = 600,
     hold_limit: HoldLimit = None,
@@ -80,35 +83,47 @@ def roll(
     if wait is not None and when == "now":
         raise typer.BadParameter("It goes only with --when in_call.", param_hint="--wait")
 
-    def take(rollout: str) -> str | None:
-        lines = _output(snapshot, rollout).strip().splitlines()
-        return lines[-1] if lines else None
-
     def fill(rolling: "BlockingRoll") -> None:
         if first:
             try:
                 rolling.metadata = metadata_in(_output(first).strip() or "{}", "--first")
             except ChildProcessError as error:
                 fail(f"{error}, so the roll was aborted.", Exit.FAILED)
-        rolling.each(take, at_once=at_once, over_s=over, when=when, wait_s=wait)
+        rolling.each(taker(snapshot), at_once=at_once, over_s=over, when=when, wait_s=wait)
         if rolling.without and not rolling.snapshots:
             fail("No snapshot succeeded, so the roll was aborted.", Exit.FAILED)
 
+    with target.connect(as_json) as book:
+        block = book.rolling(
+            name, limit_s=limit, hold_limit_s=hold_limit, on_doubt=on_doubt, wait_saved=wait_saved
+        )
+        with explaining_unknown(block) as rolling:
+            fill(rolling)
+    print_checkpoint(rolling.committed, as_json)
+
+
+@contextmanager
+def explaining_unknown(block: AbstractContextManager[A]) -> Iterator[A]:
+    """Enters a checkpoint's block, and says how to go on if its commit has no answer."""
     from rollbook.client import Unavailable
 
-    with target.connect(as_json) as book:
-        rolling = None
-        try:
-            with book.rolling(
-                name, limit_s=limit, hold_limit_s=hold_limit, on_doubt=on_doubt, wait_saved=wait_saved
-            ) as rolling:
-                fill(rolling)
-        except Unavailable as error:
-            if rolling and rolling.outcome_unknown:
-                advice = f"That is, run `rollbook checkpoint commit {name}` as this user on this machine."
-                fail(f"{error}\n{advice} Anywhere else, abort it.", Exit.UNKNOWN)
-            raise
-    print_checkpoint(rolling.committed, as_json)
+    attempt = None
+    try:
+        with block as attempt:
+            yield attempt
+    except Unavailable as error:
+        if attempt and attempt.outcome_unknown:
+            advice = f"That is, run `rollbook checkpoint commit {attempt.name}` as this user on this machine."
+            fail(f"{error}\n{advice} Anywhere else, abort it.", Exit.UNKNOWN)
+        raise
+
+
+def taker(command: str) -> Callable[[str], str | None]:
+    def take(rollout: str) -> str | None:
+        lines = _output(command, rollout).strip().splitlines()
+        return lines[-1] if lines else None
+
+    return take
 
 
 def _output(command: str, *arguments: str) -> str:

@@ -2,7 +2,7 @@
 
 from rollbook.client.asynchronous import AsyncRollbook
 from rollbook.client.attempt import Attempt
-from rollbook.client.blocking import BlockingRoll, Rollbook
+from rollbook.client.blocking import BlockingPaused, BlockingRoll, Rollbook
 from rollbook.client.errors import (
     CheckpointRefused,
     IncompleteListing,
@@ -15,6 +15,7 @@ from rollbook.client.errors import (
 )
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, ListedRollout, Tree
+from rollbook.client.paused import Paused
 from rollbook.client.records import (
     Call,
     Checkpoint,
@@ -41,6 +42,7 @@ from rollbook.client.verification import Verification
 __all__ = [
     "AsyncRollbook",
     "Attempt",
+    "BlockingPaused",
     "BlockingRoll",
     "Call",
     "Checkpoint",
@@ -58,6 +60,7 @@ __all__ = [
     "IncompleteListing",
     "ListedRollout",
     "NotSaved",
+    "Paused",
     "RequestRejected",
     "Resumed",
     "Rewound",

@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 from rollbook.client.asynchronous import AsyncRollbook
 from rollbook.client.attempt import Attempt
 from rollbook.client.base import ClientBase
+from rollbook.client.paused import Paused
 from rollbook.client.records import Checkpoint
 from rollbook.client.rolling import Roll
 from rollbook.client.steps import OnDoubt
@@ -80,27 +81,38 @@ def _block(
     return block
 
 
-class BlockingRoll:
-    """A `Roll` whose methods block. Its attributes are that one's."""
+class BlockingAttempt:
+    """A block's object, with methods that block. Its attributes are those of the async one."""
 
-    _async: Roll
     name: str
     metadata: Any
     without: list[str]
     failures: dict[str, str]
     snapshots: dict[str, str | None]
-    opened: Checkpoint
+    prepared: Checkpoint
     committed: Checkpoint
     outcome_unknown: bool
 
-    def __init__(self, roll: Roll) -> None:
-        vars(self)["_async"] = roll
+    def __init__(self, attempt: Attempt) -> None:
+        vars(self)["_async"] = attempt
 
     def __getattr__(self, name: str) -> Any:
         return getattr(vars(self).get("_async"), name)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        setattr(self._async, name, value)
+        setattr(vars(self)["_async"], name, value)
+
+
+class BlockingPaused(BlockingAttempt):
+    _async: Paused
+
+    each = _blocking(Paused.each)
+    reopen = _blocking(Paused.reopen)
+
+
+class BlockingRoll(BlockingAttempt):
+    _async: Roll
+    opened: Checkpoint
 
     each = _blocking(Roll.each)
     uncut = _blocking(Roll.uncut)
@@ -122,13 +134,14 @@ class Rollbook(ClientBase):
         """Take snapshots for another process's roll. Hand that one its `snapshots` and `without`."""
         return BlockingRoll(run_apart(self._async.join(name, on_doubt=on_doubt)))
 
-    checkpoint = _block(AsyncRollbook.checkpoint, lambda attempt: attempt)
+    checkpoint = _block(AsyncRollbook.checkpoint, BlockingPaused)
     rolling = _block(AsyncRollbook.rolling, BlockingRoll)
     open = _blocking(AsyncRollbook.open)
     hold = _blocking(AsyncRollbook.hold)
     release = _blocking(AsyncRollbook.release)
     uncut = _blocking(AsyncRollbook.uncut)
     prepare = _blocking(AsyncRollbook.prepare)
+    reopen = _blocking(AsyncRollbook.reopen)
     commit = _blocking(AsyncRollbook.commit)
     abort = _blocking(AsyncRollbook.abort)
     restore = _blocking(AsyncRollbook.restore)

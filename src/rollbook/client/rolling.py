@@ -1,43 +1,29 @@
 """A rolling checkpoint's `with` block. Each rollout is held, snapshotted and released by itself."""
 
 import asyncio
-import inspect
-import logging
 import math
-import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from copy import copy
 from dataclasses import dataclass
-from subprocess import CompletedProcess
-from typing import Any, Self, cast, get_args
-
-import msgspec
+from typing import Any, Self, get_args
 
 from rollbook.client import cancellation
 from rollbook.client.attempt import Attempt
-from rollbook.client.cancellation import despite_cancellation, is_cancelling
+from rollbook.client.cancellation import despite_cancellation
 from rollbook.client.errors import CheckpointRefused, RollbookError
 from rollbook.client.records import Checkpoint, Hold
+from rollbook.client.snapshots import RETRY_S, TRIES, Snapshot, awaitable, require_usable, try_once
 from rollbook.client.steps import CheckpointSteps, OnDoubt, When
-from rollbook.threads import in_new_thread
-
-logger = logging.getLogger("rollbook")
 
 ROLL_LIMIT_S = 600.0
-TRIES = 3
-"""Of one rollout's snapshot. A try fails if the snapshot raises, or if its hold lapses."""
 UNSETTLED_S = 30.0
 """How long a rollout may go on answering `sending` or `in_doubt`. Its agent's next request settles either."""
-RETRY_S = 0.5
 WAIT_S = 120.0
 """How long `each` waits for an agent to finish its tool, by default."""
 LONGEST_ASK_S = 20.0
 """The most of that which one request may wait."""
-FAILURES_LOGGED = 20
-Snapshot = Callable[[str], Any]
-"""Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
 
 
 @dataclass
@@ -73,7 +59,7 @@ class _Moment:
 class Roll(Attempt):
     """It commits if the block ends well, and aborts if it raises."""
 
-    __slots__ = ("_on_doubt", "_tries", "_turns", "failures")
+    __slots__ = ("_on_doubt", "_tries", "_turns")
 
     def __init__(
         self,
@@ -95,8 +81,6 @@ class Roll(Attempt):
             wait_saved=wait_saved,
         )
         self._on_doubt: OnDoubt = on_doubt
-        self.failures: dict[str, str] = {}
-        """Why `each` put a rollout in `without`."""
         self._tries: dict[str, _Try] = {}
         self._turns: dict[str, object] = {}
         """Which `each` is at work on a rollout, since two may overlap."""
@@ -134,10 +118,9 @@ class Roll(Attempt):
         With `when="in_call"`, each is taken while its agent waits for the model, and so runs no tool. One
         that does not call within `wait_s`, 120 by default, goes in `without`. A function may choose `when`.
         """
-        if not callable(snapshot):
-            raise TypeError(f"Give a function that takes a rollout's id, not {snapshot!r}.")
-        if at_once < 1 or not over_s >= 0:
-            raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
+        require_usable(snapshot, at_once)
+        if not over_s >= 0:
+            raise ValueError(f"over_s must be 0 or more, not {over_s}.")
         if over_s >= self._options["limit_s"]:
             raise ValueError(f"Snapshots over {over_s:g} s would outlast the roll. Give it a longer limit_s.")
         moment = _Moment.checked(when, wait_s)
@@ -149,7 +132,7 @@ class Roll(Attempt):
         try:
             async with (
                 self._busy() as roll,
-                _awaitable(snapshot) as take,
+                awaitable(snapshot) as take,
                 asyncio.TaskGroup() as tasks,
             ):
                 for number, rollout in enumerate(rollouts):
@@ -165,8 +148,7 @@ class Roll(Attempt):
             finally:
                 for rollout in own:
                     del self._turns[rollout]
-        if len(self.failures) > FAILURES_LOGGED:
-            logger.warning("Checkpoint %r goes without %d rollouts in all.", self.name, len(self.failures))
+        self._log_failures()
 
     async def uncut(self) -> list[str]:
         """The live rollouts that still need a snapshot."""
@@ -203,12 +185,6 @@ class Roll(Attempt):
             del self._turns[rollout]
         finally:
             room.release()
-
-    def _go_without(self, rollout: str, failure: str) -> None:
-        self.without.append(rollout)
-        self.failures[rollout] = failure
-        if len(self.failures) <= FAILURES_LOGGED:
-            logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
 
     async def _let_go(self, rollouts: list[str]) -> None:
         """End the tries that an error or a cancellation cut short. A cut that stays unknown is given up."""
@@ -294,13 +270,9 @@ class Roll(Attempt):
 
     async def _snapshot(self, hold: Hold, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns how the try failed, if it did."""
-        failure = None
-        try:
-            self._tries[hold.rollout] = _Try(hold, True, _as_id(await take(hold.rollout)))
-        except (Exception, asyncio.CancelledError) as error:
-            if isinstance(error, asyncio.CancelledError) and is_cancelling():
-                raise
-            failure = f"raised {error!r}"
+        id, failure = await try_once(take, hold.rollout)
+        if not failure:
+            self._tries[hold.rollout] = _Try(hold, True, id)
         (released,) = await self.release([hold], ok=not failure)
         self._note(released)
         if released.state == "ended":
@@ -308,47 +280,3 @@ class Roll(Attempt):
         return failure or (
             "took so long that its hold lapsed (see hold_limit_s)" if released.state == "lapsed" else None
         )
-
-
-def _as_id(taken: Any) -> str | None:
-    if taken is None or isinstance(taken, bool | CompletedProcess):  # These say only that it is done.
-        return None
-    if isinstance(taken, os.PathLike | bytes):
-        return os.fsdecode(taken)
-    if isinstance(taken, tuple | list | dict):
-        return msgspec.json.encode(taken, enc_hook=str).decode()
-    return str(taken)
-
-
-@asynccontextmanager
-async def _awaitable(snapshot: Snapshot) -> AsyncIterator[Callable[[str], Awaitable[Any]]]:
-    """Leaving waits for the threads. A snapshot that ran on could thaw a sandbox during the next roll's."""
-    if inspect.iscoroutinefunction(snapshot):
-        yield snapshot
-        return
-    running: set[asyncio.Future[Any]] = set()
-
-    def in_thread(rollout: str) -> tuple[Any, Exception | None]:
-        """A future cannot carry every kind of exception, and SystemExit would end the event loop."""
-        try:
-            return snapshot(rollout), None
-        except BaseException as error:
-            plain = isinstance(error, Exception) and not isinstance(error, StopIteration)
-            return None, cast(Exception, error) if plain else RuntimeError(repr(error))
-
-    async def take(rollout: str) -> Any:
-        running.add(thread := in_new_thread(lambda: in_thread(rollout), "rollbook-snapshot", daemon=False))
-        thread.add_done_callback(running.discard)
-        taken, error = await asyncio.shield(thread)
-        if error:
-            raise error
-        return await taken if inspect.isawaitable(taken) else taken  # A lambda may only make a coroutine.
-
-    async def join() -> None:
-        if running:
-            await asyncio.wait(running)
-
-    try:
-        yield take
-    finally:
-        await despite_cancellation(join, math.inf)

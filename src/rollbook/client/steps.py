@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
 from typing import Any, Literal, Protocol
 
+from rollbook.client.launched import Launched
 from rollbook.client.records import Checkpoint, Hold, UncutRollout
 from rollbook.client.unanswered import Unanswered
 
@@ -15,13 +16,25 @@ class CheckpointSteps(Protocol):
     """`AsyncRollbook` describes each."""
 
     _unanswered: Unanswered
+    _launched: Launched
     _unentered: list[str]
 
     def _kept_open(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 
     async def prepare(
-        self, name: str, *, drain_s: float, pause_limit_s: float, on_doubt: OnDoubt, generate_ahead: bool
+        self,
+        name: str,
+        *,
+        drain_s: float,
+        pause_limit_s: float,
+        on_doubt: OnDoubt,
+        generate_ahead: bool,
+        only_each: bool,
     ) -> Checkpoint: ...
+
+    async def reopen(
+        self, name: str, rollouts: Iterable[str], *, epoch: int, admit: bool
+    ) -> list[str] | None: ...
 
     async def open(self, name: str, *, limit_s: float, hold_limit_s: float | None) -> Checkpoint: ...
 
@@ -53,3 +66,9 @@ class CheckpointSteps(Protocol):
     ) -> Checkpoint: ...
 
     async def abort(self, name: str, *, epoch: int) -> Checkpoint: ...
+
+
+def distinct(names: Iterable[str]) -> list[str]:
+    if isinstance(names, str):  # Its letters may be names too.
+        raise TypeError(f"Give a list of names, such as [{names!r}].")
+    return list(dict.fromkeys(names))

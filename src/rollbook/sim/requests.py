@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from msgspec import structs
+
 from rollbook.core.cluster.answers import Late
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint
@@ -138,7 +140,9 @@ class Requests:
         live.check_answer(self._world, checkpoint, asked_at)
         return checkpoint
 
-    async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:
+    async def prepare(
+        self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, *, naming: bool = False
+    ) -> Checkpoint:
         if on_doubt == "cancel":
             self._history.cancelling_since = min(self._history.cancelling_since, self._world.now)
         if on_doubt == "keep":
@@ -147,14 +151,39 @@ class Requests:
         id = f"{self._world.random.getrandbits(64):x}" if self._world.tends("request_ids", 0.8) else None
         if ahead := self._world.tends("generates_ahead", 0.7):
             what += ", generating ahead"
-        checkpoint = await self._coordinate(
-            what, name, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id, ahead=ahead)
-        )
+        answers: list[tuple[Checkpoint, list[str]]] = []
+
+        async def prepare(coordinator: Coordinator) -> Checkpoint:
+            found = await coordinator.prepare(
+                name, drain_s, limit_s, on_doubt, id, ahead=ahead, naming=naming
+            )
+            answer = structs.replace(found)  # Each try names its own, and only one answer is heard.
+            answers.append((answer, coordinator.sending))
+            return answer
+
+        checkpoint = await self._coordinate(what + ", naming" * naming, name, prepare)
         if checkpoint.state == "prepared":
             pause = self._history.pauses[checkpoint.epoch]
+            if pause.prepared_at == NEVER:
+                sending = (each for answer, own in answers if answer is checkpoint for each in own)
+                pause.quiet_at = dict.fromkeys(sending, NEVER)
             pause.prepared_at = min(pause.prepared_at, self._world.now)
             self._world.moment("prepared", "trainer")
         return checkpoint
+
+    async def reopen(self, name: str, epoch: int, rollouts: list[str], *, admit: bool) -> bool:
+        """Returns whether the pause is still on."""
+        world, pause = self._world, self._history.pauses[epoch]
+        pause.admits |= admit
+        pause.reopened_at = dict.fromkeys(rollouts, world.now) | pause.reopened_at
+        answer: Checkpoint | list[str] | None = await self.ask(
+            f"reopen {name} {epoch} for {rollouts}",
+            lambda w, session: Coordinator(w.process, session).reopen_for(name, epoch, rollouts, admit=admit),
+            lambda: name in self._history.deleted_names,
+        )
+        for rollout in pause.quiet_at.keys() - answer if isinstance(answer, list) else ():
+            pause.quiet_at[rollout] = min(pause.quiet_at[rollout], world.now)
+        return not isinstance(answer, Checkpoint)
 
     async def commit(self, name: str, epoch: int, without: Sequence[str] = ()) -> Checkpoint:
         pause = self._history.pauses[epoch]

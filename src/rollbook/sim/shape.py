@@ -151,6 +151,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "streams"))
         if Random(duration_s + 11).random() < 0.3:
             shape = replace(shape, habits=(*shape.habits, "generates_ahead"))
+        if Random(duration_s + 48).random() < 0.25:
+            shape = replace(shape, habits=(*shape.habits, "reopens"))
         for offset, habit in enumerate(("models", "starts"), 30):
             if Random(duration_s + offset).random() < 0.25:
                 shape = replace(shape, habits=(*shape.habits, habit))

@@ -13,6 +13,7 @@ from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import Pause, Start
+from rollbook.sim.reopening import snapshot_each
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
 from rollbook.sim.rewinds import Rewinder
@@ -130,9 +131,12 @@ class Trainer:
                 return None
         else:
             drain_s = world.random.uniform(0, 0.3) if world.tends("drain", 0.3) else 0
-            checkpoint = await requests.prepare(name, drain_s, limit_s, on_doubt)
+            one_by_one = self._busy and world.tends("reopens", 0.8)
+            checkpoint = await requests.prepare(
+                name, drain_s, limit_s, on_doubt, naming=one_by_one and world.chance(0.7)
+            )
             if checkpoint.state == "prepared":
-                checkpoint = await self._use_pause(checkpoint)
+                checkpoint = await self._use_pause(checkpoint, one_by_one=one_by_one)
         world.counts[
             f"checkpoint.{checkpoint.state}" + (f".{checkpoint.reason}" if checkpoint.reason else "")
         ] += 1
@@ -142,11 +146,16 @@ class Trainer:
             await asyncio.sleep(0.1)
         return checkpoint
 
-    async def _use_pause(self, prepared: Checkpoint) -> Checkpoint:
+    async def _use_pause(self, prepared: Checkpoint, *, one_by_one: bool = False) -> Checkpoint:
         world, shape = self._world, self._world.shape
         await asyncio.sleep(min(world.about(shape.generate_s / 2), 10) if self._busy else 0)
-        taken = self._fleet.snapshot()
-        self._fleet.drop_connections()
+        if not one_by_one:
+            taken = self._fleet.snapshot()
+            self._fleet.drop_connections()
+        elif (images := await snapshot_each(world, self._requests, self._fleet, prepared)) is None:
+            return await self._requests.abort(prepared.name, prepared.epoch)
+        else:
+            taken = images
         failed = [each.task.rollout for each in taken if world.tends("without", 0.15)] + self._fleet.rewinding
         failed += [word.rollout for word in world.history.words[-1:] if world.tends("without", 0.2)]
         self._snapshots[prepared.epoch] = [each for each in taken if each.task.rollout not in failed]

@@ -58,6 +58,9 @@ class Fleet:
     async def snapshot(self, name: str, failing: float = 0) -> list[str]:
         return await self._gather("snapshot", name=name, failing=failing)
 
+    async def snapshotted(self, name: str) -> list[str]:
+        return await self._gather("snapshotted", name=name)
+
     def plays(self, rollout: str) -> bool:
         return 0 <= self._place_of(rollout) < len(self._processes)
 

@@ -19,7 +19,8 @@ T = TypeVar("T")
 
 async def logged(http: web.Request, answering: Awaitable[T]) -> T:
     """Requests about rollouts are left out: they come by the hundred each second, and the ledger has them."""
-    of_rollouts = http.path.startswith("/v1/rollouts/") or http.path.split("/")[4:] in (["hold"], ["release"])
+    verb = http.path.split("/")[4:]
+    of_rollouts = http.path.startswith("/v1/rollouts/") or verb in (["hold"], ["release"], ["reopen"])
     if http.method == "GET" or of_rollouts or "rest" in http.match_info:
         return await answering
     began = time.monotonic()

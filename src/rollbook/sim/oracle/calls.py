@@ -335,7 +335,7 @@ def _silences(evidence: Evidence, exchange: Exchange) -> Iterator[tuple[float, f
     rollout = exchange.prompt.rollout
     for pause in evidence.history.pauses.values():
         if not pause.rolling:
-            yield evidence.surely_closed(pause)
+            yield evidence.surely_closed(pause.seen_by(rollout))
         elif pause.began_at >= evidence.history.founded_at:
             for hold in (each for each in pause.holds.get(rollout, ()) if each.timeline == exchange.timeline):
                 yield hold.held_at, evidence.surely_held_until(pause, rollout, hold)

@@ -1,0 +1,23 @@
+# A pause that ends for each rollout
+
+## The problem
+
+A pause held every rollout until the last snapshot was done, and then let all of them go at once. Two costs followed. The engines ran dry: a 20 s pause lost 7 to 17 s of the whole fleet.
+And the reopening was a wave, in which held replies, acknowledgements and the next requests shared one link.
+
+## What was built
+
+`reopen` tells every worker that some rollouts' snapshots are done. A worker stamps their held replies with the closing epoch and sends them, just as the commit would. Everything else of theirs belongs to the next epoch.
+Nothing is stored, so a lost request costs only time, and the commit and the shards are unchanged.
+
+A plain `prepare` waits up to 3 s for a client that is slow to take a reply, while every rollout is paused. With `name_sending` it names those rollouts and answers at once.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| How does `each` learn that a named rollout is quiet? | A second, plain `prepare`. Or the answer of `reopen` | `reopen`. A second `prepare` waits for the slowest of the named rollouts, and reads the control store and every shard again |
+| When may a block use the naming prepare? | Always, or if it says `only_each` | Only then. At entry nobody knows whether `each` will be called, and a block that snapshots by hand must get today's promise |
+| One request for each rollout? | That, or batches | A batch every 20 ms, since each request reaches every worker. No batch waits for an earlier answer, so one slow worker delays only its own calls |
+
+The first prototype left two waits in place for a reopened rollout: that of a count of tokens, and that of a final error. It also counted a reopened rollout's sends as unsettled, so a late copy of `prepare` could wait for them.
+
+The simulator's trainer takes this way in a quarter of its seeds, and the oracle judges each rollout by its own close and reopening. The drill's `early-replies` and `early-calls` do the same on a real cluster.

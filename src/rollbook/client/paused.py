@@ -1,0 +1,167 @@
+"""A paused checkpoint's `with` block, in which the pause can end for each rollout as its snapshot does."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from typing import Any
+
+from rollbook.client.attempt import Attempt
+from rollbook.client.errors import Unavailable
+from rollbook.client.records import Checkpoint
+from rollbook.client.snapshots import RETRY_S, TRIES, Snapshot, awaitable, require_usable, try_once
+from rollbook.client.steps import CheckpointSteps, OnDoubt, distinct
+
+GAP_S = 0.02
+"""Between two requests to reopen. Each reaches every worker, so snapshots that end together share one."""
+LOOK_S = 0.1
+"""How often it asks whether the rollouts that were being sent a reply are quiet."""
+LAST_ANSWER_S = 2.0
+"""The commit reopens for everybody, so it does not wait longer than this for the last of those requests."""
+
+
+class Paused(Attempt):
+    """It commits if the block ends well, and aborts if it raises."""
+
+    __slots__ = ("_asked", "_sending", "_unfinished")
+
+    def __init__(
+        self, book: CheckpointSteps, name: str, metadata: Any, options: dict[str, Any], *, wait_saved: bool
+    ) -> None:
+        super().__init__(book, name, metadata, options, wait_saved=wait_saved)
+        self._sending: set[str] = set()
+        """The rollouts that a reply from before the close may still reach. No snapshot may be taken yet."""
+        self._asked: set[str] = set()
+        """Those that an `each` is at work on, or that may have gone on. No snapshot may be taken again."""
+        self._unfinished: set[str] = set()
+        """Those that `each` was given, and that have no outcome yet."""
+
+    async def _begin(self) -> Checkpoint:
+        prepared = await super()._begin()
+        self._sending = set(prepared.sending)
+        return prepared
+
+    async def _commit(self, metadata: Any, on_doubt: OnDoubt | None = None) -> Checkpoint:
+        for rollout in sorted(self._unfinished.difference(self.without)):
+            self._go_without(rollout, "`each` was cut short")
+        return await super()._commit(metadata)
+
+    async def each(
+        self, snapshot: Snapshot, rollouts: Iterable[str], *, at_once: int = 64, admit: bool = True
+    ) -> None:
+        """Snapshot each of these rollouts, and end the pause for it as soon as that has returned.
+
+        It then gets its held reply. With `admit` its next calls reach the model too, for the next checkpoint.
+        A plain function runs in a thread. One whose snapshot fails three times goes in `without`.
+        """
+        require_usable(snapshot, at_once)
+        passed = self._asked.union(self.without)
+        own = [rollout for rollout in distinct(rollouts) if rollout not in passed]
+        self._asked.update(own)
+        self._unfinished.update(own)
+        try:
+            async with (
+                self._book._kept_open() as book,
+                awaitable(snapshot) as take,
+                asyncio.TaskGroup() as tasks,
+            ):
+                await _Sweep(self, book, take, tasks, admit=admit).run(own, at_once)
+        except BaseExceptionGroup as errors:  # When the pause ends early, every request fails alike.
+            raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        finally:
+            self._asked -= self._unfinished.intersection(own)  # They are still paused.
+        self._log_failures()
+
+    async def reopen(self, rollouts: Iterable[str], *, admit: bool = True) -> None:
+        """End the pause for these rollouts, whose snapshots you have taken yourself."""
+        self._asked.update(names := distinct(rollouts))
+        await self._book.reopen(self.name, names, epoch=self.prepared.epoch, admit=admit)
+
+    def _go_without(self, rollout: str, failure: str) -> None:
+        self._book._launched.add(rollout)  # Its sandbox may have yet to make a call.
+        super()._go_without(rollout, failure)
+
+
+class _Sweep:
+    """One call of `each`."""
+
+    def __init__(
+        self,
+        pause: Paused,
+        book: CheckpointSteps,
+        take: Callable[[str], Awaitable[Any]],
+        tasks: asyncio.TaskGroup,
+        *,
+        admit: bool,
+    ) -> None:
+        self._pause, self._book, self._take, self._tasks, self._admit = pause, book, take, tasks, admit
+        self._quiet: asyncio.Queue[str] = asyncio.Queue()
+        """The rollouts that wait for their turn."""
+        self._done: list[str] = []
+        """Those that wait for the next request to reopen."""
+        self._any_done = asyncio.Event()
+        self._requests: set[asyncio.Task[None]] = set()
+
+    async def run(self, rollouts: list[str], at_once: int) -> None:
+        helpers = [self._tasks.create_task(self._snapshot_in_turn()) for _ in rollouts[:at_once]]
+        helpers.append(self._tasks.create_task(self._reopen_in_batches()))
+        await self._line_up(rollouts)
+        await self._quiet.join()
+        for helper in helpers:
+            helper.cancel()
+        self._reopen_done()
+        if self._requests:
+            for late in (await asyncio.wait(self._requests, timeout=LAST_ANSWER_S))[1]:
+                late.cancel()
+
+    async def _line_up(self, rollouts: list[str]) -> None:
+        """One that is still being sent a reply waits here, so that it takes up no other's turn."""
+        sending = self._pause._sending
+        while True:
+            for rollout in rollouts:
+                if rollout not in sending:
+                    self._quiet.put_nowait(rollout)
+            if not (rollouts := [rollout for rollout in rollouts if rollout in sending]):
+                return
+            await asyncio.sleep(LOOK_S)
+            if (still := await self._ask([])) is not None:
+                sending.intersection_update(still)
+
+    async def _snapshot_in_turn(self) -> None:
+        while True:
+            await self._snapshot(rollout := await self._quiet.get())
+            self._pause._unfinished.discard(rollout)
+            self._done.append(rollout)
+            self._any_done.set()
+            self._quiet.task_done()
+
+    async def _snapshot(self, rollout: str) -> None:
+        for tries in range(TRIES):
+            if tries:
+                await asyncio.sleep(RETRY_S)
+            id, failure = await try_once(self._take, rollout)
+            if not failure:
+                self._pause.snapshots[rollout] = id
+                return
+        self._pause._go_without(rollout, f"{TRIES} snapshots failed, and the last {failure}")
+
+    async def _reopen_in_batches(self) -> None:
+        """No batch waits for the answer to an earlier one, which one slow worker can hold up."""
+        while True:
+            await self._any_done.wait()
+            self._reopen_done()
+            await asyncio.sleep(GAP_S)
+
+    def _reopen_done(self) -> None:
+        async def send(batch: list[str]) -> None:
+            with suppress(Unavailable):  # They then go on at the commit.
+                await self._ask(batch)
+
+        self._any_done.clear()
+        if self._done:
+            self._requests.add(request := self._tasks.create_task(send(self._done)))
+            request.add_done_callback(self._requests.discard)
+            self._done = []
+
+    async def _ask(self, rollouts: list[str]) -> list[str] | None:
+        name, epoch = self._pause.name, self._pause.prepared.epoch
+        return await self._book.reopen(name, rollouts, epoch=epoch, admit=self._admit)

@@ -1,0 +1,49 @@
+"""A pause whose prepare waits for no client, and which reopens for rollouts as their snapshots end."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Awaitable
+
+from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
+from rollbook.drill.record import Pause
+from rollbook.drill.settings import Settings
+from rollbook.drill.traffic.fleet import Fleet
+
+_LOOK_S = 0.02
+_BATCHES = 6
+"""The last is left to the commit."""
+
+
+async def prepare(book: AsyncRollbook, settings: Settings, pause: Pause, name: str) -> Checkpoint:
+    found = await book.prepare(name, pause_limit_s=pause.limit_s, on_doubt=settings.on_doubt, only_each=True)
+    prepared, sending = time.time(), set(found.sending)
+    while sending:
+        if (still := await book.reopen(name, [], epoch=found.epoch)) is not None:
+            pause.quiet |= dict.fromkeys(sending.difference(still), time.time())
+            sending.intersection_update(still)
+        await asyncio.sleep(_LOOK_S)
+    pause.prepared = prepared
+    return found
+
+
+async def reopen(
+    book: AsyncRollbook,
+    fleet: Fleet,
+    settings: Settings,
+    pause: Pause,
+    epoch: int,
+    snapshot: Awaitable[list[str]],
+) -> list[str]:
+    """Returns the rollouts whose snapshots failed."""
+    failed = await snapshot
+    done = sorted(set(await fleet.snapshotted(pause.name)).difference(failed))
+    random.Random(pause.name).shuffle(done)
+    for batch in range(_BATCHES - 1):
+        await asyncio.sleep(settings.hold_s / _BATCHES)
+        rollouts, sent = done[batch::_BATCHES], time.time()
+        with contextlib.suppress(CheckpointRefused):  # The commit will say so again.
+            await book.reopen(pause.name, rollouts, epoch=epoch, admit=settings.early == "calls")
+        pause.reopened |= dict.fromkeys(rollouts, (sent, time.time()))
+    return failed
