@@ -1,10 +1,13 @@
 """The order and the pace at which held replies leave. Each script fails without its part."""
 
+import asyncio
 from unittest.mock import patch
 
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol.workers import pacing
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.pacing import ReplyPacer
+from rollbook.protocol.workers.session import Session
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
@@ -89,6 +92,39 @@ async def a_permission_that_grew_old_in_the_line_is_asked_for_again(stage):
         connection.lost_s = 0.9
     with patch.object(pacing, "_COUNTS_S", 2):
         await commit()
+
+
+@script(Plant(Session.poll, "not self.attempts[id].is_permitted", "False"), "")
+async def no_shard_seals_before_the_last_permission(stage):
+    connections, commit = await hold(stage, 3)
+    ledger = stage.program(stage.workers[0]).session.ledger
+
+    def late(shard, command, *rest):
+        if getattr(command, "stamp", None) and command.attempt == connections[0].exchange.call:
+            return asyncio.get_running_loop().call_later(1, tell, shard, command, *rest)
+        return tell(shard, command, *rest)
+
+    tell, ledger.tell = ledger.tell, late
+    await commit()
+
+
+@script(Plant(Session.poll, "not self.attempts[id].is_permitted", "True"), "waited for the vote")
+async def a_shard_seals_upon_its_last_outcome_and_the_decision_waits_for_the_votes(stage):
+    connections, commit = await hold(stage, 3)
+    connections[0].lost_s = 0.4
+    session = stage.program(stage.workers[0]).session
+
+    async def late(asked):
+        report = await poll(asked)
+        if not report.unsettled and not session.gate.unsettled(asked.run.epoch, early=True):
+            await asyncio.sleep(0.4)
+            book = stage.program(keeper_name(stage.leader)).replicas[0].log.book
+            seen.append((asked.run.epoch in book.present.seals, bool(stage.cluster.store.run.pause)))
+        return report
+
+    seen, poll, session.poll = [], session.poll, late
+    await commit()
+    assert seen[0] == (True, True), "It waited for the vote."
 
 
 @script.each()

@@ -5,12 +5,15 @@ A host's keeper is already connected to the asker and to its own workers, so nob
 
 import asyncio
 from collections.abc import Awaitable, Iterable
+from functools import partial
+from typing import Any
 
 from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Broadcast, Declined, Gather, Gathered, Learn, Ping, Reply, Unanswered
+from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import ask, every
+from rollbook.protocol.waiting import Deferred, Expected, ask, running_loop
 
 
 class Fanout:
@@ -47,14 +50,29 @@ class Fanout:
         return dict(zip(workers, reply.replies, strict=True)) if isinstance(reply, Gathered) else {}
 
 
-async def gather(process: Process, request: Gather, share: Share) -> Gathered:
+def gather(process: Process, request: Gather, share: Share) -> Deferred[Reply]:
+    """It needs no task. Each would add a turn of a busy keeper's loop to every round of a checkpoint."""
     network = process.network
     if not isinstance(request.request, Ping):
         process.view.learn(run := request.request.run)  # The asker's next question is for the shards here.
         for shard, placement in enumerate(process.view.placements):
             if placement.leader == process.host and not share.has(shard):
                 process.crew.spawn(ask(network, keeper_name(process.host), Learn(shard, run), timing.PEER))
-    replies = await every(
-        ask(network, worker, request.request, request.seconds) for worker in request.workers
-    )
-    return Gathered([reply or Unanswered() for reply in replies])
+    gathered: Deferred[Reply] = Deferred()
+    replies: dict[str, Any] = {}
+
+    def hear(worker: str, reply: object) -> None:
+        replies[worker] = reply or Unanswered()
+        if len(replies) == len(expected):
+            timer.cancel()
+            gathered.give(Gathered([replies[each] for each in request.workers]))
+
+    def give_up() -> None:
+        for each in expected.values():
+            each.set_exception(Unreachable("no answer in time"))
+
+    expected = {worker: Expected(process.crew, partial(hear, worker)) for worker in request.workers}
+    timer = running_loop().call_later(request.seconds, give_up)
+    for worker, each in expected.items():
+        network.post(worker, request.request, each)
+    return gathered

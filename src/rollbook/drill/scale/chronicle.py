@@ -40,7 +40,7 @@ def _checkpoints(history: History) -> Entries:
             stall_s = figures.stall_by_stub_s(history, pause)
             what += f": stall {stall_s:.3f} s, {pause.counts['held']:,} held, prepare"
         what += f" {opening_s:.3f} s, commit {commit_s:.3f} s"
-        yield pause.began, "\n    ".join([what, *_last_calls(history, pause)])
+        yield pause.began, "\n    ".join([what, *pause.rounds, *_last_calls(history, pause)])
 
 
 def _last_calls(history: History, pause: Pause) -> Iterator[str]:

@@ -38,6 +38,16 @@ class _Row:
     granted: Signal = field(default_factory=Signal)
 
 
+@dataclass(slots=True)
+class _Share:
+    size: int = 0
+    expires: float = -math.inf
+    sent: float = 0.0
+    """About how many bytes its worker had sent in the `WINDOW` before it was granted."""
+    regular: bool = False
+    """That is at least half of the mean. Most rows come from the shard's own host, and a few from dozens."""
+
+
 class Credits:
     def __init__(self, process: Process) -> None:
         self._process = process
@@ -45,8 +55,8 @@ class Credits:
         """About how many bytes were confirmed in the last `WINDOW`."""
         self._offered: dict[str, _Row] = {}
         self._granted: dict[str, _Row] = {}
-        self._shares: OrderedDict[str, tuple[int, float]] = OrderedDict()
-        """Each worker's, and when it runs out."""
+        self._shares: OrderedDict[str, _Share] = OrderedDict()
+        self._regulars = 0
         self._given_up: OrderedDict[str, float] = OrderedDict()
         self._in_shares = self._in_grants = 0
         self._pinging: set[str] = set()
@@ -59,14 +69,20 @@ class Credits:
     def share(self, worker: str, attempt: str, size: int) -> int:
         """For the answer to a row. While offers wait, shares keep just enough for the running rollouts."""
         self._count(0 if attempt in self._granted else size)
-        self._in_shares -= self._shares.pop(worker, (0, 0))[0]
+        own = self._shares.pop(worker, None) or _Share()
+        self._shares[worker] = own
+        self._in_shares -= own.size
+        self._regulars -= own.regular
+        own.sent = size + own.sent * math.exp((own.expires - timing.CREDIT - self._at) / timing.WINDOW)
+        own.regular = 2 * own.sent * len(self._shares) >= self._stored
+        self._regulars += own.regular
         pool = min(self._stored * _SHARED, MOST_BYTES) / (4 if self._offered else 1)
         most = min(
-            pool / (len(self._shares) + 1),
+            pool / self._regulars if own.regular else pool * own.sent / self._stored,
             pool - self._in_shares,
             MOST_BYTES if self._offered else self._free,
         )
-        self._shares[worker] = (share := max(0, int(most))), self._at + timing.CREDIT
+        own.size, own.expires = (share := max(0, int(most))), self._at + timing.CREDIT
         self._in_shares += share
         return share
 
@@ -130,8 +146,10 @@ class Credits:
         moment, shares = now(), self._shares
         self._stored = stored + self._stored * math.exp((self._at - moment) / timing.WINDOW)
         self._at = moment
-        while shares and next(iter(shares.values()))[1] < moment:
-            self._in_shares -= shares.popitem(last=False)[1][0]
+        while shares and next(iter(shares.values())).expires < moment:
+            _, over = shares.popitem(last=False)
+            self._in_shares -= over.size
+            self._regulars -= over.regular
 
     def _grant(self, stored: int = 0) -> None:
         self._count(stored)

@@ -4,6 +4,7 @@ TCP paces each connection by itself, and nothing paces thousands that send one r
 they overflow a queue on the way, and a commit then waits for the timers that ask again for what was lost.
 """
 
+import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable
@@ -21,7 +22,7 @@ _MOST_ROUNDS = 12
 """or more, if the crowd would take more round trips than this."""
 _COUNTS_S = 0.15
 """A reply counts for no longer, so slow and silent clients hold up the others by little."""
-_LOOK_S = 0.002
+_LOOK_S = 0.01
 
 
 class Path(NamedTuple):
@@ -53,8 +54,10 @@ class ReplyPacer:
         self._places = count()
         self._out: list[tuple[float, Turn]] = []
         self._planned = False
+        self._timer: asyncio.TimerHandle | None = None
         self.full = False
         """Replies are waiting for the network, and not for this worker."""
+        self.last_joined = self.last_written = -math.inf
 
     def expect(self, crowd: list[Path]) -> None:
         """Each address gets its share of the window, or a slow machine's replies would come to fill it."""
@@ -65,13 +68,20 @@ class ReplyPacer:
     def join(self, send: Send, path: Path, write: Callable[[], None]) -> Turn:
         """Losses grow with the agents' next requests, so those that a loss would delay most go first."""
         heappush(self._line, turn := Turn((-path.resend_s, next(self._places)), path.address, send, write))
+        self.last_joined = now()
+        self.look()
+        return turn
+
+    def look(self) -> None:
+        """There may be room. On a busy loop, a timer would find that out two turns later."""
         if not self._planned:
             self._planned = True
             self._crew.soon(self._let_go)
-        return turn
 
     def _let_go(self) -> None:
-        moment = now()
+        moment, self._planned = now(), False
+        if self._timer:
+            self._timer.cancel()
         self._out = [(until, turn) for until, turn in self._out if until > moment and not turn.send.outcome]
         out = Counter(turn.address for _, turn in self._out)
 
@@ -88,9 +98,10 @@ class ReplyPacer:
                 heappush(self._aside.setdefault(turn.address, []), turn)
             elif turn.write:
                 turn.write()
+                self.last_written = moment
                 if turn.send.written:
                     self._out.append((moment + _COUNTS_S, turn))
                     out[turn.address] += 1
-        self._planned = self.full = bool(self._line or self._aside)
-        if self._planned:
-            running_loop().call_later(_LOOK_S, self._crew.soon, self._let_go)
+        self.full = bool(self._line or self._aside)
+        if self.full:
+            self._timer = running_loop().call_later(_LOOK_S, self.look)

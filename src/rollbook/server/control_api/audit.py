@@ -12,6 +12,7 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.server.control_api import timing
 
 logger = logging.getLogger("rollbook.server.audit")  # Operators filter by this name.
 T = TypeVar("T")
@@ -28,6 +29,8 @@ async def logged(http: web.Request, answering: Awaitable[T]) -> T:
     def log(level: int, outcome: str, **fields: object) -> None:
         request = f"{http.method} {http.path}"
         fields |= {"request": request, "outcome": outcome, "seconds": round(time.monotonic() - began, 4)}
+        if rounds := timing.entries.get():
+            fields["rounds"] = rounds
         logger.log(level, "%s: %s", request, outcome, extra={"fields": {**http.match_info, **fields}})
 
     try:

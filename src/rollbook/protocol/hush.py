@@ -10,7 +10,7 @@ from enum import IntEnum, auto
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.waiting import now
 
-LONGEST_S = 0.25
+LONGEST_S = 0.75
 PER_CALL_S = 0.004
 """After each step, calls wait for the next for at most the first, and at most this for each that is open."""
 REST_S = 2.0
@@ -22,6 +22,7 @@ class Step(IntEnum):
     CALLED = auto()
     CLOSED = auto()
     PREPARED = auto()
+    RELEASED = auto()
 
     @staticmethod
     def of(run: Run) -> "Step":
@@ -42,7 +43,7 @@ class Hush:
         if self._reached <= (epoch, Step.OPEN):
             self._rested = now() > self._last + REST_S
         self._reached = epoch, step
-        if step in (Step.OPEN, Step.PREPARED) or not self._rested:
+        if step not in (Step.CALLED, Step.CLOSED) or not self._rested:
             return 0
         self._last = now()
         return min(LONGEST_S, calls * PER_CALL_S)
