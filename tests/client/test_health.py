@@ -10,6 +10,7 @@ from aiohttp import web
 
 from rollbook import Rollbook
 from rollbook.client import health
+from rollbook.client.shares import Shares
 from tests.support.threaded import serving
 from tests.support.waiting import until
 
@@ -101,6 +102,27 @@ def test_a_worker_that_is_behind_gets_no_new_rollout_unless_all_are(workers):
     until(lambda: shares(book) == before, "each to keep its own")
     workers[2].says = {}
     until(lambda: shares(book).keys() == {workers[2].url}, "the one that has caught up to get all")
+
+
+def test_a_worker_gets_fewer_new_rollouts_only_while_it_is_busier_than_most(workers):
+    def say(*busy):
+        for worker, each in zip(workers, busy, strict=True):
+            worker.says = {"Rollbook-Busy": str(each)}
+
+    book, slow = Rollbook([each.url for each in workers], "t"), workers[1].url
+    before = shares(book)
+    for even in (80, 90, 80), (5, 25, 5), (40, "very", 40):
+        say(40, 90, 40)
+        until(lambda: 0 < shares(book)[slow] < before[slow] / 2, "it to get fewer")
+        say(*even)
+        until(lambda: shares(book) == before, "each to keep its own")
+
+
+@pytest.mark.parametrize(("count", "share"), [(31, 1), (32, 0.25)])
+def test_the_coordinator_is_spared_where_the_others_hardly_notice(count, share):
+    urls = [f"http://worker{n}.invalid" for n in range(count)]
+    first, *others = (sum(Shares().takes(url, f"r{n}", urls) for n in range(1000)) for url in urls)
+    assert first == pytest.approx(1000 * share, abs=50) and set(others) == {1000}
 
 
 def test_the_trainer_goes_on_to_the_next_worker_after_one_that_is_behind(workers):

@@ -4,15 +4,14 @@ import math
 import ssl
 import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import Future
 from contextlib import closing
 from functools import cache
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from random import Random
 from urllib.parse import urlsplit
 
 from rollbook.client.cluster import Cluster
+from rollbook.client.shares import BUSY, Shares, candidates
 
 FRESH_S = 0.5
 """How long an answer is good for. Rollouts start by the thousand, and then each worker is asked only once."""
@@ -45,17 +44,18 @@ class Health:
         self._unwell_at: dict[str, float] = {}
         self._behind: set[str] = set()
         """Of those that are well, by their last answers."""
+        self._shares = Shares()
         self._questions: dict[str, _Question] = {}
 
     def __reduce__(self) -> tuple[type["Health"], tuple[()]]:
         return Health, ()  # Its times mean nothing on another machine.
 
     def choose(self, cluster: Cluster, rollout: str, preferred: str) -> str:
-        """`preferred`, unless it is unwell or behind and another is not. Only a new failure takes time."""
+        """`preferred`, unless it is unwell, behind or busy and another is not. Only a new failure is slow."""
         if len(cluster.urls) == 1:
             return preferred
         behind = []
-        for worker in _candidates(cluster, rollout, preferred):
+        for worker in candidates(cluster.urls, rollout, preferred):
             if (unwell_at := self._unwell_at.get(worker)) is not None:
                 if time.monotonic() > unwell_at + RECHECK_S:
                     self._ask(worker, cluster.ca)
@@ -64,7 +64,7 @@ class Health:
                 if not self._is_fresh(worker):
                     self._ask(worker, cluster.ca)
             elif self._is_fresh(worker) or self._ask(worker, cluster.ca).is_well():
-                if worker not in self._behind:
+                if worker not in self._behind and self._shares.takes(worker, rollout, cluster.urls):
                     return worker
                 behind.append(worker)
             else:  # Its whole host may be silent, so the others are not waited for one after another.
@@ -74,7 +74,9 @@ class Health:
         if behind:
             return behind[0]
         # All may have failed in an outage that is over.
-        questions = ((each, self._questions.get(each)) for each in _candidates(cluster, rollout, preferred))
+        questions = (
+            (each, self._questions.get(each)) for each in candidates(cluster.urls, rollout, preferred)
+        )
         return next((each for each, question in questions if question and question.is_well()), preferred)
 
     def _is_fresh(self, worker: str) -> bool:
@@ -87,7 +89,8 @@ class Health:
         question = self._questions[worker] = _Question()
 
         def ask() -> None:
-            well, behind = _state_of(worker, ca)
+            well, behind, busy = _state_of(worker, ca)
+            self._shares.note(worker, busy)
             (self._behind.add if behind else self._behind.discard)(worker)
             if well:
                 self._well_at[worker] = time.monotonic()
@@ -100,16 +103,8 @@ class Health:
         return question
 
 
-def _candidates(cluster: Cluster, rollout: str, preferred: str) -> Iterator[str]:
-    """In each rollout's own order, so that a lost host's share is spread over all the others."""
-    yield preferred
-    others = [url for url in cluster.urls if url != preferred]
-    Random(rollout).shuffle(others)
-    yield from others
-
-
-def _state_of(worker: str, ca: str | None) -> tuple[bool, bool]:
-    """Whether it is well, and whether it is behind."""
+def _state_of(worker: str, ca: str | None) -> tuple[bool, bool, str | None]:
+    """Whether it is well, whether it is behind, and how busy."""
     url = urlsplit(worker)
     if url.scheme == "https":
         connection: HTTPConnection = HTTPSConnection(url.netloc, timeout=ASK_S, context=_trusting(ca))
@@ -120,9 +115,9 @@ def _state_of(worker: str, ca: str | None) -> tuple[bool, bool]:
             connection.request("GET", f"{url.path}/readyz")
             with connection.getresponse() as answer:
                 answer.read(2**16)
-                return answer.status == 200, BEHIND in answer.headers
+                return answer.status == 200, BEHIND in answer.headers, answer.headers.get(BUSY)
     except (OSError, HTTPException, UnicodeError):
-        return False, False
+        return False, False, None
 
 
 @cache

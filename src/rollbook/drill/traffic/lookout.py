@@ -47,7 +47,7 @@ class Lookout:
                 await _wait(suspect, left_s)
             in_question = suspect.is_set() or worker in self.shunned
             suspect.clear()
-            asked, probe = time.time(), await self._probe(worker)
+            asked, probe = time.time(), await ask_ready(self._pool, worker)
             if status := probe.response.status:
                 self.heard[worker] = time.time()
                 self._shun(worker, in_question and status != 200)
@@ -65,12 +65,13 @@ class Lookout:
             self.shunned ^= {worker}
             self.usable = [each for each in self._workers if each not in self.shunned] or self._workers
 
-    async def _probe(self, worker: str) -> Connection:
-        done, host = asyncio.Event(), worker.removeprefix("http://")
-        with contextlib.closing(self._pool.take(worker, reuse=False)) as connection:
-            connection.send(f"GET /readyz HTTP/1.1\r\nHost: {host}\r\n\r\n".encode(), done.set)
-            await _wait(done, PROBE_S)
-        return connection
+
+async def ask_ready(pool: Pool, worker: str) -> Connection:
+    done, host = asyncio.Event(), worker.removeprefix("http://")
+    with contextlib.closing(pool.take(worker, reuse=False)) as connection:
+        connection.send(f"GET /readyz HTTP/1.1\r\nHost: {host}\r\n\r\n".encode(), done.set)
+        await _wait(done, PROBE_S)
+    return connection
 
 
 async def _wait(event: asyncio.Event, seconds: float) -> None:
