@@ -10,6 +10,8 @@ import signal
 import struct
 from typing import NoReturn
 
+from rollbook.protocol.waiting import until_tick
+
 BEAT_S = 0.5
 STILL_S = 20
 """Long after the cluster has fenced the worker, and soon enough for its clients to retry within 30 s."""
@@ -24,5 +26,5 @@ async def put_off_death() -> NoReturn:
     librt, timer = ctypes.PyDLL("librt.so.1", use_errno=True), ctypes.c_void_p()
     if not librt.timer_create(_MONOTONIC, _KILL, ctypes.byref(timer)):
         while not librt.timer_settime(timer, 0, _ONCE, None):
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(until_tick(BEAT_S))
     raise OSError(ctypes.get_errno(), f"Could not set a timer: {os.strerror(ctypes.get_errno())}")

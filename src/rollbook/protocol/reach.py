@@ -23,7 +23,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import Crew, ask, now
+from rollbook.protocol.waiting import Crew, ask, now, until_tick
 from rollbook.racks import ENOUGH, Racks
 
 logger = logging.getLogger(__name__)
@@ -113,7 +113,7 @@ class Reach:
             if self._outward.ticks > _USUAL_TICKS + 1:  # Both may be down, with many other hosts running.
                 for witness in self._random.sample(others, min(_WITNESSES, len(others))):
                     self._crew.spawn(self._knock(witness))
-            await asyncio.sleep(timing.PING)
+            await asyncio.sleep(until_tick(timing.PING))
 
     def _choose_witnesses(self) -> list[str]:
         """At first, the hosts before this one, whose keepers would evict its workers.

@@ -9,9 +9,10 @@ import asyncio
 import os
 import socket
 import struct
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 
+from rollbook.adapters.net.accepting import Take, accepting, peer_port
 from rollbook.adapters.net.path_probe import FILLER
 from rollbook.config import Config
 from rollbook.core.cluster.placement import Share, keeper_name
@@ -20,9 +21,7 @@ from rollbook.protocol.waiting import Crew, resolve
 _MARK = b"S"
 """Neither TLS, nor a plain greeting, nor a knock starts with it."""
 _PREAMBLE = struct.Struct("<cI")
-_BACKLOG = 4096
 _FIRST_BYTES_S = 60.0
-_OUT_OF_FILES_S = 0.1
 
 
 def preamble(shard: int) -> bytes:
@@ -30,15 +29,7 @@ def preamble(shard: int) -> bytes:
 
 
 def bind(config: Config, host: str) -> socket.socket:
-    """It refuses connections until a keeper listens on it, so that nobody waits for one that is starting."""
-    sock = socket.socket(socket.AF_INET6 if ":" in config.listen else socket.AF_INET)
-    try:
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        sock.bind((config.listen, config.peer_endpoint(keeper_name(host))[1]))
-    except OSError:
-        sock.close()
-        raise
-    return sock
+    return peer_port(config, keeper_name(host))
 
 
 class SharedPort:
@@ -61,9 +52,7 @@ class SharedPort:
 class Acceptor:
     """One keeper's part. `serve` is given each connection that is meant for it, and then owns the socket."""
 
-    def __init__(
-        self, port: socket.socket, share: Share, crew: Crew, serve: Callable[[socket.socket], Awaitable[None]]
-    ) -> None:
+    def __init__(self, port: socket.socket, share: Share, crew: Crew, serve: Take) -> None:
         self._port, self._share, self._crew, self._serve = port, share, crew, serve
         self._inode = os.fstat(port.fileno()).st_ino
 
@@ -73,27 +62,14 @@ class Acceptor:
         self.listen(inbox, self._receive)
         self.listen(self._port, self._route)
 
-    def listen(self, listener: socket.socket, take: Callable[[socket.socket], Awaitable[None]]) -> None:
-        listener.setblocking(False)
-        listener.listen(_BACKLOG)
-        self._crew.spawn(self._accept(listener, take))
+    def listen(self, listener: socket.socket, take: Take) -> None:
+        """For as long as the crew lasts."""
+        (stack := ExitStack()).enter_context(accepting(listener, self._crew, take))
+        self._crew.spawn(asyncio.Event().wait()).add_done_callback(lambda _: stack.close())
 
     def _inbox_of(self, keeper: int) -> str:
         """An abstract address leaves no file behind, and vanishes with its process."""
         return f"\0rollbook/{self._inode}/{keeper}"
-
-    async def _accept(
-        self, listener: socket.socket, take: Callable[[socket.socket], Awaitable[None]]
-    ) -> None:
-        while True:
-            await _readable(listener)
-            try:
-                while True:
-                    self._crew.spawn(_try(take, listener.accept()[0]))
-            except (BlockingIOError, ConnectionAbortedError):
-                pass
-            except OSError:
-                await asyncio.sleep(_OUT_OF_FILES_S)
 
     async def _route(self, sock: socket.socket) -> None:
         first, keeper = await _peek(sock, 1), 0
@@ -114,13 +90,6 @@ class Acceptor:
             await _readable(channel)
         for descriptor in socket.recv_fds(channel, 1, 1)[1]:
             await self._serve(socket.socket(fileno=descriptor))
-
-
-async def _try(take: Callable[[socket.socket], Awaitable[None]], sock: socket.socket) -> None:
-    """If its keeper is dead, or the caller has gone, the connection is closed."""
-    with sock, suppress(OSError):
-        sock.setblocking(False)
-        await take(sock)
 
 
 async def _peek(sock: socket.socket, size: int) -> bytes:

@@ -58,6 +58,8 @@ class _Tending:
     """What the placement is to say, so that no other shard's move waits for one of this shard's to them."""
     awaited: tuple[str | None, float] = None, 0.0
     """The home that could take the lead from this leader, if any, and since when."""
+    balanced: object = None
+    """What was known when no move was due."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
@@ -182,8 +184,8 @@ async def _step(tending: _Tending) -> None:
 
 def _next(tending: _Tending) -> Placement | None:
     """The placement to move to, if there is a step to take."""
-    leader, process = tending.leader, tending.process
-    old, view = leader.placement, process.view
+    leader = tending.leader
+    old = leader.placement
     if leader.deposed:
         return None
     if leader.dropping and leader.dropping[1] == old.serial:
@@ -198,7 +200,17 @@ def _next(tending: _Tending) -> Placement | None:
     if home and home != old.declined and now() - since > _HAND_OVER_S:
         return replace(old, declined=home)
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
-        return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves, tending.cramped)
+        return _next_move(tending)
+    return None
+
+
+def _next_move(tending: _Tending) -> Placement | None:
+    """Looking for one goes over every shard and host."""
+    view, moves = tending.process.view, tending.process.pace.moves
+    given = view.run, list(view.placements), tending.leader.shard, moves, list(tending.cramped)
+    if given != tending.balanced and (move := balance.next_move(*given)):
+        return move
+    tending.balanced = given
     return None
 
 

@@ -11,6 +11,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.waiting import until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,7 @@ async def watch_reserve(disk: Space) -> None:
     """It waits for nothing else, since the control store may be on the same disk."""
     while True:
         await disk.keep_reserve()
-        await asyncio.sleep(timing.SPACE)
+        await asyncio.sleep(until_tick(timing.SPACE))
 
 
 async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
@@ -55,4 +56,4 @@ async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
                 logger.info("The ledger's disk has room again. %s", free)
         if view.run.crowded.get(host) != level:
             await publish(level)
-        await asyncio.sleep(timing.SPACE)
+        await asyncio.sleep(until_tick(timing.SPACE))

@@ -6,7 +6,7 @@ from contextlib import suppress
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import now, until_tick
 
 _LONG_S = timing.WORKER_SILENCE - 2 * timing.PING
 
@@ -19,7 +19,7 @@ class FreezeCheck:
     async def run(self) -> None:
         while True:
             self._tick()
-            await asyncio.sleep(timing.PING)
+            await asyncio.sleep(until_tick(timing.PING))
 
     async def check(self) -> None:
         """Read the roster if it has not been read since such a stop. A health probe cannot wait long."""
