@@ -3,25 +3,55 @@
 #define LARGEST "4294967295"
 #define MOST_DIGITS 10
 
+static Py_ssize_t commas(const Byte *in, const Byte *end) {
+    Py_ssize_t count = 0;
+    for (; end - in >= 128; in += 128) {
+        Byte some = 0; /* So narrow that the compiler counts 16 at a time. */
+        for (int i = 0; i < 128; i++) some += in[i] == ',';
+        count += some;
+    }
+    while (in < end) count += *in++ == ',';
+    return count;
+}
+
+/* Returns where the digits end. A comma must come before `end`. Up to seven take no branch for each. */
+static inline const Byte *read_digits(const Byte *in, const Byte *end, uint64_t *number) {
+    if (end - in >= 8) {
+        uint64_t digits;
+        copy(&digits, in, 8);
+        digits ^= 0x3030303030303030;
+        uint64_t others = ((digits + 0x7676767676767676) | digits) & 0x8080808080808080;
+        unsigned count = others ? (unsigned)__builtin_ctzll(others) / 8 : 0;
+        if (count) {
+            uint64_t twos = (digits << (64 - 8 * count)) * 2561 >> 8 & 0x00FF00FF00FF00FF;
+            *number = (twos * 6553601 >> 16 & 0x0000FFFF0000FFFF) * 42949672960001 >> 32;
+            return in + count;
+        }
+    }
+    for (*number = 0; *in >= '0' && *in <= '9'; in++) *number = *number * 10 + (*in - '0');
+    return in;
+}
+
 static PyObject *packed(PyObject *module, PyObject *arguments) {
     const Byte *text;
-    Py_ssize_t size, at, count = 0;
+    Py_ssize_t size, at;
     if (!_PyArg_ParseTuple_SizeT(arguments, "y#n", &text, &size, &at)) return NULL;
     if (at < 0 || at > size) return refuse("an argument is out of range");
     if (at < size && text[size - 1] != ',') return refuse("the last comma is missing");
-    for (Py_ssize_t i = at; i < size; i++) count += text[i] == ',';
+    Py_ssize_t count = commas(text + at, text + size);
     PyObject *result = PyBytes_FromStringAndSize(NULL, 4 * count);
     if (!result) return NULL;
     Byte *out = (Byte *)PyBytes_AsString(result);
     for (const Byte *in = text + at; count--; in++) {
         const Byte *first = in;
-        uint64_t number = 0;
-        while (*in >= '0' && *in <= '9') number = number * 10 + (*in++ - '0'); /* The last comma stops it. */
+        uint64_t number;
+        in = read_digits(in, text + size, &number);
         if (*in != ',' || in == first || in - first > 10 || (*first == '0' && in - first > 1) || number >> 32) {
             Py_DecRef(result);
             return refuse("it is not an integer from 0 to 2^32 - 1");
         }
-        for (int shift = 0; shift < 32; shift += 8) *out++ = (Byte)(number >> shift);
+        copy(out, &number, 4);
+        out += 4;
     }
     return result;
 }

@@ -5,6 +5,7 @@
 
 #define PROBED 3
 #define MOST_WORDS 256
+#define WORTH_TABLES 512
 
 typedef struct {
     Byte halves[PROBED][2][16];
@@ -37,19 +38,44 @@ static int word_at(const Sieve *s, const Byte *in, const Byte *end) {
 #ifdef __x86_64__
 typedef char Wide __attribute__((vector_size(32)));
 typedef Byte WideBytes __attribute__((vector_size(32)));
+typedef char Widest __attribute__((vector_size(64)));
 
-static int has_avx2(void) {
+/* How many bytes this processor can look up at once: 32 with AVX2, and 64 with AVX-512 BW and VBMI. */
+static int lookup_width(void) {
     static int known = -1;
     if (known < 0) {
-        unsigned a, b, c, d;
+        unsigned a, b, c, d, saved;
         __asm__ volatile("cpuid" : "=a"(a), "=b"(b), "=c"(c), "=d"(d) : "a"(1), "c"(0));
         if (!(c >> 27 & 1)) return known = 0;
-        __asm__ volatile("xgetbv" : "=a"(a), "=d"(d) : "c"(0));
-        if ((a & 6) != 6) return known = 0;
+        __asm__ volatile("xgetbv" : "=a"(saved), "=d"(d) : "c"(0));
         __asm__ volatile("cpuid" : "=a"(a), "=b"(b), "=c"(c), "=d"(d) : "a"(7), "c"(0));
-        known = b >> 5 & 1;
+        if ((saved & 6) != 6 || !(b >> 5 & 1)) return known = 0;
+        known = (saved & 0xE0) == 0xE0 && (b >> 30 & 1) && (c >> 1 & 1) ? 64 : 32;
     }
     return known;
+}
+
+/* As `sift`, with one table for each place, by a byte's low six bits. */
+__attribute__((target("avx512bw,avx512vbmi"))) static const Byte *sift_widest(const Sieve *s, const Byte *in,
+                                                                              const Byte *end) {
+    Widest tables[PROBED] = {{0}};
+    for (int w = 0; w < s->count; w++)
+        for (int i = 0; i < PROBED; i++) {
+            if (i < s->words[w].size) ((Byte *)&tables[i])[s->words[w].text[i] & 63] |= s->words[w].group;
+            else tables[i] |= (char)s->words[w].group;
+        }
+    for (; end - in >= 64 + PROBED; in += 64) {
+        Widest groups = ~(Widest){0};
+        for (int i = 0; i < PROBED; i++) {
+            Widest bytes, found;
+            copy(&bytes, in + i, 64);
+            __asm__("vpermb %2, %1, %0" : "=v"(found) : "v"(bytes), "v"(tables[i]));
+            groups &= found;
+        }
+        for (uint64_t hits = __builtin_ia32_cvtb2mask512((Widest)(groups != 0)); hits; hits &= hits - 1)
+            if (word_at(s, in + __builtin_ctzll(hits), end)) return in + __builtin_ctzll(hits);
+    }
+    return in;
 }
 
 /* Returns how far it got with no word. */
@@ -95,7 +121,8 @@ static PyObject *find_any(PyObject *module, PyObject *arguments) {
     const Byte *text = in, *end = in + size;
     in += start;
 #ifdef __x86_64__
-    if (has_avx2()) in = sift(&s, in, end);
+    if (lookup_width() == 64 && end - in >= WORTH_TABLES) in = sift_widest(&s, in, end);
+    if (lookup_width()) in = sift(&s, in, end);
 #endif
     while (in < end && !word_at(&s, in, end)) in++;
     return _Py_BuildValue_SizeT("n", in < end ? (Py_ssize_t)(in - text) : (Py_ssize_t)-1);

@@ -1,6 +1,6 @@
 """Whether a host whose copy no longer counts may still have bytes that the other copies have lost."""
 
-from zlib import crc32
+from zlib_ng.zlib_ng import crc32
 
 from rollbook.core.call import Stored
 from rollbook.core.cluster.placement import keeper_name

@@ -6,7 +6,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from hashlib import sha256
 from itertools import pairwise
-from zlib import crc32
+
+from zlib_ng.zlib_ng import crc32
 
 from rollbook.core.call import Stored
 from rollbook.core.facts import Card

@@ -1,7 +1,8 @@
 """A log entry in the making."""
 
 from collections.abc import Iterable
-from zlib import crc32
+
+from zlib_ng.zlib_ng import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
