@@ -1,7 +1,6 @@
 # What cold caches cost a call
 
-**These changes are not in the source.** They were set aside, for a release that only fixes bugs, as [one patch](patches/wider-instructions-and-huge-pages.patch) and [another](patches/fewer-idle-wake-ups.patch).
-The four patches apply to `9890254b` in this order: rounds, shares, wake-ups, instructions. The commits that were measured here were not kept.
+The commits that were measured here were not kept. The same changes were made again for 0.4.0.
 
 **Decision:** the heap that imports make goes into huge pages, checksums and sieves use wider instructions, and an idle process wakes less often. The layers stay.
 **The aim was half of `1b8c8a4`'s CPU, and it is missed: a chat call takes 80 to 82% of it, and 71 to 73% when saturated. Token-in mode takes 1.36 to 1.40 times chat, against an aim of 1.3.**

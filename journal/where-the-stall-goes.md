@@ -1,7 +1,6 @@
 # Where the stall goes on separate machines
 
-**These changes are not in the source.** They were set aside, for a release that only fixes bugs, as [one patch](patches/shorter-rounds.patch) and [another](patches/shares-by-load.patch).
-The four patches apply to `9890254b` in this order: rounds, shares, wake-ups, instructions. The commits that were measured here were not kept.
+The commits that were measured here were not kept. The same changes were made again for 0.4.0.
 
 **The question.** Which round of a prepare and of a commit takes the time at 4,000 and 40,000 rollouts, and does it wait for the coordinator, the control store, one slow host or the agents' links?
 One machine has no round trip, no stolen cores and no links that are limited in packets, and has twice promised too much. The stall is that of the slowest of 64 workers, so this needs all 16 hosts.

@@ -23,13 +23,14 @@ async def test_requests_leave_a_frozen_process_for_its_replacement(config, port)
         greeted.put_nowait(writer)
 
     old = await asyncio.start_server(frozen, *config.peer_endpoint("h0/w0"))
-    async with await serve_peers(moved, "h0/w0", Crew(), lambda _: Alive(7)), asyncio.timeout(60):
-        waiting = network.call("h0/w0", Ping())
-        writer = await greeted.get()
-        sites |= moved.sites()
-        network.leave_old_addresses()
-        with pytest.raises(Unreachable):
-            await waiting
-        assert await network.call("h0/w0", Ping()) == Alive(7)
+    with serve_peers(moved, "h0/w0", Crew(), lambda _: Alive(7)):
+        async with asyncio.timeout(60):
+            waiting = network.call("h0/w0", Ping())
+            writer = await greeted.get()
+            sites |= moved.sites()
+            network.leave_old_addresses()
+            with pytest.raises(Unreachable):
+                await waiting
+            assert await network.call("h0/w0", Ping()) == Alive(7)
     writer.close()
     old.close()

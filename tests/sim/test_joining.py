@@ -21,9 +21,9 @@ def test_one_that_joins_while_a_commit_waits_for_a_slow_reader_is_released_in_ti
         worker = stage.program(first)
         coordinator, poll, began = Coordinator(worker.process, worker.session), worker.session.poll, []
 
-        async def with_a_slow_reader(epoch, *, release, early):
-            report = await poll(epoch, release=release, early=early)
-            began.extend([now()] * release)
+        async def with_a_slow_reader(asked):
+            report = await poll(asked)
+            began.extend([now()] * asked.release)
             if began and now() < began[0] + 15:
                 await asyncio.sleep(0.5)
                 report.unsettled, report.awaits_clients = 1, True
