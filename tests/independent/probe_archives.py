@@ -157,7 +157,8 @@ def background(b):
         return [json.loads(line)["name"] for line in lines]
 
     until(lambda: len(saved()) == len(names), "every checkpoint saved", 60)
-    b.equal((saved(), cluster.tool("archive", "verify", archive).returncode), (names, 0), "in order, sound")
+    listed = [*names[1:], names[0]]  # The one that the run has gone back to comes last.
+    b.equal((saved(), cluster.tool("archive", "verify", archive).returncode), (listed, 0), "in order, sound")
     cluster.replace(cluster.size)
     b.equal([b.step(names[-1], verb)[0] for verb in ("load", "restore")], [200, 200], "a load with no `from`")
     b.equal(len(b.rows("calls")), len(names), "its calls")
