@@ -142,9 +142,12 @@ def model(config, folder, traffic, last=math.inf):
         process.kill()
 
 
-def router(config, routing):
+def router(config, routing, spare=0):
     """`base-url` keeps a rollout with one worker, on the host that leads its shard."""
     workers, hosts, each = workers_of(config), len(config["hosts"]), config["workers"]
+    if spare:  # Its rollouts go to all the others.
+        usual, others = router(config, routing), workers[1:]
+        return lambda name: to if (to := usual(name)) != workers[0] else random.Random(name).choice(others)
     if routing == "random":
         return lambda _: random.choice(workers)
     return lambda name: workers[shard_of(name, 2 * hosts) % hosts * each + crc32(name.encode()) % each]
