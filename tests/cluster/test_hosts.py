@@ -192,6 +192,25 @@ def test_a_machine_joins_with_a_new_certificate_while_the_others_keep_their_old_
 
 
 @pytest.mark.timeout(300)
+@pytest.mark.timeout(300)
+def test_a_running_client_follows_the_hosts(tmp_path):
+    with running_cluster(tmp_path / "c", workers=1) as cluster:
+        book, (old, *kept) = Rollbook.from_dir(cluster.dir), cluster.workers
+        pinned = Rollbook(kept, cluster.token)
+
+        def given_by(client):
+            for version in 1, 2:  # One answer tells of the change, and the next request looks it up.
+                client.set_weights(version)
+            return {client.base_url(f"r{number}").partition("/r/")[0] for number in range(100)}
+
+        assert (given_by(book), given_by(pinned)) == ({old, *kept}, {*kept})
+        operate(cluster, "replace", "h0", "fresh")
+        [new] = operate(cluster, "remove", "h0")["fresh"]["workers"]
+        until(lambda: given_by(book) == {new, *kept}, "agents on the new host")
+        assert (set(book.urls), given_by(pinned)) == ({new, *kept}, {*kept})
+        assert new in book._async._transport.cluster.urls  # So it can fail over to that one.
+
+
 def test_a_dead_host_is_replaced_without_waiting_for_it(tmp_path):
     with running_cluster(tmp_path / "c", workers=1) as cluster:
         cluster.hosts[0].kill()

@@ -43,7 +43,7 @@ def unanswered(monkeypatch):
         copies = []
 
         async def request(self, method, path, *rest, **options):
-            headers = bearer(self._cluster.token) | {"Rollbook-After": self._serial.text}
+            headers = bearer(self._cluster.token) | {"Rollbook-After": self.heard.serial}
 
             if method == "GET" or part not in path:
                 return await real(self, method, path, *rest, **options)

@@ -387,7 +387,7 @@ def test_a_refusal_of_a_new_clients_repeat_stops_the_first_clients_late_copy(sce
 
     async def delay_first(self, method, target, *args, **kwargs):
         if target == path and not delayed:
-            delayed.append((args[0], self._serial.text))
+            delayed.append((args[0], self.heard.serial))
             raise Unavailable("The request is delayed.")
         return await request(self, method, target, *args, **kwargs)
 

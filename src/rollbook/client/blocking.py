@@ -127,7 +127,7 @@ class Rollbook(ClientBase):
     def _async(self) -> AsyncRollbook:
         twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
         twin._unanswered, twin._timeline = self._unanswered, self._timeline
-        twin._launched = self._launched
+        twin._cluster, twin._launched = self._cluster, self._launched
         return twin
 
     def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> BlockingRoll:

@@ -8,6 +8,7 @@ program that has not heard of a restore gets 410.
 import asyncio
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 from rollbook.client.cluster import Cluster, Homes
 from rollbook.client.errors import RollbookError
@@ -32,7 +33,10 @@ class Timeline:
         """When it first gave out a URL or a key, if it did not know the timeline then."""
         self._told: Homes | None = None
         self.homes: Homes = ()
-        """They come with the timeline. The first `glance` fixes them, so that a rollout keeps its worker."""
+        """They come with the timeline. The first `glance` fixes them until the hosts change."""
+        self.workers: Cluster | None = None
+        """Those that agents are sent to, once the hosts have changed."""
+        self._layout = ""
         self.named_urls: Sequence[str] = ()
         self._cluster_id, self._may_have_moved = "", False
         """A later timeline may be that of a cluster which has replaced a lost one."""
@@ -59,6 +63,10 @@ class Timeline:
     async def resolve(self, transport: Transport, given: int | None = None) -> int:
         """The timeline for one request and all of its retries."""
         self._missed_at = 0.0
+        if self._layout and transport.heard.layout not in ("", self._layout) and transport.cluster.follows:
+            transport.heard.layout = ""  # If this fails, the next answer says so again.
+            with suppress(RollbookError):
+                await self._ask(transport.with_timeout(GLANCE_S))
         if given is not None:
             return given
         if self.number is not None:
@@ -69,12 +77,19 @@ class Timeline:
         _, answer = await transport.request("GET", "/v1/timeline")
         present = parse(Present, answer)
         self._told, self.named_urls = present.homes, present.named
+        self._follow(transport.cluster, present)
         self._cluster_id, self._may_have_moved = present.cluster, False
         if self.number is None:
             since, age_s = self._blind_since, present.age_s
             restored = since is not None and age_s is not None and age_s < time.time() - since
             self.number = present.timeline - restored
         return self.number
+
+    def _follow(self, cluster: Cluster, present: Present) -> None:
+        workers = cluster.learn(present.hosts)
+        if self.workers or set(workers.urls) != set(cluster.urls) or self._layout not in ("", present.layout):
+            self.workers, self.homes, self._glanced = workers, workers.usable(present.homes), True
+        self._layout = present.layout
 
     async def _ask_around(self, cluster: Cluster, timeout_s: float) -> None:
         """A worker that is cut off from the ledger shows signs of life, and never answers."""

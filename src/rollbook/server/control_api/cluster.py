@@ -1,10 +1,12 @@
 """The requests about the run as a whole: its weights, its timeline, its state and its disks."""
 
 import asyncio
+import zlib
 from contextlib import aclosing, suppress
 from typing import Any
 
 from aiohttp import web
+from msgspec import msgpack
 
 from rollbook.core.cluster.run import require_timeline
 from rollbook.core.cluster.versions import weights_of
@@ -17,6 +19,7 @@ from rollbook.protocol.control import announcements
 from rollbook.protocol.control import status as reports
 from rollbook.protocol.control.verification import Verification
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
@@ -48,10 +51,22 @@ async def timeline(request: Request) -> dict[str, Any]:
     present = await _present_timeline(request)
     began = next((origin.at for origin in view.run.origins if origin.timeline == present), None)
     age_s = began and max(request.worker.process.unix_time() - began, 0)
-    sites, hosts = config.sites() | view.run.sites, [each.favourite for each in view.placements]
-    homes = [config.worker_urls(host, sites[host]) if host in sites else [] for host in hosts]
-    where = {"homes": homes, "named": config.named_urls()}
+    sites, run = config.sites() | view.run.sites, view.run
+    workers = {host: config.worker_urls(host, sites[host]) for host in run.hosts if host in sites}
+    where = {
+        "homes": [workers.get(each.favourite, []) for each in view.placements],
+        "hosts": [urls for host, urls in workers.items() if host not in run.draining],
+        "layout": layout_of(view),
+        "named": config.named_urls(),
+    }
     return {"cluster": view.run.cluster, "timeline": present, "age_s": age_s} | where
+
+
+def layout_of(view: View) -> str:
+    """It changes when the workers that `timeline` lists do. Every answer has it, so a client knows to ask."""
+    run = view.run
+    layout = run.hosts, run.draining, run.sites, [each.favourite for each in view.placements]
+    return f"{zlib.crc32(msgpack.encode(layout)):08x}"
 
 
 async def _present_timeline(request: Request) -> int:
