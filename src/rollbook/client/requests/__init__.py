@@ -1,0 +1,1 @@
+"""The methods of `AsyncRollbook`, with one file for each job."""

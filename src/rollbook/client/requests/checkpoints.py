@@ -1,0 +1,359 @@
+"""Taking a checkpoint, as a pause or as a roll."""
+
+import asyncio
+import itertools
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from rollbook.client import commits
+from rollbook.client.encoding import as_json
+from rollbook.client.errors import (
+    CheckpointRefused,
+    NotSaved,
+    RequestRejected,
+    Unavailable,
+    commit_unknown,
+)
+from rollbook.client.follow import query
+from rollbook.client.paused import Paused
+from rollbook.client.records import (
+    Checkpoint,
+    Hold,
+    Holds,
+    Reopened,
+    UncutRollout,
+)
+from rollbook.client.requests.base import (
+    HOLDS_AT_ONCE,
+    TRANSFER_TIMEOUT_S,
+    Requests,
+    checkpoint_path,
+    in_batches,
+    not_none,
+    with_id,
+)
+from rollbook.client.rolling import ROLL_LIMIT_S, Roll
+from rollbook.client.steps import OnDoubt, When, distinct
+from rollbook.client.transport import ANSWER_LIMIT_S, Transport, parse
+from rollbook.client.unanswered import BEGINNING, Request, new_id
+
+MAX_PAUSE_S = 28.0
+REOPENED_AT_ONCE = 1000
+_OPEN = ("preparing", "prepared", "rolling")
+_turns = itertools.count()
+
+
+class CheckpointRequests(Requests):
+    def checkpoint(
+        self,
+        name: str,
+        *,
+        metadata: Any = None,
+        drain_s: float = 0,
+        pause_limit_s: float = MAX_PAUSE_S,
+        on_doubt: OnDoubt = "refuse",
+        generate_ahead: bool = False,
+        only_each: bool = False,
+        wait_saved: bool = False,
+    ) -> Paused:
+        """A block in which the run is paused. It commits if the block ends well, and aborts if it raises.
+
+        With `only_each` it begins without waiting for clients that are slow to take a reply. Every snapshot
+        must then be taken by the block's `each`, which waits for those rollouts alone.
+        """
+        self._require_entered()
+        options = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
+        options |= {"generate_ahead": generate_ahead, "only_each": only_each}
+        return Paused(self, name, {} if metadata is None else metadata, options, wait_saved=wait_saved)
+
+    def _require_entered(self) -> None:
+        """A trainer that forgot `with` must not go on in the belief that it has checkpoints."""
+        if self._unentered:
+            raise RuntimeError(self._unentered.pop())
+
+    async def prepare(
+        self,
+        name: str,
+        *,
+        drain_s: float = 0,
+        pause_limit_s: float = MAX_PAUSE_S,
+        on_doubt: OnDoubt = "refuse",
+        generate_ahead: bool = False,
+        only_each: bool = False,
+    ) -> Checkpoint:
+        """Close admission and hold replies, until `commit`, `abort` or the pause limit.
+
+        With `generate_ahead`, new calls reach the model meanwhile, for the next checkpoint.
+        With `only_each`, a reply may still reach the rollouts in the answer's `sending`. See `reopen`.
+        """
+        body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
+        if generate_ahead:  # An earlier release's cluster refuses the field.
+            body["generate_ahead"] = True
+        return await self._begin(name, "prepare", body | not_none(name_sending=only_each or None))
+
+    async def reopen(
+        self, name: str, rollouts: Iterable[str], *, epoch: int, admit: bool = True
+    ) -> list[str] | None:
+        """End the pause for these rollouts, whose snapshots are done. With `admit`, their calls go on too.
+
+        Returns the others that a reply may still reach, or None if some worker did not say.
+        """
+        path, body = f"{checkpoint_path(name)}/reopen", await self._attempt(name, epoch) | {"admit": admit}
+        for batch in in_batches(distinct(rollouts), REOPENED_AT_ONCE) or [[]]:
+            transport = self._every_worker[next(_turns) % len(self._every_worker)]
+            status, answer = await transport.request("POST", path, body | {"rollouts": batch})
+            if status != 200:
+                raise CheckpointRefused(parse(Checkpoint, answer), "reopen", epoch)
+        return parse(Reopened, answer).sending
+
+    def rolling(
+        self,
+        name: str,
+        *,
+        metadata: Any = None,
+        limit_s: float = ROLL_LIMIT_S,
+        hold_limit_s: float | None = None,
+        on_doubt: OnDoubt = "refuse",
+        wait_saved: bool = False,
+    ) -> Roll:
+        """A block in which rollouts are snapshotted one by one, while the others run.
+
+        Save the trainer's own state first, and then call `each`. It commits or aborts as `checkpoint` does.
+        """
+        self._require_entered()
+        return Roll(
+            self,
+            name,
+            metadata=metadata,
+            limit_s=limit_s,
+            hold_limit_s=hold_limit_s,
+            on_doubt=on_doubt,
+            wait_saved=wait_saved,
+        )
+
+    async def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> Roll:
+        """Take snapshots for another process's roll. Hand that one its `snapshots` and `without`."""
+        found = await self.get_checkpoint(name)
+        if found.state != "rolling":
+            raise CheckpointRefused(found, "join")
+        return Roll(self, name, on_doubt=on_doubt, opened=found)
+
+    async def open(
+        self, name: str, *, limit_s: float = ROLL_LIMIT_S, hold_limit_s: float | None = None
+    ) -> Checkpoint:
+        """Begin a rolling checkpoint. A rollout that starts later is outside it.
+
+        A hold lapses once it has kept a reply for `hold_limit_s`, which is 28 by default.
+        """
+        chosen = {} if hold_limit_s is None else {"hold_limit_s": hold_limit_s}
+        return await self._begin(name, "open", {"limit_s": limit_s} | chosen)
+
+    async def hold(
+        self,
+        name: str,
+        rollouts: Iterable[str],
+        *,
+        epoch: int | None = None,
+        on_doubt: OnDoubt = "refuse",
+        when: When = "now",
+        wait_s: float | None = None,
+    ) -> list[Hold]:
+        """From its answer, no reply reaches those that are `held`. It waits for the slowest of them.
+
+        With `in_call`, one whose agent is not waiting for the model within `wait_s` is `working` instead.
+        """
+        body = await self._attempt(name, epoch) | {"on_doubt": on_doubt}
+        body |= ({} if when == "now" else {"when": when}) | ({} if wait_s is None else {"wait_s": wait_s})
+        return await self._roll(name, "hold", body, distinct(rollouts))
+
+    async def release(
+        self, name: str, holds: Iterable[Hold], *, epoch: int | None = None, ok: bool = True
+    ) -> list[Hold]:
+        """Let those of `holds` that are `held` go on. A snapshot counts only if its rollout answers `cut`."""
+        rollouts = [
+            {"rollout": each.rollout, "token": each.token, "ok": ok} | not_none(holder=each.holder)
+            for each in holds
+            if each.state == "held"
+        ]
+        return await self._roll(name, "release", await self._attempt(name, epoch), rollouts)
+
+    async def uncut(self, name: str, *, epoch: int | None = None) -> list[UncutRollout]:
+        """The live rollouts for which a rolling checkpoint still waits."""
+        rollouts, _ = await self._transport.whole(
+            f"{checkpoint_path(name)}/uncut{query(epoch=epoch)}", UncutRollout
+        )
+        return rollouts
+
+    async def _roll(self, name: str, action: str, body: dict[str, Any], rollouts: list[Any]) -> list[Hold]:
+        async def ask(batch: list[Any]) -> list[Hold]:
+            path = f"{checkpoint_path(name)}/{action}"
+            transport = self._every_worker[next(_turns) % len(self._every_worker)]
+            status, answer = await transport.request("POST", path, body | {"rollouts": batch})
+            if status != 200:
+                raise CheckpointRefused(parse(Checkpoint, answer), action, body["epoch"])
+            return parse(Holds, answer).rollouts
+
+        answers = await asyncio.gather(*map(ask, in_batches(rollouts, HOLDS_AT_ONCE)))
+        return [hold for answer in answers for hold in answer]
+
+    async def _begin(self, name: str, action: str, options: dict[str, Any]) -> Checkpoint:
+        body = await self._own(options)
+        for earlier in self._unanswered.about(BEGINNING + name):
+            if (earlier.verb, earlier.arguments) != (action, body):
+                await self._take_back(name, earlier)
+        request = partial(self._unanswered.request, BEGINNING + name, action, body)
+        try:
+            return await self._ask_to_begin(name, request())
+        except CheckpointRefused as refusal:
+            if refusal.reason != "busy" or not await self._abort_unanswered():
+                raise
+        return await self._ask_to_begin(name, request())
+
+    async def _abort_unanswered(self) -> bool:
+        """Whether an attempt was open that this client began and never heard of. Nobody else would end it."""
+        for subject in [each for each in self._unanswered.subjects() if each.startswith(BEGINNING)]:
+            name = subject.removeprefix(BEGINNING)
+            for earlier in self._unanswered.about(subject):
+                with suppress(RequestRejected):
+                    is_open = (await self.get_checkpoint(name)).state in _OPEN
+                    if is_open and await self._take_back(name, earlier):
+                        return True
+        return False
+
+    async def _take_back(self, name: str, beginning: Request) -> bool:
+        """Whether it had an attempt, which is now aborted. Either way, no copy of it can begin one."""
+        with suppress(CheckpointRefused, RequestRejected):
+            if self._unanswered.take(beginning):
+                with self._unanswered.sending(beginning):
+                    own = await self._step(name, beginning.verb, with_id(beginning))
+                    await self._step(name, "abort", await self._attempt(name, own.epoch))
+                return True
+        return False
+
+    async def _ask_to_begin(self, name: str, request: Request) -> Checkpoint:
+        with self._unanswered.sending(request):
+            try:
+                begun = await self._step(name, request.verb, with_id(request))
+            except CheckpointRefused as refusal:
+                if refusal.reason != "request_spent":
+                    raise
+                request.id = new_id()  # A try whose answer was lost has been refused.
+                begun = await self._step(name, request.verb, with_id(request))
+        self._unanswered.forget(*(checkpoint_path(name) + step for step in ("", "/commit", "/abort")))
+        for deletion in self._unanswered.about("checkpoints"):
+            if deletion.verb == "delete" and name in deletion.arguments["names"]:
+                self._unanswered.take(deletion)
+        return begun
+
+    async def commit(
+        self,
+        name: str,
+        *,
+        epoch: int | None = None,
+        metadata: Any = None,
+        without: Iterable[str] | None = None,
+        snapshots: Mapping[str, str | None] | None = None,
+        on_doubt: OnDoubt | None = None,
+        wait_saved: bool = False,
+    ) -> Checkpoint:
+        """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest.
+
+        `without` names the rollouts that have no snapshot. They go on, and a restore cancels them.
+        `snapshots` has the others' ids. `on_doubt` is for a roll, since a pause has it from `prepare`.
+        With `wait_saved`, it returns once the cluster's archive has the checkpoint, or raises `NotSaved`.
+
+        After an unknown outcome, a repeat has all that the first try had, and may change none of it.
+        """
+        given = not_none(
+            metadata=metadata,
+            snapshots=None if snapshots is None else dict(snapshots),
+            without=None if without is None else distinct(without),
+            on_doubt=on_doubt,
+            wait_saved=wait_saved or None,
+        )
+        try:
+            return await self._send_commit(name, await self._commit_request(name, epoch, as_json(given)))
+        except Unavailable as error:
+            raise Unavailable(f"{error}\n{commit_unknown(name)}") from error
+
+    async def _commit_request(self, name: str, epoch: int | None, given: commits.Arguments) -> Request:
+        request, unsent = Request(f"{checkpoint_path(name)}/commit", "commit", given), []
+        for first in reversed(self._unanswered.about(request.subject)):
+            if first.found.get("unsent"):
+                commits.require_whole(first.arguments, given, epoch)
+                unsent.append(first)
+                continue
+            objection = None if first.found.get("refused") else commits.objection(first.arguments, given)
+            if objection and epoch is None:  # It may be meant for a later attempt.
+                epoch = await self._latest_epoch(name)
+            if epoch in (None, first.found.get("epoch", epoch)):
+                if objection:
+                    raise objection
+                self._unanswered.take(first)
+                request, first.arguments, first.found["refused"] = first, first.arguments | given, False
+                break
+        for first in unsent:  # This one stands for them now, even if it is refused.
+            request.repeated |= self._unanswered.take(first)
+        request.found |= not_none(epoch=epoch)
+        return request
+
+    async def _send_commit(self, name: str, request: Request) -> Checkpoint:
+        try:
+            if "epoch" not in request.found:  # Apart, so that a command has noted it before it sends.
+                with self._unanswered.sending(request):
+                    request.found["epoch"] = await self._latest_epoch(name)
+            with self._unanswered.sending(request):
+                body = commits.body_of(request.arguments) | await self._attempt(name, request.found["epoch"])
+                body |= not_none(must_exist=self._launched.others(body.get("without", ())) or None)
+                return await self._commit(name, body | {"request_id": request.id})
+        except (CheckpointRefused, RequestRejected, NotSaved) as answer:
+            if sequel := commits.sequel(request, answer):
+                self._unanswered.keep(sequel)
+            raise
+
+    async def _commit(self, name: str, body: dict[str, Any]) -> Checkpoint:
+        """A save may take long, but a cluster that is not there is reported within the usual timeout."""
+        if not body.get("wait_saved"):
+            return await self._step(name, "commit", body)
+        try:
+            return await self._step(name, "commit", body, TRANSFER_TIMEOUT_S)
+        except Unavailable:
+            if (await self.get_checkpoint(name)).state != "committed":
+                raise
+        patient = self._transport.with_timeout(TRANSFER_TIMEOUT_S)
+        return await self._step(name, "commit", body, TRANSFER_TIMEOUT_S, patient)
+
+    async def abort(self, name: str, *, epoch: int | None = None) -> Checkpoint:
+        """Reopen with no checkpoint."""
+        with self._sending(f"{checkpoint_path(name)}/abort", "abort", {"epoch": epoch}) as request:
+            epoch = await request.once("epoch", partial(self._latest_epoch, name)) if epoch is None else epoch
+            return await self._step(name, "abort", await self._attempt(name, epoch))
+
+    async def get_checkpoint(self, name: str) -> Checkpoint:
+        _, answer = await self._transport.request("GET", checkpoint_path(name))
+        return parse(Checkpoint, answer)
+
+    async def _latest_epoch(self, name: str) -> int:
+        return (await self.get_checkpoint(name)).epoch
+
+    async def _attempt(self, name: str, epoch: int | None) -> dict[str, Any]:
+        """Name one attempt, so that a delayed copy of the request cannot act on a later one."""
+        attempt = {"epoch": await self._latest_epoch(name) if epoch is None else epoch}
+        return await self._own(attempt) if self._timeline.used else attempt
+
+    async def _step(
+        self,
+        name: str,
+        action: str,
+        body: dict[str, Any],
+        limit_s: float = ANSWER_LIMIT_S,
+        via: Transport | None = None,
+    ) -> Checkpoint:
+        path = f"{checkpoint_path(name)}/{action}"
+        status, answer = await (via or self._transport).request("POST", path, body, answer_limit_s=limit_s)
+        checkpoint = parse(Checkpoint, answer)
+        if status != 200:
+            raise CheckpointRefused(checkpoint, action, body.get("epoch"))
+        return checkpoint
