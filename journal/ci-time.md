@@ -1,24 +1,28 @@
 # CI's time
 
-**The problem.** CI took 20 min 15 s on 32 idle cores. Three parts ran in turn: 875 s for most tests on 8 runners, 228 s for the simulator's on 32, and about 60 s for the real agents.
-The first leaves most cores idle, since its tests mostly wait. On every ninth of its files, a runner and its clusters used 0.75 of a core.
+**The problem.** CI took 20 min 15 s on 32 idle cores, with three parts in turn. With the parts side by side it took 958 s, of which the tests of real clusters took 885 s on 8 runners.
+A runner and its clusters use about 0.75 of a core, so most cores were idle. The aim is 10 minutes, with nothing dropped.
 
 | Option | Verdict |
 | --- | --- |
-| More runners for the clusters | Not tried. Tests that depend on timing would share the disk with more clusters |
-| The simulator beside the rest, from the start | Not tried. The first minutes are the busiest, with installs, real engines and the ruler |
-| **Each part follows one that ends early** | Chosen |
+| Each part follows one that ends early | The first design. It left the clusters' 8 runners as the longest part |
+| Fixed cores for the clusters, and others for the simulator | Not built. Both need about half of the machine on average, but the clusters in bursts, so either would idle while the other queued. The sweep also sizes itself by its cores, and would have lost seeds |
+| **All parts at once, 20 runners, and work with no clock in Linux's idle class** | Chosen. A cluster gets a core the moment that it wants one, and the simulator and valgrind take every other moment |
+| Long cluster tests first | Not built. While the last ones wait, the simulator has the cores |
 
-The tests that need no clock follow those of the bounds, on 12 runners at a low priority. They are the simulator's, and 2,300 more that the clusters' runners had shared.
-Their longest take minutes each, so they go first. The agents follow the real engines. The same tests are collected as before, each once.
+The cost: beside other work that fills the machine, the idle class gets almost nothing. At a load of 120 to 220 it ran 4% of its tests in 22 minutes. So its tests are limited by their CPU time.
 
-Each part prints when it ended, which shows the one to shorten next.
+## Where the CPU went
 
-The first whole run was on a machine with a load of up to 120. Its main part ended after 1,032 s, and four tests failed.
-The second took 900 s, beside a soak and an outside check. One test failed: the drill of `tests/drill/test_agents.py` held its promises, but provoked no row that is confirmed after a restore. Six more runs of it each did. It still rests on chance.
+I had assumed that the clusters' tests only wait. The first run with more runners showed that they used 12,000 s of CPU, on a machine so busy that each second did less.
+So the whole run is bound by CPU, and more runners gain nothing until that falls.
 
-## Tests that fail now and then
+| Change | What it gains by itself |
+| --- | --- |
+| Unset `PYTHONDONTWRITEBYTECODE`, which the image sets | A worker's imports take 0.8 s of CPU, against 1.9, and a keeper's 0.5 against 1.1. A cluster starts a dozen processes, and the tests start hundreds of clusters |
+| A folder's shared clusters end as its runner leaves it | `scope="package"` had meant the whole session, since the folders have no `__init__.py`. A runner kept up to ten idle clusters. Not measured by itself |
+| Each runner has a session of its own | Linux shared the CPU among sessions, and each host has one. Beside other work, the 26 busy processes of the runners' one session got 2.9 cores, and the hosts' 27 got 8.2. It saves no CPU, but a runner is no longer the first to starve |
+| Lint and types are a part of their own | They had delayed the clusters by 82 s on a busy machine |
+| Coverage counts the sweep's own seeds | No CPU, but its 150 seeds are now shared among runners |
 
-CI failed twice on one commit, each time in another test of the drill. So the main part was run four times at loads of 30 to 260, and the drill's and the faults' tests nine times more.
-That gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
-[a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).
+[Tests that failed by chance](tests-that-fail-by-chance.md) has the rest of this work.

@@ -1,5 +1,6 @@
 import os
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,17 @@ if signal.getsignal(signal.SIGINT) is signal.SIG_IGN:
 
 _AGAIN_S = 10
 _SETTINGS = pytest.StashKey()
+
+
+def pytest_configure(config):
+    """Linux often shares the CPU equally among sessions, and each host of a cluster has one of its own.
+
+    In CI's one session, all runners and their model servers would together get as much as a single host.
+    Those in the idle class stay there, since a session would raise them. Outside CI, Ctrl-C must reach all.
+    """
+    is_runner_of_ci = "CI" in os.environ and hasattr(config, "workerinput")
+    if is_runner_of_ci and sys.platform == "linux" and os.sched_getscheduler(0) != os.SCHED_IDLE:
+        os.setsid()
 
 
 class _Folder(pytest.Package):
@@ -54,3 +66,10 @@ def pytest_runtest_teardown(item):
     if not signal.getitimer(signal.ITIMER_REAL)[0] and (settings := item.stash.get(_SETTINGS, None)):
         item.ihook.pytest_timeout_set_timer(item=item, settings=settings)
     return (yield)
+
+
+def pytest_runtest_logreport(report):
+    """pytest names its failures only at the end, which in CI is minutes away."""
+    if report.failed and "CI" in os.environ and "PYTEST_XDIST_WORKER" not in os.environ:
+        why = next((line for line in report.longreprtext.splitlines() if line.startswith("E ")), "")
+        print(f"\nHas failed: {report.nodeid} {why[:300]}", file=sys.stderr, flush=True)

@@ -1,0 +1,52 @@
+# Tests that fail by chance
+
+**The problem.** Several runs of CI failed, each time in another test, and mostly with no bug. A failure that may be chance gets rerun and not read.
+
+## Coverage and planted bugs in the simulator
+
+Any change of timing deals every seed afresh. So I counted how many seeds reach each event that a test demands.
+
+| Test | Its rarest events | Seeds that it ran | Deals that miss one, by that rate |
+| --- | --- | --- | --- |
+| Ordinary seeds | 17, 19 and 20 in 600 | 150 | About 1 in 25 |
+| Stories that go back | 9 and 9 in 360 | 120 | About 1 in 10 |
+| Ranks | 11 and 12 in 160 | 40 | About 1 in 10 |
+| Planted bugs | 3 in 196 | Up to 600 | Hardly any, but the search could pass its limit of 300 s |
+
+| Option | Verdict |
+| --- | --- |
+| A script for each rare event | Not built. The test is there to show that *random* stories reach the event, which a script cannot |
+| A plugin that adds up the runners' counts at the end | Not built. Its failure would be no test's, and it could not run alone |
+| **Batches of seeds, kept in files that the runners share** | Chosen. A test of coverage reads what other tests ran, and runs more only while an event is lacking |
+
+An event must now be in 20 of the sweep's 3,150 seeds, which is the old rate. The smaller sweeps accept a rate about 2.5 times lower than before.
+
+## The drill
+
+`test_agents` needs a reply that was read, and whose reset overtook its acknowledgement, with no later request before the checkpoint. Runs had 3 to 6 such calls, and fewer under load, so it tried four times.
+Now agents freeze after a reset until the cluster has eight. My first version waited for them among the calls in doubt, and timed out: they are `abandoned`.
+Only one reset in five overtakes (24 of 117), so an agent whose reset did not is thawed again.
+
+Earlier, runs at loads of 30 to 260 gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
+[a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).
+
+## Replies that take a set time
+
+The tests of saved tokens count the saves in a reply of a set length. With eight busy processes on four cores, one of them failed 2 times in 24, and once in CI.
+
+| Option | Verdict |
+| --- | --- |
+| The simulator's loop | It has no sockets, and these tests are about real HTTP |
+| A stub that holds its reply until it has had enough saves | It would pass however rarely the worker saved |
+| **A clock that stands still while any loop has work** | Chosen. No limit or duration changed. That test takes 2 s, against 6, and passed 15 times in 15 under the same load |
+
+It does not suit `test_streams`, which saves every 0.1 ms of working time, nor tests of the kernel's own timers.
+
+## Traced one by one
+
+| Test | Cause |
+| --- | --- |
+| `keep_alives_are_passed_on` | By reading: two threads of the relay could each make an object for one worker, since `os.urandom` lets go of the interpreter's lock. A failure was then noted on the wrong one. Fixed in the relay |
+| Real agents at safe points | By reading: an early agent could finish before the last had started. Two of six made no call in the roll. They now wait for it |
+| A quarantine through a restart | I took a refused connection for a race of the test's, and added a wait. The log showed a worker that had crashed. That bug is fixed, and the wait is gone |
+| `hosts_run_from_copies`, `damage_that_a_transfer_meets` | Not reproduced, in 8 and 22 runs under load |
