@@ -5,6 +5,7 @@ import base64
 import json
 from collections import Counter, defaultdict
 from contextlib import asynccontextmanager, contextmanager
+from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy
@@ -180,3 +181,11 @@ async def asking(server, **settings):
 
 def publish(scene, version, **body):
     return scene.cluster.post("/v1/weights", version=version, **body).ok()["version"]
+
+
+def lists_of(candidates):
+    """For each token, its candidates' logprobs by their ids."""
+    ids = numpy.frombuffer(candidates.ids, "<u4").tolist()
+    values = numpy.frombuffer(candidates.logprobs, "<f4").tolist() or [None] * len(ids)
+    ends = [0, *numpy.frombuffer(candidates.counts, "<u4").cumsum().tolist()]
+    return [dict(zip(ids[a:b], values[a:b], strict=True)) for a, b in pairwise(ends)]

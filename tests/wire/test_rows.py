@@ -104,7 +104,7 @@ def test_an_aborted_generation_is_no_reply():
 def test_a_row_in_a_later_format_is_refused():
     _, row = record(generation())
     with pytest.raises(ValueError, match="newer rollbook"):
-        rows.reply_of(b"\x03" + row[1:])
+        rows.reply_of(b"\x04" + row[1:])
 
 
 def test_a_child_extends_a_basis_of_the_first_format():

@@ -42,6 +42,9 @@ def export(
     unproven: Annotated[
         Literal["mask", "train"], Option(help="What to do with replies that nothing proves an agent used.")
     ] = "mask",
+    routed_experts: Annotated[
+        bool, Option("--routed-experts", help="Also write the experts that each token went to.")
+    ] = False,
     calls: Annotated[bool, Option("--calls", help="A row for each call, in place of the samples.")] = False,
     force: Annotated[bool, Option("--force", help="Replace FILE if it exists.")] = False,
     as_json: Json = False,
@@ -60,6 +63,8 @@ def export(
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
     if unproven == "train" and calls:
         fail("--unproven changes samples, so it does not go with --calls.", Exit.USAGE)
+    if routed_experts and calls:
+        fail("--routed-experts adds to samples, so it does not go with --calls.", Exit.USAGE)
     if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
     exists = f"{file} exists. Choose another name, or add --force to replace a file."
@@ -88,7 +93,7 @@ def export(
         rows = (
             map(files.call_row, listed())
             if calls
-            else files.sample_rows(samples(state=state, unproven=unproven))
+            else files.sample_rows(samples(state=state, unproven=unproven, routed_experts=routed_experts))
         )
         schema = files.CALLS if calls else files.SAMPLES
         progress = _Progress("calls" if calls else "samples")

@@ -32,6 +32,15 @@ Sampling = Annotated[
         show_default=False,
     ),
 ]
+Record = Annotated[
+    list[str] | None,
+    Option(
+        metavar="WHAT,...",
+        help="Train only on replies with these: sampling_mask,top_logprobs:20. 'none' records not even the "
+        "masks that engines offer, and '' is the default again.",
+        show_default=False,
+    ),
+]
 
 
 def tables(file: Path | None) -> dict[str, Any]:
@@ -47,6 +56,18 @@ def settings(model: str | None, sampling: list[str] | None) -> dict[str, Any]:
     """The fields of `Engine` that these options set."""
     given = {"model": model and model.strip(), "sampling": _sampling(sampling) if sampling else None}
     return {key: value for key, value in given.items() if value is not None}
+
+
+def recorded(typed: list[str] | None) -> list[str] | str | None:
+    """`Engine.record`, or "" to unset it."""
+    from rollbook.config import Engine
+
+    if not (named := [entry for listed in typed or () for entry in entries(listed)]):
+        return "" if typed else None
+    try:
+        return list(Engine(record=() if named == ["none"] else tuple(named)).record or ())
+    except ValueError as error:
+        raise BadParameter(f"{error}.", param_hint="--record") from None
 
 
 def _sampling(typed: list[str]) -> dict[str, float]:

@@ -26,10 +26,17 @@ def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
 
 
 def saved_samples(
-    archive: Archive, name: str | None, state: Literal["finished"] | None, unproven: Unproven
+    archive: Archive,
+    name: str | None,
+    state: Literal["finished"] | None,
+    unproven: Unproven,
+    *,
+    routed_experts: bool = False,
 ) -> Iterator[Sample]:
     offline = _open(archive, name)
-    query = SamplesQuery(state=state, brief=True, unproven=unproven)
+    query = SamplesQuery(
+        state=state, brief=True, unproven=unproven, include="routed_experts" if routed_experts else None
+    )
     pages = sample_lines(offline, offline.outlines(train_unproven=query.train_unproven), None, query, {})
     return map(Completer(), map(Sample.from_json, _lines(pages)))
 

@@ -83,7 +83,9 @@ def stub(
         raise typer.BadParameter(str(error), param_hint="--script") from error
 
     try:
-        imitated = Engine(engine == "sglang", routed_experts, Real(tokenizer) if tokenizer else Toy())
+        imitated = Engine(
+            engine == "sglang", routed_experts, Real(tokenizer) if tokenizer else Toy(), sampling_masks=True
+        )
     except ImportError as error:
         raise typer.BadParameter(
             "It needs `pip install 'rollbook[tokens]'`.", param_hint="--tokenizer"

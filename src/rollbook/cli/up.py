@@ -120,6 +120,7 @@ def up(
     models: pins.Tables = None,
     model: pins.Model = None,
     sampling: pins.Sampling = None,
+    record: pins.Record = None,
     routed_experts: Annotated[
         bool | None, typer.Option(help="Record the experts that each token went to.", show_default="no")
     ] = None,
@@ -174,6 +175,7 @@ def up(
         else tokenizer,
         "renderer": "" if tokenizer == "" and renderer is None else renderer,
         "routed_experts": routed_experts,
+        "record": pins.recorded(record),
         "update_patience_s": update_patience,
         "save_every_s": save_every,
     }

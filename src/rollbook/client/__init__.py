@@ -35,7 +35,7 @@ from rollbook.client.records import (
     UncutRollout,
 )
 from rollbook.client.rolling import Roll
-from rollbook.client.samples import EndedRollout, Sample
+from rollbook.client.samples import Candidates, EndedRollout, Sample
 from rollbook.client.transcript import Transcript
 from rollbook.client.verification import Verification
 
@@ -45,6 +45,7 @@ __all__ = [
     "BlockingPaused",
     "BlockingRoll",
     "Call",
+    "Candidates",
     "Checkpoint",
     "CheckpointRefused",
     "CheckpointRollout",

@@ -19,7 +19,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from rollbook.client.records import Call
-from rollbook.client.samples import Sample, Span
+from rollbook.client.samples import Candidates, Sample, Span
 from rollbook.client.versions import as_text
 
 Row = dict[str, Any]
@@ -43,11 +43,14 @@ _SPAN = pa.struct(
     _fields(call=_TEXT, start=_INT, end=_INT, trained=pa.bool_(), weight_version=_TEXT)
     + _fields(proof=_TEXT, finish_reason=_TEXT, model=_TEXT, sampling=_TEXT, media=pa.bool_(), restarts=_INT)
 )
+_CANDIDATES = pa.struct(_fields(ids=_IDS, logprobs=pa.list_(pa.float32()), offsets=_IDS))
+_KEPT = "sampling_mask", "top_logprobs"
 SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
     + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
     + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT, media=_TEXT, served_by=_TEXT)
-    + _fields(forked_from=_TEXT)
+    + _fields(forked_from=_TEXT, **dict.fromkeys(_KEPT, _CANDIDATES))
+    + _fields(routed_experts=pa.struct(_fields(ids=pa.list_(pa.int32()), shape=_IDS)))
 )
 CALLS = pa.schema(
     _fields(id=_TEXT, rollout=_TEXT, epoch=_INT, worker=_TEXT, fate=_TEXT, kind=_TEXT, weight_version=_TEXT)
@@ -67,7 +70,18 @@ def sample_rows(samples: Iterable[Sample]) -> Iterator[Row]:
             if name not in texts or texts[name][0] is not row[name]:
                 texts[name] = row[name], json.dumps(msgspec.to_builtins(row[name], enc_hook=as_text))
             row[name] = texts[name][1]
+        row |= {name: _candidates_row(row[name]) for name in _KEPT}
+        row["routed_experts"] = {"ids": [], "shape": []}
+        if (experts := sample.routed_experts) is not None:
+            row["routed_experts"] = {"ids": experts.ravel().astype(np.int32), "shape": [*experts.shape]}
         yield row | {"spans": [_span_row(span) for span in sample.spans]}
+
+
+def _candidates_row(listed: Candidates | None) -> Row:
+    if not listed:
+        return {"ids": [], "logprobs": [], "offsets": []}
+    logprobs = [] if listed.logprobs is None else listed.logprobs
+    return {"ids": listed.ids, "logprobs": logprobs, "offsets": listed.offsets}
 
 
 def _span_row(span: Span) -> Row:
@@ -107,6 +121,7 @@ def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> Non
         for row in rows:
             group.append(row)
             tokens += len(row["token_ids"]) + len(row.get("prompt_token_ids", ()))
+            tokens += sum(len(row[name]["ids"]) for name in (*_KEPT, "routed_experts") if name in row)
             tokens += sum(len(row.get(name, "")) for name in _JSON_TEXTS) // _TOKEN_BYTES
             if tokens >= GROUP_TOKENS or len(group) >= GROUP_ROWS:
                 writer.write_table(pa.Table.from_pylist(group, schema))

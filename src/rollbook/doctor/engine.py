@@ -10,9 +10,10 @@ from rollbook.config import ConfigError, Engine, Model, public_url
 from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.resume import reply_parsers
+from rollbook.engines.retry_log import UNRECORDED
 from rollbook.engines.servers.engine_http import Server, Unreached
 from rollbook.engines.servers.pool import Member
-from rollbook.engines.servers.questions import GREETING, ends_a_reply, generated
+from rollbook.engines.servers.questions import GREEDY, GREETING, ends_a_reply, generated
 from rollbook.engines.servers.setup import Setup
 from rollbook.engines.token_in import TokenIn
 from rollbook.engines.untrained import Untrained
@@ -87,11 +88,13 @@ async def _converse(check: Check, engine: Upstreams, model: str, url: str, setti
         return made, chat.row(dumps(chat.reply(_ROLLOUT, made)), made, basis)[0]
 
     # Some hosted models refuse both `max_tokens` and a temperature.
-    brief = {"max_tokens": 256, "temperature": 0} if _is_trained(settings) else {"max_completion_tokens": 256}
+    brief = {"max_tokens": 256, **GREEDY} if _is_trained(settings) else {"max_completion_tokens": 256}
     question = {"role": "user", "content": "Say hello."}
     first, basis = await ask(question)
     if not first.prompt:
         return check.ok(f"{model} answered with no token ids, which an untrained model does not need.")
+    if first.kept and first.kept.lacking:
+        return check.fail(f"{model} gave a reply that would not be trained on.", UNRECORDED)
     before = [*loads(b"[%b]" % first.prompt[:-1]), *first.token_ids]
     found = f"{model} gave {len(before)} token ids, {len(first.logprobs)} of them with logprobs."
     reply = first.completion["choices"][0]["message"]
@@ -171,7 +174,7 @@ async def _compare(
     check: Check, engine: Upstreams, model: str, question: dict[str, Any], ours: Generation, found: str
 ) -> Finding:
     """A worker makes the same comparison through `/tokenize`, which a gateway may lack."""
-    request = {"model": model, "messages": [question], "max_tokens": 1, **ASK_FOR}
+    request = {"model": model, "messages": [question], "max_tokens": 1, **GREEDY, **ASK_FOR}
     with suppress(Rejected):  # A server with no template of its own has no chat mode to differ from.
         if (await Upstreams._chat(engine, _ROLLOUT, dumps(request))).prompt != ours.prompt:
             return check.fail(

@@ -27,6 +27,10 @@ _WHY_UNSAVED = _WHY_NOT | {
     "no_stream": "no part of its stream has come. Have the server's gateway pass streams on at once",
     "media": "it has images",
 }
+UNRECORDED = (
+    "It lacks something that `record` names. A mask needs a `top_k`. vLLM needs --enable-scale-out, and for "
+    "masks also --return-sampling-mask and --logprobs-mode processed_logprobs."
+)
 
 
 class Tally:
@@ -36,8 +40,9 @@ class Tally:
         self.count: Callable[[str], None] = lambda outcome: None
         self.count_abort: Callable[[str], None] = lambda outcome: None
         self.count_saving: Callable[[str], None] = lambda outcome: None
+        self.count_unrecorded: Callable[[], None] = lambda: None
         self._logged: TTLCache[tuple[str, str], bool] = TTLCache(1024, _QUIET_S)
-        self._unsaved: TTLCache[str, bool] = TTLCache(len(_WHY_UNSAVED), 60 * _QUIET_S)
+        self._unsaved: TTLCache[str, bool] = TTLCache(len(_WHY_UNSAVED) + 1, 60 * _QUIET_S)
 
     def failed(self, server: str, rollout: str, outcome: str, what: object) -> None:
         self.count(outcome)
@@ -52,6 +57,12 @@ class Tally:
         if why not in self._unsaved:
             self._unsaved[why] = True
             log.warning("A long reply at model server %r is not being saved: %s", server, _WHY_UNSAVED[why])
+
+    def unrecorded(self, rollout: str) -> None:
+        self.count_unrecorded()
+        if "unrecorded" not in self._unsaved:
+            self._unsaved["unrecorded"] = True
+            log.warning("A reply of rollout %s will not be trained on. %s", rollout, UNRECORDED)
 
     def _log(self, server: str, rollout: str, outcome: str, what: object) -> None:
         if (server, outcome) not in self._logged:

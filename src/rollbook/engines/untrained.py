@@ -20,6 +20,7 @@ _REFUSES_FIELDS = (400, 403, 422)
 
 
 class Untrained(Upstreams):
+    _is_trained = False
     _strict_until = -math.inf
     """They have refused a request with an engine's fields, and taken it without them."""
 

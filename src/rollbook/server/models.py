@@ -82,6 +82,7 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
     made.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
+    made.tally.count_unrecorded = meters.UNRECORDED.inc
     view.listeners.append(follow)
     return made
 

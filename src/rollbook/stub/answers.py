@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from rollbook.stub import kept, split
 from rollbook.stub.logprobs import entries
 from rollbook.stub.model import Request
 from rollbook.stub.vocabulary import Sampled, Toy, Vocabulary
@@ -32,6 +33,8 @@ class Engine:
     sglang: bool = False
     routed_experts: bool = False
     vocabulary: Vocabulary = field(default_factory=Toy)
+    sampling_masks: bool = False
+    """It has the routes that give them, and top logprobs."""
 
     def error(self, status: int, message: str) -> dict[str, Any]:
         kind = "BadRequestError" if status < 500 else "InternalServerError"
@@ -76,6 +79,8 @@ class Engine:
                 answer["sglext"] = {
                     "routed_experts": b64encode(struct.pack(f"<{len(flat)}i", *flat)).decode()
                 }
+            if self.sampling_masks and request.return_meta_info:
+                choice["meta_info"] = _kept(request, sampled)
             return answer
         choice |= {
             "token_ids": token_ids,
@@ -84,6 +89,8 @@ class Engine:
         (answer if chat else choice).update(prompt_logprobs=None, prompt_token_ids=prompt)
         if self.routed_experts:
             choice["routed_experts"] = _npy(_experts(sampled, request.routed_experts_prompt_start))
+        if request.output_mode:
+            split.reshape(answer, request, sampled)
         return answer
 
     @staticmethod
@@ -105,6 +112,14 @@ class Engine:
         logprobs = {"content": _entries(request, sampled)} if request.logprobs else None
         ending = _plain_ending(sampled) if request.input_ids else sampled.finish_reason
         return {"message": message, "logprobs": logprobs, "finish_reason": ending}
+
+
+def _kept(request: Request, sampled: Sampled) -> dict[str, Any]:
+    tokens, logprobs, flat = sampled.token_ids, sampled.logprobs, request.return_flat_raw_output_top_logprobs
+    meta = kept.sglangs_masks(tokens, logprobs, request.top_k) if request.return_sampling_mask else {}
+    if (most := request.top_logprobs or 0) > 0:
+        meta |= kept.sglangs_top(tokens, logprobs, most, flat=flat)
+    return meta
 
 
 def _entries(request: Request, sampled: Sampled) -> msgspec.Raw:

@@ -8,6 +8,7 @@ from typing import Any
 
 from aiohttp import web
 
+from rollbook.stub import split
 from rollbook.stub.vocabulary import Vocabulary
 
 Json = dict[str, Any]
@@ -44,20 +45,31 @@ def _split_calls(text: str) -> tuple[str, list[tuple[str, str]]]:
     return text[: found[0].start()] if found else text, calls
 
 
-def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ranks: int = 1) -> None:
+def add_routes(
+    app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ranks: int = 1, masks: bool = False
+) -> None:
     def detokenize(body: Json) -> Json:
         return {"text" if sglang else "prompt": vocabulary.decode(body["tokens"])}
 
     def derender(body: Json) -> Json:
-        text = vocabulary.decode(body["generate_response"]["choices"][0]["token_ids"])
+        text = vocabulary.decode((made := body["generate_response"]["choices"][0])["token_ids"])
         for call in (message := parse(text)).get("tool_calls", ()):
             call["id"] = f"chatcmpl-tool-{secrets.token_hex(8)}"
-        return {"object": "chat.completion", "choices": [{"index": 0, "message": message}]}
-
-    def render(_: Json) -> Json:
-        return {
-            "sampling_params": {"presence_penalty": 0.0, "frequency_penalty": 0.0, "repetition_penalty": 1.0}
+        ending = made.get("finish_reason")
+        choice = {
+            "message": message,
+            "logprobs": split.derendered_logprobs(vocabulary, made, chat=True),
+            "finish_reason": "tool_calls" if ending == "stop" and "tool_calls" in message else ending,
         }
+        return {"object": "chat.completion", "choices": [{"index": 0} | choice]}
+
+    def derender_text(body: Json) -> Json:
+        made = body["generate_responses"][0]["choices"][0]
+        logprobs = split.derendered_logprobs(vocabulary, made, chat=False)
+        return {"choices": [made | {"text": vocabulary.decode(made["token_ids"]), "logprobs": logprobs}]}
+
+    def render(body: Json) -> Json:
+        return split.rendered(body) if masks else {"sampling_params": split.NO_PENALTIES}
 
     def separate_reasoning(body: Json) -> Json:
         return dict(zip(("reasoning_text", "text"), _split_reasoning(body["text"]), strict=True))
@@ -68,7 +80,8 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ra
 
     async def server_info(_: web.Request) -> web.Response:
         parsers = {"reasoning_parser": "qwen3", "tool_call_parser": "qwen"}
-        return web.json_response({**parsers, "internal_states": [{}] * ranks})
+        limits = {"sampling_mask_max_tokens": 4096} if masks else {}
+        return web.json_response({**parsers, **limits, "internal_states": [{}] * ranks})
 
     app.router.add_post("/detokenize", _handler(detokenize))
     if sglang:
@@ -78,9 +91,12 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool, ra
     else:
         app.router.add_post("/v1/chat/completions/derender", _handler(derender))
         app.router.add_post("/v1/chat/completions/render", _handler(render))
+        if masks:
+            app.router.add_post("/v1/completions/derender", _handler(derender_text))
+            app.router.add_post("/v1/completions/render", _handler(lambda body: [split.rendered(body)]))
 
 
-def _handler(answer: Callable[[Json], Json]) -> Callable[[web.Request], Awaitable[web.Response]]:
+def _handler(answer: Callable[[Json], object]) -> Callable[[web.Request], Awaitable[web.Response]]:
     async def handle(http: web.Request) -> web.Response:
         try:
             return web.json_response(answer(json.loads(await http.read())))

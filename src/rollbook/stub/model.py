@@ -56,6 +56,13 @@ class Request(Struct, dict=True):
     stream: bool | None = None
     stream_interval: Annotated[int, Meta(ge=1)] = 1
     logprobs: bool | int | None = None
+    top_k: int | None = None
+    top_logprobs: Annotated[int, Meta(le=9999)] | None = None
+    return_meta_info: bool = False
+    return_sampling_mask: bool = False
+    return_flat_raw_output_top_logprobs: bool = False
+    output_mode: str | None = None
+    """It is set in a request to vLLM's route for ids."""
     return_token_ids: bool | None = None
     return_tokens_as_token_ids: bool | None = None
     return_weight_versions: bool = False

@@ -17,13 +17,13 @@ import uvloop
 from aiohttp import web
 
 from rollbook.memory import tune_memory
-from rollbook.stub import markup
+from rollbook.stub import markup, split
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import CONTEXT_TOKENS, Model, Request
 from rollbook.stub.outline import Outline
 from rollbook.stub.partial import Rest, Rests
 from rollbook.stub.ranks import Rank, Ranks
-from rollbook.stub.streams import Stream, as_text_completion
+from rollbook.stub.streams import Stream, as_sglangs, as_text_completion
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
@@ -106,12 +106,15 @@ def make_app(
     app.router.add_post("/v1/completions", complete)
     if engine.sglang:
         app.router.add_post("/generate", complete)
+    elif engine.sampling_masks:
+        app.router.add_post(split.GENERATE, complete)
     app.router.add_get("/v1/models", models)
     app.router.add_get("/stats", stats)
     app.router.add_get("/health", health)
     app.router.add_get("/health_generate", health)
     updates.add_routes(app, sglang=engine.sglang)
-    markup.add_routes(app, engine.vocabulary, sglang=engine.sglang, ranks=len(ranks.each) if ranks else 1)
+    count = len(ranks.each) if ranks else 1
+    markup.add_routes(app, engine.vocabulary, sglang=engine.sglang, ranks=count, masks=engine.sampling_masks)
     if ranks and not engine.sglang:
         app.router.add_get("/metrics", ranks.metrics)
     return app
@@ -135,12 +138,14 @@ async def _answer(
     async with turn:  # A crowd is read first, or its wait for this process would seem to be the sender's.
         await asyncio.sleep(0)
     try:
-        request = _request_decoder.decode(
-            as_text_completion(body, CONTEXT_TOKENS) if http.path == "/generate" else body
-        )
+        if http.path == "/generate":
+            body = as_text_completion(body, CONTEXT_TOKENS)
+        elif http.path == split.GENERATE:
+            body = split.as_completion(body)
+        request = _request_decoder.decode(body)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as problem:
         return error(400, str(problem))
-    if (http.path == "/v1/chat/completions") == bool(request.prompt):
+    if not request.output_mode and (http.path == "/v1/chat/completions") == bool(request.prompt):
         return error(
             400, "/v1/completions takes a `prompt` of token ids, and the chat route takes `messages`."
         )
@@ -156,7 +161,8 @@ async def _answer(
         return error(503, "Generation is paused.")
 
     version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
-    if request.user == "rollbook-saving":  # A worker's look at the queue, which takes an engine one step.
+    # A worker's look at the queue or at a route, which takes an engine one step.
+    if request.user in ("rollbook-saving", "rollbook-recording"):
         latency_s = 0
     name, prefill_s = request.rid if engine.sglang else request.request_id, 0.0
     if stream := Stream(engine, rests, request) if request.stream else None:
@@ -193,6 +199,9 @@ async def _answer(
         return stream.response
     late_s = max(0.0, time.monotonic() - received - prefill_s - latency_s)
     answer = engine.answer(request, sampled, versions, late_s)
+    if http.path == "/generate":
+        answer["choices"][0]["weight_versions"] = answer["metadata"]["weight_versions"]
+        return _json(as_sglangs(answer, sampled))
     if isinstance(sampled.prompt, Outline) and request.return_token_ids:
         return await _send_in_pieces(http, answer, sampled.prompt)
     return _json(answer)
@@ -219,6 +228,8 @@ async def _read(http: web.Request) -> bytes:
         if http.content.total_bytes > MAX_BODY_BYTES:
             raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, http.content.total_bytes)
     body = b"".join(chunks) or await http.read()  # A middleware may have read it.
+    if http.path == split.GENERATE:
+        return body
     start = body.find(b',"messages":[{')
     tools = body.rfind(b'}],"tools":[', -_SETTINGS_BYTES)
     end = tools if tools > start else body.rfind(b"}]")

@@ -26,10 +26,10 @@ def as_text_completion(body: bytes, context_tokens: int) -> bytes:
     """A body for SGLang's `/generate`. Raises `msgspec.DecodeError`."""
     request = msgspec.json.decode(body, type=_Generate)
     limit = request.sampling_params.get("max_new_tokens") or context_tokens - len(request.input_ids)
-    fields = {"prompt": request.input_ids, "max_tokens": limit, "logprobs": 0, "return_token_ids": True}
-    return msgspec.json.encode(
-        msgspec.json.decode(body) | request.sampling_params | fields | {"stream": True}
-    )
+    fields: Json = {"prompt": request.input_ids, "max_tokens": limit, "logprobs": 0, "return_token_ids": True}
+    given = msgspec.json.decode(body)
+    fields |= {"return_meta_info": True, "top_logprobs": given.get("top_logprobs_num")}
+    return msgspec.json.encode(given | request.sampling_params | {"input_ids": None} | fields)
 
 
 class Stream:
@@ -63,20 +63,25 @@ class Stream:
         [choice] = answer["choices"]
         spans = versions and engine.spans(versions, self.sent)
         choice |= {"finish_reason": versions and choice["finish_reason"], "weight_versions": spans}
-        chunk = _as_sglangs(answer, part) if sglang else answer | {"usage": None}
+        chunk = as_sglangs(answer, part) if sglang else answer | {"usage": None}
         await self.response.write(
             b"data: %b\n\n%b" % (msgspec.json.encode(chunk), b"data: [DONE]\n\n" * bool(versions))
         )
 
 
-def _as_sglangs(answer: Json, so_far: Sampled) -> Json:
+def as_sglangs(answer: Json, so_far: Sampled) -> Json:
     [choice] = answer["choices"]
-    meta = answer.get("sglext", {}) | {
-        "finish_reason": choice["finish_reason"] and {"type": choice["finish_reason"]},
-        "completion_tokens": len(so_far.token_ids),
-        "weight_versions": choice["weight_versions"],
-        "output_token_logprobs": [
-            *zip(so_far.logprobs, so_far.token_ids, choice["logprobs"]["tokens"], strict=True)
-        ],
-    }
+    meta = (
+        answer.get("sglext", {})
+        | choice.get("meta_info", {})
+        | {
+            "prompt_tokens": so_far.prompt_tokens,
+            "finish_reason": choice["finish_reason"] and {"type": choice["finish_reason"]},
+            "completion_tokens": len(so_far.token_ids),
+            "weight_versions": choice["weight_versions"],
+            "output_token_logprobs": [
+                *zip(so_far.logprobs, so_far.token_ids, choice["logprobs"]["tokens"], strict=True)
+            ],
+        }
+    )
     return {"text": choice["text"], "output_ids": so_far.token_ids, "meta_info": meta}

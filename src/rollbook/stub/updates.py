@@ -16,7 +16,7 @@ _VERSION_BYTES = 200
 _NEW, _FROZEN, _ABORTS, _VERSION = range(4)
 _NAMES, _NAME_BYTES = 2**14, 64
 """Requests that are to be aborted one by one are listed in a ring."""
-_VLLM_NAME = re.compile(r"chatcmpl-(.+)|cmpl-(.+)-0")
+_VLLM_NAME = re.compile(r"chatcmpl-(.+)|cmpl-(.+)-0|generate-tokens-(.+)")
 _SERVE, _REFUSE, _QUEUE = range(3)
 
 
@@ -131,7 +131,7 @@ class Updates:
                     self._abort(name)
                 case {"request_ids": list(ids)} if not sglang:
                     for found in filter(None, map(_VLLM_NAME.fullmatch, map(str, ids))):
-                        self._abort(found[1] or found[2])
+                        self._abort(found[1] or found[2] or found[3])
                 case _:
                     raise web.HTTPBadRequest(text="The body must name a request.")
             return web.Response()

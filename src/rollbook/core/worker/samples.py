@@ -6,6 +6,7 @@ links make a forest, and a sample is the path from a root to a leaf. The first c
 Following heirs down from any call leads to one leaf, so every call is trained on exactly once.
 A redone turn is extended too, though the link to it is ambiguous: its discarded twin gives the same sample.
 A prefix has no span and no heir here, since the rollout that it was copied from trains on it.
+A reply that lacks what had to be recorded of it keeps its place, and no sample trains on it.
 """
 
 from bisect import bisect_left
@@ -20,6 +21,7 @@ from rollbook.core.asked import Proof
 from rollbook.core.commands import Step
 from rollbook.core.errors import ensure
 from rollbook.core.models import name_of
+from rollbook.core.worker.kept import Kept
 
 TOKEN_BYTES = 4
 _REPLY_START = range(-16, 4)
@@ -72,6 +74,11 @@ class Delta(NamedTuple):
     weights: Sequence[tuple[str | None, int, int, str | None]] = ()
     """Each weight version, the range of the reply's tokens that it generated, and a bound if it is None."""
     origin: Origin = Origin()
+    kept: Kept | None = None
+
+    @property
+    def is_lacking(self) -> bool:
+        return bool(self.kept and self.kept.lacking)
 
 
 class LeftOut(Struct, frozen=True, omit_defaults=True):
@@ -211,7 +218,8 @@ class Builder:
             self._parents[step.id] = node
         else:
             complete.append(node)
-        return [_sample(leaf) for leaf in complete if not (leaf.has_heir or leaf.step.left_out)]
+        samples = (_sample(leaf) for leaf in complete if not (leaf.has_heir or leaf.step.left_out))
+        return [sample for sample in samples if any(span.trained for span in sample.spans)]
 
 
 def _attach(node: _Node, parent: _Node) -> None:
@@ -251,9 +259,8 @@ def _sample(leaf: _Node) -> Sample:
     for node in leaf.run():
         if node.step.is_prefix:
             break
-        spans.append(
-            Span(node.step.id, node.reply_start, node.end, split is None, node.step.proof, node.delta)
-        )
+        trained = split is None and not node.delta.is_lacking
+        spans.append(Span(node.step.id, node.reply_start, node.end, trained, node.step.proof, node.delta))
         split = split or node.split
     assert split
     return Sample(leaf.tokens(), spans[::-1], split, name_of(leaf.step.source))

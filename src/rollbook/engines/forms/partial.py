@@ -11,6 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from rollbook.core.worker.kept import Kept
 from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER, chat_logprobs
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, matched_stop
@@ -26,7 +27,7 @@ _GRAMMARS = (
 WITH_MEMORY = (
     *("bad_words", "stop_regex", "thinking_token_budget", "max_thinking_tokens", "custom_params"),
     *("repetition_detection", "custom_logit_processor", "use_beam_search", "watermark", "watermarking"),
-    *("echo", "prompt_logprobs", "functions", "truncate_prompt_tokens"),
+    *("echo", "prompt_logprobs", "functions", "truncate_prompt_tokens", "return_meta_info"),
 )
 """What these do depends on where the prompt ended."""
 ADDED_PENALTIES = ("frequency_penalty", "presence_penalty")
@@ -99,7 +100,7 @@ def without_tokens(made: Generation) -> Generation:
     return Generation(made.completion | {"choices": [choice]}, made.prompt, [], [])
 
 
-def _text_logprobs(entries: list[Json]) -> Json:
+def text_logprobs(entries: list[Json]) -> Json:
     names = [entry["token"] for entry in entries]
     return {
         "tokens": names,
@@ -124,6 +125,8 @@ class Partial:
         self._logprobs: list[float] = []
         self._listed: Json = {}
         self._spans: list[Span] = []
+        self._kept: list[Kept | None] = []
+        """Of each piece that has tokens."""
         self.experts: Experts | None = None
         self.has_experts = False
         """The latest piece came with them."""
@@ -162,6 +165,8 @@ class Partial:
         self.token_ids += piece.token_ids
         self._fingerprint = piece.completion.get("system_fingerprint")
         self._logprobs += piece.logprobs
+        if piece.token_ids:
+            self._kept.append(piece.kept)
         self._list(loads(dumps(self.choice.get("logprobs") or {})))
         self._joint, self.text = len(self.text.rstrip(HALF_A_CHARACTER)), self.text + text
         self.piece_start, self.has_experts = start, bool(piece.experts)
@@ -185,7 +190,7 @@ class Partial:
         elif "content" in self._listed and most == 0:  # vLLM's route for ids lists one even so.
             logprobs = {"content": [entry | {"top_logprobs": []} for entry in logprobs["content"] or ()]}
         elif "tokens" in self._listed and "content" in logprobs:
-            logprobs = _text_logprobs(logprobs["content"])
+            logprobs = text_logprobs(logprobs["content"])
         if (offsets := self._listed.get("text_offset")) and offsets[-1] >= 0:
             shift = offsets[-1] + len(self._listed["tokens"][-1])
             logprobs["text_offset"] = [shift + offset for offset in logprobs.get("text_offset") or ()]
@@ -238,6 +243,7 @@ class Partial:
         for listed in *self._listed.values(), self.token_ids, self._logprobs:
             del listed[count:]
         self._keep_spans_to(count)
+        self._kept = [(kept := Kept.joined(self._kept)) and kept.first(count)]
         self.text = text
         self.choice = self.choice | {"finish_reason": "length" if stop is None else "stop"}
         self.choice["matched_stop" if self.sglang else "stop_reason"] = stop
@@ -277,4 +283,5 @@ class Partial:
             counts = {"prompt_tokens": asked, "completion_tokens": count, "total_tokens": asked + count}
             completion["usage"] = counts | {"prompt_tokens_details": usage.get("prompt_tokens_details")}
         spans = tuple(self._spans) if any(span.version or span.since for span in self._spans) else ()
-        return Generation(completion, first.prompt, self.token_ids, self._logprobs, spans, self.experts)
+        made = Generation(completion, first.prompt, self.token_ids, self._logprobs, spans, self.experts)
+        return made._replace(kept=Kept.joined(self._kept))

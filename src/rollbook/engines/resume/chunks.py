@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from rollbook.core import weights
 from rollbook.core.weights import Provisional
+from rollbook.core.worker.kept import Kept
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.engine_extras import Experts, Span
@@ -45,6 +46,7 @@ class _Piece(Struct, array_like=True, gc=False):
     experts: Experts | None
     stepped: bool
     torn: bool
+    kept: Kept | None = None
 
 
 class _Head(Struct, array_like=True, gc=False):
@@ -55,7 +57,8 @@ class _Head(Struct, array_like=True, gc=False):
 
 
 class _Chunk(Struct, array_like=True, gc=False):
-    format: Literal[1]
+    format: Literal[1, 2]
+    """It is 2 if a piece has `kept`."""
     head: _Head | None
     pieces: list[_Piece]
     label: Provisional | None
@@ -71,10 +74,20 @@ def pack(pieces: list[Piece], label: Provisional | None, begins: tuple[bytes, St
     """The first chunk `begins` with the request's body, and its first piece has the prompt."""
     head = begins and _Head(_digest(loads(begins[0])), pieces[0].made.prompt, begins[1])
     stored = [
-        _Piece(dumps(made.completion), made.token_ids, made.logprobs, made.spans, made.experts, *how)
-        for made, *how in pieces
+        _Piece(
+            dumps(made.completion),
+            made.token_ids,
+            made.logprobs,
+            made.spans,
+            made.experts,
+            stepped,
+            torn,
+            made.kept,
+        )
+        for made, stepped, torn in pieces
     ]
-    return zstandard.compress(msgpack.encode(_Chunk(1, head, stored, label)), 1)
+    chunk = _Chunk(2 if any(each.kept for each in stored) else 1, head, stored, label)
+    return zstandard.compress(msgpack.encode(chunk), 1)
 
 
 def unpack(data: list[bytes], body: bytes, restored: Container[str]) -> tuple[Start, list[Piece]] | None:
@@ -89,7 +102,13 @@ def unpack(data: list[bytes], body: bytes, restored: Container[str]) -> tuple[St
             ranges = weights.standing([*map(astuple, each.spans)], chunk.label, restored)
             prompt, spans = b"" if pieces else first, tuple(Span(*range) for range in ranges)
             made = Generation(
-                loads(each.completion), prompt, each.token_ids, each.logprobs, spans, each.experts
+                loads(each.completion),
+                prompt,
+                each.token_ids,
+                each.logprobs,
+                spans,
+                each.experts,
+                kept=each.kept,
             )
             pieces.append(Piece(made, each.stepped, each.torn))
     began = [(head.start.weight_version, 0, 0, None)]

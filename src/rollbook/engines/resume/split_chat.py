@@ -4,6 +4,8 @@ The first works out a request's settings, and the second generates from ids. Unl
 take images, and a grammar that waits for the end of a thought. Each answer is None if the server gives none.
 """
 
+from msgspec import Raw
+
 from rollbook.engines.forms.partial import ends_within, may_be_json
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.questions import Server
@@ -38,7 +40,7 @@ async def settled_text(server: Server, request: Json, prompt: list[int]) -> Json
     return None
 
 
-def for_generate(body: Json, prompt: list[int]) -> Json:
+def for_generate(body: Json, prompt: list[int] | Raw) -> Json:
     """What the second half takes for a `settled` body."""
     body = {key: value for key, value in body.items() if key not in ("request_id", "cache_salt")}
     body["sampling_params"] = {"max_tokens": _UNLISTED_LIMIT} | body["sampling_params"]

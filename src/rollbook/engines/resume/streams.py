@@ -39,6 +39,7 @@ class Stream:
         self._ids: list[int] = []
         self._text = ""
         self._logprobs: dict[str, list[Any]] = {}
+        self._masks: list[list[int]] = []
 
     def feed(self, data: bytes) -> int:
         """Returns how large the answer is by now. Nothing is parsed until it is needed."""
@@ -75,6 +76,7 @@ class Stream:
             if prompt := choice.pop("prompt_token_ids", None) or chunk.get("prompt_token_ids"):
                 self._prompt = rows.ids_text(prompt)
             self._add(choice.get("token_ids") or [], choice.get("text") or "", choice.get("logprobs") or {})
+            self._masks += choice.get("sampling_mask") or ()
             self._choice = choice
 
     def _add(self, ids: list[int], text: str, logprobs: Json) -> None:
@@ -104,6 +106,7 @@ class Stream:
             "token_ids": self._ids,
             "text": self._text,
             "logprobs": dict(self._logprobs),
+            "sampling_mask": self._masks,
         }
         choice["finish_reason"] = choice.get("finish_reason") or "abort"
         choice["prompt_token_ids"] = Raw(b"[%b]" % self._prompt[:-1])
@@ -128,7 +131,7 @@ class Stream:
 
     def advance(self) -> None:
         self._prompt, self._taken = self._prompt + rows.ids_text(self._ids), self._taken + len(self._ids)
-        self._ids, self._text, self._logprobs = [], "", {}
+        self._ids, self._text, self._logprobs, self._masks = [], "", {}, []
         self.chunks_taken = self._chunks_read
 
 
@@ -143,6 +146,15 @@ class SglangStream(Stream):
         if not self._incremental:
             self._events, self._size = [], 0
         super()._hold(event)
+
+    def as_whole(self, answer: Json, envelope: Json) -> Answer:
+        """That route's answer to a request for no stream, which is like a stream's only chunk."""
+        try:
+            self._read(answer)
+        except (ValueError, LookupError, TypeError, AttributeError):
+            raise unusable("it is not an answer of `/generate`") from None
+        self._envelope |= envelope
+        return self.answer()
 
     def _read(self, chunk: Json) -> None:
         meta, known = chunk["meta_info"], self._taken + len(self._ids)

@@ -73,7 +73,7 @@ class EngineProbe:
         self._server, self._model = server, model
         self._token_in = token_in
         self.models: tuple[str, ...] = ()
-        self.unlabelled = False
+        self.unlabelled = self._is_vllm = False
         self.has_no_versions: bool | None = None
         """None until it has answered that question."""
         self._ranks: dict[bytes, list[bytes]] = {}
@@ -95,6 +95,7 @@ class EngineProbe:
             return "failing", f"answers {status}"
         if status == 401:
             return "failing", "answers 401, so its API key is missing or wrong"
+        self._is_vllm = questions.is_vllm(questions.model_card(questions.parsed(status, listing), None))
         # SGLang names its model after each folder that it loads weights from.
         self.models = (*dict.fromkeys((*model_names(listing), *self.models[:_FORMER_NAMES])),)
         return True
@@ -224,6 +225,8 @@ class EngineProbe:
         model = self._model if self._model in self.models else next(iter(self.models), None)
         request: dict[str, Any] = {"model": model} if model else {}
         request |= {"max_tokens": 1, "user": "rollbook-health"}
+        if self._is_vllm:
+            request |= questions.GREEDY
         if self._token_in:  # The server may have no chat template.
             return b"/completions", request | {"prompt": [0]}
         return b"/chat/completions", request | {"messages": [{"role": "user", "content": "Hi"}]}

@@ -13,6 +13,8 @@ KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
 GREETING = [{"role": "user", "content": "Say hello."}]
 NO_THOUGHT = {"enable_thinking": False, "thinking": False}
+GREEDY = {"temperature": 1, "top_k": 1}
+"""A vLLM that gives sampling masks refuses a temperature of 0, and any request without a `top_k`."""
 RENDER = b"/chat/completions/render"
 NOT_IMPLEMENTED = 501
 _SLACK_TOKENS = 32
@@ -121,6 +123,8 @@ async def _named_limit(server: Server, path: bytes, body: dict[str, Any]) -> int
 async def generated(server: Server, body: dict[str, Any]) -> Generation | None:
     """The answer to a chat or text completion that is no call's. An abort of it is raised as a pause."""
     chat = "prompt" not in body
+    if body.get("temperature") == 0 or "top_k" not in body:
+        body = body | GREEDY
     status, answer = await ask(server, b"/chat/completions" if chat else b"/completions", body)
     try:
         return read_generation(answer, chat=chat) if status == 200 else None

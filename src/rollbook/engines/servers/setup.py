@@ -13,7 +13,7 @@ from rollbook.wire.tool_use import ToolUse
 Shown = bool | Literal["unknown"]
 
 _PENALTIES = ("presence_penalty", "frequency_penalty", "repetition_penalty")
-_AT_RANDOM = {"seed": 1, "temperature": 2, "top_p": 1, "top_k": -1, "min_p": 0, "ignore_eos": True}
+_AT_RANDOM = {"seed": 1, "temperature": 2, "top_p": 1, "top_k": 1000, "min_p": 0, "ignore_eos": True}
 _UNLIKELY = -10.0
 """Tokens with a higher logprob in all might come twice by chance."""
 

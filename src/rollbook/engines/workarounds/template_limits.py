@@ -11,7 +11,7 @@ from cachetools import TTLCache
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms.pins import noting
-from rollbook.engines.servers.questions import GREETING, KNOWN_S
+from rollbook.engines.servers.questions import GREEDY, GREETING, KNOWN_S
 from rollbook.engines.workarounds.system_messages import (
     MOVING_PROBES,
     Shape,
@@ -119,7 +119,7 @@ async def _moves_needlessly(asking: Json, probe: Generate) -> bool:
 async def _answer(probe: Generate, asking: Json, messages: Sequence[Json]) -> Generation | None:
     """None if it is refused."""
     try:
-        return await probe(dumps(asking | ASK_FOR | {"messages": messages, "max_tokens": 1}))
+        return await probe(dumps(asking | ASK_FOR | {"messages": messages, "max_tokens": 1} | GREEDY))
     except ApiError as error:
         if error.status != _REFUSED:
             raise

@@ -3,10 +3,12 @@
 import asyncio
 import struct
 import time
+from array import array
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
+from itertools import accumulate
 from typing import Annotated, Any, Literal, Protocol
 
 from msgspec import Meta, Raw, Struct
@@ -17,6 +19,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import checked_name
+from rollbook.core.worker.kept import KINDS, Candidates
 from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
 from rollbook.server.control_api.forms import experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
@@ -30,6 +33,8 @@ CHOSEN_TOKENS = 2**20
 as the tokens that would take as many bytes."""
 REPEATED_BYTES = 2**12
 """A brief listing repeats a rollout's metadata and left-out calls only if they take no more than this."""
+UNRECORDED = "unrecorded"
+"""The reply lacks something that `record` names."""
 _LEFT_OUT_BYTES = 80
 SLICE_S = 0.001
 """Building samples gives way to the worker's calls after this long."""
@@ -111,14 +116,20 @@ async def sample_lines(
             untrained = dict.fromkeys(step.id for step in included if not step.left_out)
             reading = partial(noting_unreadable, outline.rollout, end)
             built = _build(
-                included, stored, harvest.restored_rolls, slices, reading, with_experts=with_experts
+                included,
+                stored,
+                harvest.restored_rolls,
+                slices,
+                reading,
+                partial(_leave_out, untrained, left_out),
+                with_experts=with_experts,
             )
             async for sample, experts in built:
                 for span in sample.spans:
                     if span.trained:
                         del untrained[span.call]
                 splits[sample.split.reason] += 1
-                tokens += (len(sample.token_ids) + sum(map(len, sample.media))) // TOKEN_BYTES
+                tokens += _size(sample) // TOKEN_BYTES
                 yield [repeated | _sample_json(sample) | arrays(sample, experts, with_experts)]
                 if query.brief and len(about["metadata"]) + _LEFT_OUT_BYTES * len(left_out) > REPEATED_BYTES:
                     repeated = {key: about[key] for key in about if key not in ("metadata", "left_out")}
@@ -134,6 +145,13 @@ async def sample_lines(
                 if tokens >= CHOSEN_TOKENS:
                     return
         yield []
+
+
+def _leave_out(untrained: dict[str, None], left_out: list[LeftOut], call: str) -> None:
+    """Only its row shows that it is lacking, so the samples that were given before that do not name it."""
+    if call in untrained:
+        del untrained[call]
+        left_out.append(LeftOut(call, UNRECORDED))
 
 
 async def _rows_of_run(
@@ -176,10 +194,14 @@ async def _build(
     restored_rolls: tuple[str, ...],
     slices: _Slices,
     reading: Callable[[], AbstractContextManager[None]],
+    lacking: Callable[[str], None],
     *,
     with_experts: bool,
 ) -> AsyncIterator[tuple[Sample, Experts | None]]:
-    """It gives no more samples after a row that cannot be read, but takes all of its rows from `stored`."""
+    """It gives no more samples after a row that cannot be read, but takes all of its rows from `stored`.
+
+    `lacking` is told of each call whose reply lacks what had to be recorded.
+    """
     builder = Builder(included)
     complete: list[Sample] | None = []
     experts: dict[str, Experts | None] = {}
@@ -193,12 +215,19 @@ async def _build(
                 if with_experts:
                     experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
                 delta = rows.delta_of(row)
+                if delta.is_lacking:
+                    lacking(step.id)
                 ranges = weights.standing(delta.weights, step.weight_version, restored_rolls)
                 complete = builder.add(step, delta._replace(weights=ranges))
         for sample in complete or ():
             yield sample, experts.get(sample.spans[-1].call)
         experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
         await slices.give_way()
+
+
+def _size(sample: Sample) -> int:
+    kept = sum(span.delta.kept.size for span in sample.spans if span.trained and span.delta.kept)
+    return len(sample.token_ids) + sum(map(len, sample.media)) + kept
 
 
 def _state(ended: Ended | None) -> str:
@@ -259,15 +288,46 @@ def _arrays_json(sample: Sample, experts: Experts | None, with_experts: bool) ->
         "token_ids": struct.unpack(f"<{length}I", sample.token_ids),
         "loss_mask": Raw(b"[%b]" % b"".join([*mask, b"0," * (length - at)])[:-1]),
         "logprobs": Raw(b"[%b]" % b"".join([*logprobs, b"0.0," * (length - at)])[:-1]),
+        **{kind: _candidates_json(sample, listed, length) for kind, listed in _kept(sample).items()},
     } | ({"routed_experts": experts_json(experts)} if with_experts else {})
+
+
+def _kept(sample: Sample) -> dict[str, Candidates]:
+    """Each kind that any trained reply has, with a list for each trained token."""
+    trained, found = [span.delta for span in sample.spans if span.trained], {}
+    for at, kind in enumerate(KINDS):
+        parts = [delta.kept.kinds[at] if delta.kept else None for delta in trained]
+        if any(parts):
+            empty = (Candidates(bytes(len(delta.reply))) for delta in trained)
+            found[kind] = Candidates.joined([part or none for part, none in zip(parts, empty, strict=True)])
+    return found
+
+
+def _candidates_json(sample: Sample, listed: Candidates, length: int) -> dict[str, Any]:
+    counts, given, at = array("I", bytes(TOKEN_BYTES * length)), listed.lengths, 0
+    for span in sample.spans:
+        if span.trained:
+            counts[span.start : span.end] = given[at : (at := at + span.end - span.start)]
+    return {
+        "ids": array("I", listed.ids).tolist(),
+        "logprobs": array("f", listed.logprobs).tolist() if listed.logprobs else None,
+        "offsets": [*accumulate(counts, initial=0)],
+    }
 
 
 def _arrays_packed(sample: Sample, experts: Experts | None, with_experts: bool) -> dict[str, Any]:
     """The spans say where the logprobs go, and what the mask is."""
     trained = [span.delta for span in sample.spans if span.trained]
     layout = {"dtype": experts.dtype, "shape": experts.shape} if experts else None
+    kept = _kept(sample)
     return {
         "tokens": len(sample.token_ids) // TOKEN_BYTES,
         "float_bytes": [4 if len(each.logprobs) == len(each.reply) else 8 for each in trained],
-        "arrays": [*(each.logprobs for each in trained), sample.token_ids, experts.data if experts else b""],
+        "arrays": [
+            *(each.logprobs for each in trained),
+            sample.token_ids,
+            experts.data if experts else b"",
+            *(part for listed in kept.values() for part in listed),
+        ],
+        **{kind: {"has_logprobs": bool(listed.logprobs)} for kind, listed in kept.items()},
     } | ({"routed_experts": layout} if with_experts else {})

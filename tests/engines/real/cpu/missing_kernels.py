@@ -88,3 +88,9 @@ def get_prompt_logprobs_token_ids_cpu(count, starts, rows, computed, tokens):
         a, b, done = int(starts[at]), int(starts[at + 1]), int(computed[row])
         following[a:b] = tokens[row, done + 1 : done + 1 + b - a]
     return following
+
+
+def cpu_topk_topp_exact(logits, k, p):
+    from vllm.v1.sample.ops.topk_topp_sampler import apply_top_k_top_p_pytorch
+
+    logits.copy_(apply_top_k_top_p_pytorch(logits, k, p, allow_cpu_sync=True))

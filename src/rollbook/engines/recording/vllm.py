@@ -1,0 +1,146 @@
+"""vLLM gives masks and ids of top logprobs only at its route for ids, which `--enable-scale-out` adds.
+
+So a completion is first rendered, which settles its prompt and its sampling, and then sent there. That route
+lists either the tokens' ids or their text. For top logprobs it is asked for ids, and a third request, to
+`derender`, gives the text. A stream would need that for each chunk, so such a reply is not streamed.
+"""
+
+import asyncio
+from typing import Any
+
+import msgspec
+from msgspec import Raw, Struct
+
+from rollbook.core.limits import MIB
+from rollbook.core.worker.kept import Candidates, Kept
+from rollbook.engines.forms.partial import text_logprobs
+from rollbook.engines.recording.detour import Ask, fields_of
+from rollbook.engines.resume import split_chat
+from rollbook.engines.resume.continuation import CHAT, TEXT
+from rollbook.wire import engine_kept
+from rollbook.wire.engine_answer import Generation
+from rollbook.wire.engine_failures import unusable
+from rollbook.wire.parsing.fields import Json, invalid
+from rollbook.wire.parsing.jsontext import dumps, loads
+
+_MALFORMED = ValueError, LookupError, TypeError, AttributeError, RecursionError
+_OF_THE_TEXT = (
+    *("stop", "stop_token_ids", "ignore_eos", "min_tokens", "include_stop_str_in_output"),
+    *("skip_special_tokens", "spaces_between_special_tokens"),
+)
+_ENVELOPE = "created", "model", "usage", "prompt_logprobs", "prompt_token_ids", "kv_transfer_params"
+_NOT_OF_A_COMPLETION = "aux_objects", "output_mode"
+
+
+class _Entry(Struct, gc=False):
+    token_id: int
+    logprob: float
+    rank: int | None = None
+    top_logprobs: list["_Entry"] = []
+
+
+class _Listed(Struct):
+    content: list[_Entry] | None = None
+
+
+class VllmDetour:
+    def __init__(self, *, has_masks: bool, top: int) -> None:
+        """A server that `has_masks` was started with `--return-sampling-mask`."""
+        self._has_masks, self._top, self.may_stream = has_masks, top, not top
+        self._path = self._body = b""
+        self._sampling: Json = {}
+        self._likeliest: Candidates | None = None
+
+    async def request(self, ask: Ask, path: bytes, body: bytes) -> tuple[bytes, bytes]:
+        self._path, self._body, self._likeliest = path, body, None
+        rendered = body if path == split_chat.GENERATE else await ask(path + b"/render", body)
+        try:
+            settled = fields_of(_only(rendered) if path == TEXT else rendered)
+            if path != split_chat.GENERATE:
+                settled = split_chat.for_generate(settled, settled["token_ids"])
+            self._sampling = sampling = settled["sampling_params"]
+            if self._has_masks and sampling.get("temperature") == 0:  # Such a server takes it only so.
+                sampling = sampling | {"temperature": 1, "top_k": 1}
+            if self._has_masks and sampling.get("top_k", 0) <= 0:  # It would answer 500, and give no reason.
+                raise invalid(
+                    "The model server gives sampling masks, so it needs a `top_k` above 0. Pin one."
+                )
+            if self._top and (own := sampling.get("logprobs") or 0) >= 0:
+                sampling = sampling | {"logprobs": max(own, self._top)}
+        except _MALFORMED:
+            raise unusable("its rendering of the request is malformed") from None
+        mode = "tokens" if self._top else "derender" if path == CHAT else "text"
+        return split_chat.GENERATE, dumps(settled | {"sampling_params": sampling, "output_mode": mode})
+
+    def asks_for_less(self, status: int, reason: str) -> bool:
+        return False
+
+    async def answer(self, ask: Ask, answer: bytes) -> bytes:
+        chat = self._path == CHAT
+        try:
+            given = fields_of(answer)
+            choice = await _unless_small(len(answer), self._read_choice, given["choices"])
+            if self._top:
+                choice |= await self._with_text(ask, given, choice)
+            elif not chat:
+                choice["logprobs"] = text_logprobs(choice["logprobs"]["content"] or [])
+        except _MALFORMED:
+            raise unusable("it is not an answer of the route for ids") from None
+        envelope = {key: given.get(key) for key in _ENVELOPE} | {"id": given.get("request_id")}
+        return dumps(
+            envelope | {"object": "chat.completion" if chat else "text_completion", "choices": [choice]}
+        )
+
+    def _read_choice(self, choices: Any) -> Json:
+        """With only as many top logprobs as the request asked for. The rest are kept here."""
+        choice = fields_of(_only(dumps(choices)), unparsed=("logprobs",) if self._top else ())
+        choice = {key: value for key, value in choice.items() if key not in _NOT_OF_A_COMPLETION}
+        choice["token_ids"] = tokens = loads(dumps(choice["token_ids"]))
+        if self._top:
+            listed = msgspec.json.decode(dumps(choice["logprobs"]), type=_Listed | None)
+            entries = (listed and listed.content) or []
+            rows = ([(top.logprob, top.token_id) for top in each.top_logprobs] for each in entries)
+            self._likeliest = engine_kept.likeliest(rows, tokens, self._top)
+            if (own := self._sampling.get("logprobs") or 0) >= 0:
+                for each in entries:  # The sampled token is first, and is listed whatever its rank.
+                    each.top_logprobs[1:] = [
+                        top for top in each.top_logprobs[1 : own + 1] if (top.rank or 0) <= own
+                    ]
+            choice["logprobs"] = {"content": entries}
+        return choice
+
+    async def _with_text(self, ask: Ask, given: Json, choice: Json) -> Json:
+        """The fields of the choice that the usual route would have spelled out."""
+        if not choice["token_ids"]:  # That route refuses it.
+            return {"logprobs": None, "message": {}} if self._path == CHAT else {"logprobs": None, "text": ""}
+        made = {
+            key: choice.get(key) for key in ("index", "token_ids", "logprobs", "finish_reason", "stop_reason")
+        }
+        generated = {"prompt_token_ids": given["prompt_token_ids"], "choices": [made]}
+        if self._path == CHAT:
+            route, body = CHAT, {"chat_request": Raw(self._body), "generate_response": generated}
+        else:
+            request = {key: self._sampling[key] for key in _OF_THE_TEXT if key in self._sampling}
+            request |= {"prompt": [0], "max_tokens": None, "logprobs": self._sampling.get("logprobs") or 0}
+            request["return_tokens_as_token_ids"] = fields_of(self._body).get("return_tokens_as_token_ids")
+            route, body = TEXT, {"completion_request": request, "generate_responses": [generated]}
+        spelled = fields_of(_only(dumps(fields_of(await ask(route + b"/derender", dumps(body)))["choices"])))
+        return {
+            key: spelled[key] for key in ("text", "message", "logprobs", "finish_reason") if key in spelled
+        }
+
+    def completed(self, made: Generation) -> Generation:
+        if not self._likeliest:
+            return made
+        return made._replace(kept=(made.kept or Kept())._replace(top_logprobs=self._likeliest))
+
+
+def _only(listed: bytes) -> Raw:
+    [item] = msgspec.json.decode(listed, type=list[Raw])
+    return item
+
+
+async def _unless_small(size: int, work: Any, argument: Any) -> Json:
+    """In a thread, so that a long reply does not stop the worker's other calls."""
+    found: Json = work(argument) if size < MIB else await asyncio.to_thread(work, argument)
+    return found

@@ -1,0 +1,91 @@
+"""Sampling masks and top logprobs, as the engines spell them.
+
+A kind that does not fit the reply's tokens counts as absent, since a trainer could not tell that it is wrong.
+"""
+
+from array import array
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import accumulate, pairwise
+from typing import Any
+
+import pybase64
+
+from rollbook.core.worker.kept import Candidates, Kept
+from rollbook.wire.parsing.fields import Json
+
+_FLAT_MASKS = (
+    (
+        "output_token_sampling_mask_row_lengths_b64",
+        "output_token_sampling_mask_flat_b64",
+        "output_token_sampling_logprobs_flat_b64",
+    ),
+    (
+        "output_sampling_mask_logprobs_row_lengths_b64",
+        "output_sampling_mask_logprobs_idx_flat_b64",
+        "output_sampling_mask_logprobs_val_flat_b64",
+    ),
+)
+"""The fields of `Candidates`, in SGLang 1.0.1 and in 1.0.2."""
+_MALFORMED = ValueError, TypeError, LookupError, OverflowError
+_IMPOSSIBLE = -9999.0
+"""vLLM writes this for minus infinity."""
+
+
+def from_vllm(masks: Any, tokens: list[int]) -> Kept | None:
+    """`masks` is the `sampling_mask` of an answer at its route for ids."""
+    with suppress(*_MALFORMED):
+        return Kept(_as_mask(Candidates.of(masks), tokens))
+    return None
+
+
+def sglangs_mask(meta: Json, tokens: list[int]) -> Candidates | None:
+    for keys in _FLAT_MASKS:
+        with suppress(*_MALFORMED):
+            return _as_mask(Candidates(*(_decoded(meta[key]) for key in keys)), tokens)
+    return None
+
+
+def sglangs_top(meta: Json, tokens: list[int], most: int) -> Candidates | None:
+    with suppress(*_MALFORMED):
+        if "output_top_logprobs_shape" not in meta:
+            return likeliest(
+                ([pair[:2] for pair in row] for row in meta["output_top_logprobs"]), tokens, most
+            )
+        rows, width = meta["output_top_logprobs_shape"]
+        ids, values = (_decoded(meta[f"output_top_logprobs_{part}_flat_b64"]) for part in ("idx", "val"))
+        if (rows, width) != (len(tokens), most) or not len(ids) == len(values) == 4 * rows * width:
+            return None
+        if min(logprobs := array("f", values), default=0) > _IMPOSSIBLE:
+            return Candidates(bytes(array("I", [width]) * rows), ids, values)
+        pairs = [*zip(logprobs, array("I", ids), strict=True)]
+        return likeliest((pairs[at : at + width] for at in range(0, len(pairs), width)), tokens, most)
+    return None
+
+
+def likeliest(rows: Iterable[list[tuple[float, int]]], tokens: list[int], most: int) -> Candidates | None:
+    """Of each row of logprobs and ids, the likeliest first, and none that could not be drawn."""
+    with suppress(*_MALFORMED):
+        kept = [
+            [pair for pair in sorted(row, key=lambda pair: -pair[0])[:most] if pair[0] > _IMPOSSIBLE]
+            for row in rows
+        ]
+        if len(kept) == len(tokens) and all(kept):
+            values = [[value for value, _ in row] for row in kept]
+            return Candidates.of([[id for _, id in row] for row in kept], values)
+    return None
+
+
+def _decoded(text: str) -> bytes:
+    return pybase64.b64decode(text, validate=True)
+
+
+def _as_mask(listed: Candidates, tokens: list[int]) -> Candidates:
+    """Raises `ValueError` unless each token is in its own list. A last step may have left more lists."""
+    if 4 * sum(listed.lengths) != len(listed.ids) or len(listed.logprobs) not in (0, len(listed.ids)):
+        raise ValueError
+    mask = listed.first(len(tokens))
+    ids = array("I", mask.ids)
+    for token, (start, end) in zip(tokens, pairwise(accumulate(mask.lengths, initial=0)), strict=True):
+        ids.index(token, start, end)
+    return mask
