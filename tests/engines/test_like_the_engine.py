@@ -5,7 +5,8 @@ import json
 import pytest
 from aiohttp import web
 
-from rollbook.config import Engine
+from rollbook.config import Engine, Sampling
+from rollbook.doctor.engine import tokens
 from rollbook.engines.vetting import objection
 from rollbook.wire.dialects.generate import Generate
 from rollbook.wire.token_request import TokenRequest
@@ -55,6 +56,68 @@ def test_a_calls_parameters_are_its_arguments(formats, name):  # noqa: F811
     reply = format.encode('<tool_call>\n{"name": "run", "parameters": {"a": 1}}\n</tool_call><|im_end|>')
     [call] = format.parse(format.render(asked), reply, asked).calls
     assert (call.name, call.arguments) == ("run", {"a": 1})
+
+
+QWEN = {"temperature": 0.6, "top_p": 0.95, "top_k": 20}
+ALL_GIVEN = QWEN | {"min_p": 0, "repetition_penalty": 1}
+
+
+def with_model_defaults(name, *, shows=True):
+    """An engine whose model has the settings of `QWEN`."""
+
+    async def complete(request):
+        temperature = (await request.json()).get("temperature") or QWEN["temperature"]
+        reply = answer(text="Hi", matched_stop=2) if name == "sglang" else answer(text="Hi")
+        tops = [{"token": "t", "logprob": -gap / temperature} for gap in (0.5, 2)]
+        reply["choices"][0]["logprobs"]["content"][0]["top_logprobs"] = tops
+        del (
+            reply["choices"][0]["logprobs"]["content"][1:],
+            reply["choices"][0]["token_ids"][1:],
+            reply["usage"],
+        )
+        return web.json_response(reply | ({} if name == "sglang" else {"kv_transfer_params": None}))
+
+    async def about(_):
+        settled = QWEN | {"min_p": 0.0, "repetition_penalty": 1.0}
+        return web.json_response(
+            {"sampling_params": settled, "sampling_defaults": "openai" if shows else "model"}
+        )
+
+    app = web.Application()
+    app.router.add_post("/v1/chat/completions", complete)
+    app.router.add_post("/v1/completions", complete)
+    if name == "sglang":
+        app.router.add_get("/server_info", about)
+    elif shows:
+        app.router.add_post("/v1/chat/completions/render", about)
+    return serving(app)
+
+
+@pytest.mark.parametrize(
+    "name, shows, route, given, noted",
+    [
+        ("vllm", True, "chat", {}, QWEN),
+        ("vllm", True, "text", {"temperature": 1}, {"top_p": 0.95, "top_k": 20}),
+        ("vllm", True, "chat", {"temperature": 0}, {}),
+        ("vllm", False, "chat", {}, {"defaults": "unknown"}),
+        ("sglang", False, "chat", {"temperature": 1}, {"defaults": "unknown"}),
+        ("sglang", False, "chat", ALL_GIVEN, {}),
+        ("sglang", False, "text", {}, {}),
+        ("sglang", True, "chat", {}, {}),
+    ],
+)
+async def test_a_span_shows_what_the_server_took_from_its_model_or_that_it_is_unknown(
+    name, shows, route, given, noted
+):
+    async with asking(with_model_defaults(name, shows=shows)) as upstreams:
+        assert json.loads((await ask(upstreams, route, given)).added or b"{}") == noted
+
+
+async def test_the_doctor_names_the_temperature_that_sglang_hides():
+    with with_model_defaults("sglang", shows=False) as root:
+        finding = await tokens(f"{root}/v1", Engine(), "m")
+        pinned = await tokens(f"{root}/v1", Engine(sampling=Sampling(temperature=1)), "m")
+    assert finding.level == "warn" and "about 0.6," in finding.found and "0.6" not in pinned.found
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The answer is the same after a `retract`.")

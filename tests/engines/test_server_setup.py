@@ -138,7 +138,8 @@ async def test_a_span_says_if_vllm_made_a_grammar_of_its_tools():
     offers = {}, {"tools": TOOLS}, {"tools": STRICT}, {"tools": TOOLS, "parallel_tool_calls": False}
     async with asking(engine.serve()) as upstreams:
         shown = [await tool_grammar_in_span(upstreams, **each) for each in offers * 2]
-    assert (shown, engine.paths["/v1/chat/completions/render"]) == ([None, None, True, True] * 2, 3)
+    # One rendering is for the default sampling, and one for each way of offering tools.
+    assert (shown, engine.paths["/v1/chat/completions/render"]) == ([None, None, True, True] * 2, 4)
 
 
 @pytest.mark.parametrize(

@@ -80,7 +80,7 @@ def sample_rows(samples: Iterable[Sample]) -> Iterator[Row]:
 def _candidates_row(listed: Candidates | None) -> Row:
     if not listed:
         return {"ids": [], "logprobs": [], "offsets": []}
-    logprobs = [] if listed.logprobs is None else listed.logprobs
+    logprobs: Any = [] if listed.logprobs is None else listed.logprobs
     return {"ids": listed.ids, "logprobs": logprobs, "offsets": listed.offsets}
 
 

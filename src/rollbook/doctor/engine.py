@@ -11,6 +11,7 @@ from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.engines.resume import reply_parsers
 from rollbook.engines.retry_log import UNRECORDED
+from rollbook.engines.servers.default_sampling import sglangs_temperature
 from rollbook.engines.servers.engine_http import Server, Unreached
 from rollbook.engines.servers.pool import Member
 from rollbook.engines.servers.questions import GREEDY, GREETING, ends_a_reply, generated
@@ -28,6 +29,7 @@ from rollbook.wire.parsing.jsontext import dumps, loads
 
 PATIENCE_S = 120
 _ROLLOUT = "doctor"
+_NOISE = 0.03
 _ADVICE = {
     "upstream_unavailable": "Start it, or correct its URL, which ends in /v1.",
     "no_token_ids": "Upgrade it, and check that no gateway in between drops fields.",
@@ -110,6 +112,12 @@ async def _converse(check: Check, engine: Upstreams, model: str, url: str, setti
             "would reach the model with a zero-width space in it.",
             "Start vLLM with --enable-prompt-token-ids and no VLLM_USE_RUST_FRONTEND, or set `tokenizer`.",
         )
+    if temperature := await _hidden_temperature(url, settings, model, first):
+        return check.warn(
+            f"{found} But a request with no temperature gets its model's, about {temperature:.2g}, "
+            "and no sample can show that.",
+            "Pin `sampling`, set `tokenizer`, or start SGLang with --sampling-defaults openai.",
+        )
     if loads(b"[%b]" % second.prompt[:-1])[: len(before)] != before:
         return check.warn(
             f"{found} But the next turn's prompt did not start with them, so samples will be split.",
@@ -125,6 +133,15 @@ async def _check_endings(url: str, settings: Engine, model: str, made: Generatio
         hides = made.token_ids and await HiddenEndings().hides(server, made)
         if hides and await ends_a_reply(server, model, made.token_ids[-1]) is None:
             raise cannot_tell()
+
+
+async def _hidden_temperature(url: str, settings: Engine, model: str, made: Generation) -> float | None:
+    """That of SGLang's model, if it applies and is not 1."""
+    if "matched_stop" not in made.completion["choices"][0] or settings.sampling.temperature is not None:
+        return None
+    with closing(Server(url, settings.api_key)) as server:
+        temperature = await sglangs_temperature(server, model)
+    return temperature if temperature and abs(temperature - 1) > _NOISE else None
 
 
 async def _takes_ids(url: str, settings: Engine, model: str, ids: list[int]) -> bool:

@@ -26,6 +26,7 @@ from rollbook.engines.forms.engine_tokens import (
 )
 from rollbook.engines.forms.last_turns import Seen
 from rollbook.engines.forms.partial import Partial
+from rollbook.engines.forms.pins import noting
 from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.rendering.fragments import sglangs_bytes
 from rollbook.engines.rendering.loading import generation_config, load_format
@@ -160,8 +161,8 @@ class TokenIn(Upstreams):
         request = conversation.completion_body(prompt.text, added)
         skip = inherited - 1 if inherited and basis and rows.has_experts(basis) else 0
 
-        generation = await self._generate(rollout, request, chat=False, skip_experts=skip)
-        generation = generation.answering(prompt.hashed)._replace(added=dumps(added))
+        generation = await self._text(rollout, request, skip)
+        generation = noting(generation.answering(prompt.hashed), added)
         sequence = _Sequence(prompt, generation.token_ids, conversation.framing)
         size = len(sequence.reply) * (_REPLY_TOKEN_BYTES + _LOGPROB_BYTES * conversation.logprobs_a_token())
         as_chat = partial(self._as_chat, conversation, generation, sequence, call)

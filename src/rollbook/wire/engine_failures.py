@@ -63,6 +63,10 @@ class Failed(Setback):
     outcome = "failed"
 
 
+class Unexplained(Failed):
+    """The server's own 500, with an empty message."""
+
+
 class Dropped(Setback):
     outcome = "dropped"
 
@@ -121,6 +125,8 @@ def failure(status: int, body: bytes) -> Setback | ApiError:
         return _final("generation_timed_out", said, why)
     if _NOT_A_NUMBER.search(reason):
         return _final("numerical_failure", said, "Trying again would hide that the model's logits are broken")
+    if (status, kind, reason) == (500, "InternalServerError", ""):
+        return Unexplained(said)
     return Paused(said) if status == 503 else Failed(said)
 
 

@@ -157,6 +157,14 @@ async def test_the_doctor_passes_it(server, sampling):
 
 
 @pytest.mark.xdist_group("vllm")
+async def test_by_default_a_vllm_that_gives_masks_serves_a_greedy_call_and_says_why_not_another(vllm):
+    async with vllm.worker() as upstreams:
+        assert len((await ask(upstreams, STORY | {"max_tokens": 2})).token_ids) == 2
+        with pytest.raises(ApiError, match="needs a `top_k`"):
+            await ask(upstreams, STORY | {"temperature": 1})
+
+
+@pytest.mark.xdist_group("vllm")
 @pytest.mark.parametrize("fields", [{"tools": TOOLS}, {"seed": 3}], ids=["tools", "seed"])
 async def test_a_workers_own_questions_suit_a_vllm_that_gives_masks(vllm, fields):
     async with vllm.worker(save_every_s=1) as upstreams:

@@ -1,6 +1,7 @@
 """Servers with other options, and aborts of many kinds of reply. Each test starts a server."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -83,6 +84,17 @@ async def test_vllms_default_penalty_lasts_through_an_abort(tmp_path):
     with real(tmp_path, "vllm", '--override-generation-config={"frequency_penalty": 1.5}') as server:
         for token_in in False, True:
             assert not (await unchanged_by_an_abort(server, STORY, token_in=token_in)).restarts
+
+
+async def test_a_span_shows_the_sampling_that_vllm_takes_from_its_model(tmp_path):
+    defaults = {"temperature": 0.6, "top_p": 0.95, "top_k": 20}
+    with real(
+        tmp_path, "vllm", *AS_ADVISED, f"--override-generation-config={json.dumps(defaults)}"
+    ) as server:
+        for token_in in False, True:
+            async with server.worker(token_in=token_in) as upstreams:
+                made = await ask(upstreams, STORY | {"temperature": None, "max_tokens": 2})
+            assert defaults.items() <= json.loads(made.added).items()
 
 
 async def test_vllms_cap_lasts_through_an_abort(tmp_path):

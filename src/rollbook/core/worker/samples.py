@@ -259,8 +259,8 @@ def _sample(leaf: _Node) -> Sample:
     for node in leaf.run():
         if node.step.is_prefix:
             break
-        trained = split is None and not node.delta.is_lacking
-        spans.append(Span(node.step.id, node.reply_start, node.end, trained, node.step.proof, node.delta))
+        span = Span(node.step.id, node.reply_start, node.end, split is None, node.step.proof, node.delta)
+        spans.append(span._replace(trained=False) if node.delta.is_lacking else span)
         split = split or node.split
     assert split
     return Sample(leaf.tokens(), spans[::-1], split, name_of(leaf.step.source))

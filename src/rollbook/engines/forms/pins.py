@@ -68,6 +68,11 @@ def renamed(body: bytes, model: str) -> bytes:
     return Pins(model, {}).on_completion(body)[0]
 
 
+def settings_in(body: bytes) -> Json:
+    """Only those that can be pinned are parsed."""
+    return _split(body)[0]
+
+
 def noting(made: Generation, changes: Json) -> Generation:
     """So that the call's span shows what the engine got."""
     return made._replace(added=dumps(changes | loads(made.added or b"{}"))) if changes else made

@@ -71,6 +71,8 @@ class Recorder:
 
 async def _vllm_gives(server: Server) -> Literal["masks", "ids", ""]:
     """No route lists its options, so it is asked for a token."""
+    if not await split_chat.settled_text(server, {"max_tokens": 1}, [0]):
+        return ""
     with suppress(LookupError, TypeError):
         choice = (await questions.look_up(server, split_chat.GENERATE, _ONE_TOKEN, root=True))["choices"][0]
         if choice["finish_reason"] in ABORTS:
