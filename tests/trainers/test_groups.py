@@ -204,3 +204,15 @@ def test_engines_whose_versions_are_not_the_steps_stop_the_job(own_cluster, tmp_
         runner.set_weights(5)
         with pytest.raises(RollbookError, match=r"the versions \[1\]"):
             next(runner.groups(tasks(1), size=1, max_lag=1))
+
+
+def test_a_run_that_begins_with_a_restore_keeps_its_first_steps_rollouts(launch, tmp_path, caplog):
+    (runner := launch(Chatter())).restore(tmp_path / "latest", 0)
+    (first,) = runner.groups(tasks(1), size=1)
+    until(lambda: (tmp_path / "latest" / "rollbook.json").exists(), "a save")
+    runner.set_weights(1)
+    runner.save(tmp_path / "latest", 1)  # The job is killed before it writes that step's weights.
+    runner.close()
+    (runner := launch(Chatter())).restore(tmp_path / "latest", 0)
+    (again,) = runner.groups(tasks(1), size=1)
+    assert (again.results[0].rollout, caplog.text) == (first.results[0].rollout, "")

@@ -122,6 +122,17 @@ def test_a_dead_sandbox_is_rewound_again_and_again_without_spending_a_try(launch
     assert not set(lost) & set(calls_of(result))
 
 
+def test_sandboxes_get_snapshots_between_the_trainers_checkpoints(launch, lab, tmp_path):
+    (runner := launch(lab.agent, save_every_s=0.2)).save(tmp_path / "1", 1)
+    runner.set_weights(2)
+    started, box = lab.start(runner, "a"), lab.box("a")
+    first = until(lab.boxes.snapshots, "a snapshot")[0]
+    until(lambda: first not in lab.boxes.snapshots(), "the next to take its place")
+    lab.kill(box)
+    assert lab.let_end(started)[0].rollout == rollout_of(box)
+    assert not saved(tmp_path / "1")["tasks"]
+
+
 def test_a_sandbox_that_dies_before_any_save_starts_again_without_spending_a_try(launch, lab):
     started = lab.start(launch(lab.agent, tries=1), "a")
     lab.kill(box := lab.box("a"))

@@ -42,10 +42,10 @@ def write(folder: Path, step: int, keys: Collection[str], pace: tuple[int, int] 
 
 def read(folder: Path, step: int) -> Consumed:
     """It raises if that is unknown."""
-    if paths.exists(folder / FILE):
-        if found := _steps(folder).get(step):
-            return found
-    elif not step or paths.exists(folder / saved.FILE):  # It was saved before any group was given.
+    there = paths.exists(folder / FILE)
+    if there and (found := _steps(folder).get(step)):
+        return found
+    if not step or (not there and paths.exists(folder / saved.FILE)):  # It was saved before any group came.
         return Consumed([])
     raise RollbookError(
         f"{folder} does not say which groups step {step} had consumed. Call `save` before you write a step's "

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from rollbook import paths
 from rollbook.client import RollbookError
 from rollbook.trainers import consumed
 from rollbook.trainers.episode import Result
@@ -63,6 +64,7 @@ class Record:
         self.consumed: set[str] = set()
         self.pace = Pace()
         self.late = 0
+        self.asked_for = False
         self.used_up: set[str] = set()
         """The keys of the calls that have come to their end."""
         self.unknown: RollbookError | None = None
@@ -79,9 +81,15 @@ class Record:
             record.consumed, record.pace = set(found.keys), Pace(found.pace)
         return record
 
-    def save(self, folder: Path, step: int) -> None:
-        if self.consumed or (folder / consumed.FILE).exists():
-            consumed.write(folder, step, self.consumed, self.pace.known)
+    def writer(self) -> Callable[[Path, int], None]:
+        """Of what is consumed now, since a trainer may take more groups while another thread saves."""
+        keys, pace = list(self.consumed), self.pace.known
+
+        def write(folder: Path, step: int) -> None:
+            if keys or self.asked_for or paths.exists(folder / consumed.FILE):
+                consumed.write(folder, step, keys, pace)
+
+        return write
 
 
 @dataclass
@@ -115,6 +123,7 @@ class Feed:
                 raise ValueError(f"`{name}` must be a whole number of {least} or more, not {value!r}.")
         if self.record.unknown:
             raise self.record.unknown
+        self.record.asked_for = True
         self._flying: dict[str, _Flying] = {}
         """In the order of their first starts."""
         self._seen: set[str] = set()
