@@ -22,7 +22,7 @@ class Version(str):
         return _order(self) >= _order(other)
 
     def __reduce__(self) -> tuple[type[str], tuple[str]]:
-        """A trainer's saved state must load where rollbook's classes do not, as under `torch.load`."""
+        """A trainer's saved state must load where rollbook's classes do not, as under PyTorch's loader."""
         return str, (str(self),)
 
     def __copy__(self) -> Self:
