@@ -62,3 +62,15 @@ We read the snapshot pages of E2B, Modal and Daytona, and ran none of them. Kube
 - **debootstrap took 85 s.** Unpacking the packages without configuring them gave all the images and CRIU in about 40 s.
 
 [The manual](../docs/reference/drivers.md#times) has the times. The example's one run with 100 mini-swe-agents had 102 exact rollouts of 102, two of them forks. Their images took 27 GB, since each process has its own LiteLLM.
+
+## A balancer that allows 60 s of silence
+
+An SDK retries nothing once a stream has begun, so a worker puts off the first keep-alive until 585 s. Behind such a balancer, a reply of 230 s cost all three tries.
+
+| Option | Against it |
+| --- | --- |
+| Begin every proxied stream at 30 s | Behind nginx or HAProxy, which need none, a host's loss would then kill every agent whose stream was that old |
+| A setting | Nobody learns of it until agents die |
+| Begin at 30 s under the `public_url`, and for a proxied retry | Chosen. An unknown balancer costs one retry, which adopts its generation |
+
+The agents' port shares the worker's own route objects, so a new route for agents needs no second entry.

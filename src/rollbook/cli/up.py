@@ -43,6 +43,23 @@ def up(
             show_default="127.0.0.1",
         ),
     ] = None,
+    public_url: Annotated[
+        str | None,
+        typer.Option(
+            metavar="URL",
+            help="The balancer or tunnel through which agents call. '' takes it away again.",
+            show_default=False,
+        ),
+    ] = None,
+    agents_port: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            metavar="PORT",
+            help="The first of a second port for each worker, with the agents' routes alone. 0 closes them.",
+            show_default=False,
+        ),
+    ] = None,
     upstream: Annotated[
         list[str] | None,
         typer.Option(
@@ -201,6 +218,8 @@ def up(
         shards=shards,
         racks=racks,
         listen=listen,
+        public_url=public_url,
+        agents_port=agents_port,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

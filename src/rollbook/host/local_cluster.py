@@ -230,11 +230,12 @@ class _Cluster:
     def _announce(self, took_s: float) -> None:
         config, path = self._config, self._describe()
         self._ready = True
+        for_agents = config.named_urls() or config.worker_urls(config.hosts[0].name)
         model = "the stub" if self._stub_port else _model_servers(config)
         self._say(
             f"Ready in {took_s:.1f} s: {len(config.hosts)} x {config.workers} workers, "
             f"control store {config.control}, model {model}.\n"
-            f"Agents' base URL: {config.worker_urls(config.hosts[0].name)[0]}/r/ROLLOUT/v1\n"
+            f"Agents' base URL: {for_agents[0]}/r/ROLLOUT/v1\n"
             f"Status page: {config.worker_urls(config.hosts[0].name)[0]}/ "
             "takes the token that `rollbook read-token` prints.\n"
             f"The token and the other workers are in {path}. Ctrl-C stops the cluster.",

@@ -58,6 +58,10 @@ class Wishes:
     shards: int | None = None
     racks: int | None = None
     listen: str | None = None
+    public_url: str | None = None
+    """An empty text takes a stored one away."""
+    agents_port: int | None = None
+    """0 takes a stored one away."""
     models: dict[str, Model] = field(default_factory=dict)
     """They take the place of stored `upstreams` and `engine`, as `upstreams` do of stored ones of these."""
 
@@ -151,7 +155,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             "move_mib_s": wishes.move_mib_s or (stored or config).move_mib_s,
             "marks": (stored or config).marks if wishes.marks is None else wishes.marks,
         }
-        changes["archive"] = (stored or config).archive if wishes.archive is None else wishes.archive or None
+        for name in "archive", "public_url", "agents_port":
+            wish = getattr(wishes, name)
+            changes[name] = getattr(stored or config, name) if wish is None else wish or None
         if wishes.rebuild_after_s is not None:
             changes["rebuild_after_s"] = wishes.rebuild_after_s
         disk = (stored or config).disk

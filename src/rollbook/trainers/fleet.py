@@ -171,7 +171,10 @@ class Fleets:
         return self.all[-1]
 
     def caller(self, url: str, key: str) -> Caller:
-        return Caller(url, key, self._book.ca and Path(self._book.ca).read_text(), self._book.urls)
+        """Where a sandbox needs a public URL, the workers' own may mean other machines."""
+        direct = url.startswith(tuple(f"{each}/" for each in self._book.urls))
+        ca = self._book.ca and Path(self._book.ca).read_text()
+        return Caller(url, key, ca, self._book.urls if direct else ())
 
     async def is_restorable(self, snapshot: Any) -> bool:
         """Waits until it is. One that an agent took by itself is as soon as it has been returned."""

@@ -94,6 +94,16 @@ class Signpost:
         url = urls[lap % len(urls)]
         return Redirect(refusal, url + auth.with_pass(headers, target, self._config.token, rollout))
 
+    def may_be_cut(self, headers: Mapping[str, str]) -> bool:
+        """Whether a stream needs its keep-alives early, for a balancer that allows only 60 s of silence.
+
+        After the first of them, no SDK retries. So a first try through an unknown proxy waits as long as any.
+        """
+        public = (self._config.public_url or "").lower().rstrip("/")
+        if public.endswith(f"//{headers.get('host', '').lower()}"):
+            return True
+        return headers.get("x-stainless-retry-count", "0") != "0" and _may_be_proxied(headers)
+
     def sound_workers(self) -> list[list[str]]:
         """Their URLs, by host. A host's workers drain together."""
         if (run := self._process.view.run) is not self._listed:

@@ -1,0 +1,74 @@
+"""Sandboxes outside the cluster: the port with the agents' routes alone, and the public URL."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from rollbook import Rollbook
+from rollbook.config import Config, Host
+from rollbook.server.calls.signpost import Signpost
+from tests.agent.relays import relayed
+from tests.support.cluster import running_cluster
+from tests.support.http import bearer, fetch
+from tests.support.ports import port_block
+
+ASK = {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "stub": {"latency_s": 0}}
+
+
+def config_with(**settings):
+    return Config("t" * 32, [Host("h0")], ["http://127.0.0.1:1/v1"], **settings)
+
+
+def test_agents_get_the_public_url_and_nothing_but_their_own_routes_there(tmp_path):
+    with port_block() as port:
+        public = f"http://localhost:{port}"
+        options = ["--agents-port", port, "--public-url", f"{public}/"]
+        with running_cluster(tmp_path / "run", hosts=1, workers=1, options=options) as cluster:
+            book = Rollbook.from_dir(cluster.dir)
+            url, key = book.base_url("r", timeline=1), bearer(book.key("r"))
+            assert url == f"{public}/t/1/r/r/v1"
+            calls = [fetch("POST", f"{url}/chat/completions", ASK, key).ok()["id"]]
+            with relayed(book, "s", public) as at:
+                calls.append(
+                    fetch("POST", f"{at}/r/s/v1/chat/completions", ASK, bearer(book.key("s"))).ok()["id"]
+                )
+            assert [row.id for rollout in "rs" for row in book.calls(rollout)] == calls
+            assert fetch("GET", f"{url}/workers", None, key).json == {"workers": [], "absent": []}
+            assert fetch("GET", f"{url}/workers", None, bearer("wrong")).status == 401
+            assert fetch("GET", f"{url}/models", None, key).ok() and fetch("GET", f"{public}/readyz").ok()
+            for path in "/", "/v1/status", "/v1/checkpoints", "/metrics", "/healthz":
+                there = [
+                    fetch("GET", at + path, None, bearer(cluster.token))
+                    for at in (cluster.workers[0], public)
+                ]
+                assert [each.status for each in there] == [200, 404], path
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"public_url": "rollbook.example.org"},
+        {"public_url": "https://rollbook.example.org/v1"},
+        {"public_url": "https://user:secret@rollbook.example.org"},
+        {"agents_port": 8402},
+        {"agents_port": 65535},
+    ],
+)
+def test_a_wrong_setting_is_named(settings):
+    with pytest.raises(ValueError, match=next(iter(settings))):
+        config_with(**settings)
+
+
+@pytest.mark.parametrize(
+    ("headers", "early"),
+    [
+        ({"host": "Rollbook.example.org"}, True),
+        ({"host": "h0:8400", "x-forwarded-for": "10.0.0.9", "x-stainless-retry-count": "1"}, True),
+        ({"host": "h0:8400", "x-forwarded-for": "10.0.0.9", "x-stainless-retry-count": "0"}, False),
+        ({"host": "h0:8400", "x-stainless-retry-count": "1"}, False),
+        ({}, False),
+    ],
+)
+def test_a_stream_gets_its_keep_alives_early_only_where_a_balancer_may_cut_it(headers, early):
+    config = config_with(public_url="https://rollbook.example.org")
+    assert Signpost(config, SimpleNamespace(process=None), "http://h0:8400").may_be_cut(headers) == early
