@@ -37,7 +37,7 @@ class Lab:
         )
 
     def state(self, box):
-        with suppress(FileNotFoundError, SandboxLost):
+        with suppress(FileNotFoundError, SandboxLost, json.JSONDecodeError):  # A restore may be copying it.
             return json.loads(self.boxes.read(box, "state.json"))
         return {"calls": [], "messages": [{"content": None}]}
 
