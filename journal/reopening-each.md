@@ -21,3 +21,21 @@ A plain `prepare` waits up to 3 s for a client that is slow to take a reply, whi
 The first prototype left two waits in place for a reopened rollout: that of a count of tokens, and that of a final error. It also counted a reopened rollout's sends as unsettled, so a late copy of `prepare` could wait for them.
 
 The simulator's trainer takes this way in a quarter of its seeds, and the oracle judges each rollout by its own close and reopening. The drill's `early-replies` and `early-calls` do the same on a real cluster.
+
+## What it gains
+
+Seconds of the whole engine fleet that one checkpoint cost, from the rows' times. 400 agents called the stub, whose replies took 5 s at the median and 15 s at p99. The snapshots took 2 s each, 40 at once, so 20 s in all.
+Each was measured once, on three cores of a busy machine.
+
+| Plain pause | `each` | Roll |
+| --- | --- | --- |
+| 17.3 | 8.1 | 1.0 |
+
+What is left is the wait for a turn: a rollout is paused for 11 s on average until its own snapshot is done. Only more snapshots at once, or a roll, shortens that.
+`generate_ahead` stays, since it is all that a trainer has if its sandboxes are snapshotted together.
+
+## What is not done
+
+A client that goes silent as its held reply is sent delays no other rollout. But the commit still waits up to 10 s for it, counted from that rollout's own reopening.
+Letting the block return before the commit looks easy, and is wrong as it stands: a pause takes its weight version at the decision, so the next step's `set_weights` would be stored in this checkpoint.
+The version would first have to be fixed at the reopening.

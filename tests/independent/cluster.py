@@ -170,6 +170,15 @@ class Cluster:
         return Exchange(url or random.choice(self.urls), "POST", path, self.key(rollout, head), body, headers)
 
     def ask(self, method, path, body=None, listing=False):
+        """A change that names no timeline is meant for the present one."""
+        answer = self.ask_as_given(method, path, body, listing)
+        named = "timeline=" in path or (isinstance(body, dict) and body.get("timeline"))
+        if answer.status == 410 and b"names no `timeline`" in answer.body and not named:
+            present = f"{'&' if '?' in path else '?'}timeline={self.get('timeline').json['timeline']}"
+            return self.ask_as_given(method, path + present, body, listing)
+        return answer
+
+    def ask_as_given(self, method, path, body=None, listing=False):
         """Repeat a control request on any worker until it has a definite answer."""
         deadline = time.time() + 150
         while time.time() < deadline:
@@ -188,18 +197,19 @@ class Cluster:
         )
 
     def post(self, path, **body):
-        """One that names no timeline is for the present one."""
-        answer = self.ask("POST", "/v1/" + path, body)
-        named = "timeline=" in path or body.get("timeline")
-        if answer.status == 410 and b"names no `timeline`" in answer.body and not named:
-            return self.ask("POST", "/v1/" + path, body | {"timeline": self.get("timeline").json["timeline"]})
-        return answer
+        return self.ask("POST", "/v1/" + path, body)
 
     def get(self, path):
         return self.ask("GET", "/v1/" + path)
 
     def rows(self, path):
         answer = self.ask("GET", "/v1/" + path, listing=True)
+        if (
+            answer.status == 404
+            and answer.code in ("unknown_rollout", "rollout_deleted")
+            and "/samples" in path
+        ):
+            return []  # A rollout that is not there has none.
         if answer.lines is None:
             raise Stuck(f"GET {path}: {answer.status} {answer.body[:300]}")
         return answer.lines
