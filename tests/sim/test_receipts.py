@@ -1,13 +1,16 @@
 """Sends that wait for a receipt. Each script fails without the rule that it is about."""
 
 import asyncio
+from unittest.mock import patch
 
 from rollbook.core.request import Receipt
 from rollbook.core.shard import receipts
 from rollbook.core.shard.fates import Ruling
+from rollbook.core.shard.reads import queries
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.control import records
+from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.receipt_wait import ReceiptWait
@@ -94,6 +97,15 @@ async def a_prepare_waits_for_no_receipt(stage):
     await by_receipt(stage.send(stage.workers[0])).over
     commit, took_s = await timed(stage, prepare(stage))
     assert took_s < 1 and await commit() == (0, 1)
+
+
+@script(Plant(queries.answer, " and not claim.by_receipt", ""), "second round")
+async def nor_does_it_ask_the_shards_again_for_one(stage):
+    await by_receipt(stage.send(stage.workers[0])).over
+    await asyncio.sleep(1)
+    with patch.object(Coordinator, "_conclude", side_effect=AssertionError("It needs a second round.")):
+        commit = await prepare(stage)
+    assert await commit() == (0, 1)
 
 
 @script(Plant(ReceiptWait.look, "counted and self._direct", "False"), "no row")
