@@ -38,7 +38,7 @@ the snapshot is read later and is then a row, and the restored agent's repeat ge
 Behind a tunnel, frozen and vanished look the same, so the call is unconfirmed, and a restored agent draws it again.
 
 Without one, they do not. The client names its own socket in the request. If the worker sees that same address and port, the acknowledgement is from the sandbox's own kernel. That is a comparison and no guess: a proxy or an address translator
-makes it fail, which only costs the wait. So a send that a checkpoint needs is delivered after 0.5 s if that kernel took all of it and still has the connection.
+makes it fail, which only costs the wait. So a send that a checkpoint needs is delivered if that kernel took all of it, and answers a keep-alive probe once the receipt is 0.5 s overdue. Such a commit takes a second or so.
 
 This needs a running client to say when its agent left a reply unread, or it would pass for paused. Closing the connection was the first idea. But the connection is by then back in a pool, perhaps under another rollout's long generation,
 and a proxy would not pass the close on. So the client sends the receipt with `unread-` in it. An earlier release takes that for an unknown call, and ignores it. It also spares a commit its 10 s wait.
@@ -48,6 +48,7 @@ and a proxy would not pass the close on. So the client sends the receipt with `u
 - Receipts now go alone after 10 ms, and not 1 s. A worker that is behind says so on every answer but a call's, so each receipt would have moved its rollout, where the worker meant to move a share of them.
 - The HTTP client counted a stream as read at its last event. A harness that stops at `finish_reason` would have had every reply abandoned until it was quoted, and `"latest"` refused. The end is now the event that says why the reply ended.
 - The first rule for "a checkpoint needs it" was the gate's stamp. In a roll the shard picks the stamp, so a released reply waited 3 s and not 10. A script caught it.
+- A paused sandbox at first needed only a connection that looked open after 0.5 s. The simulator let one vanish 5 ms after its kernel took the reply, before any probe had left, and it got a row.
 - A sandbox that ends with its agent may never send its last receipt. `"latest"` therefore accepts a call that lacks only that. It refuses one that the client reported unread.
 
 In the simulator, a quarter of the seeds have such clients, mostly behind a tunnel that acknowledges everything and passes on no close.

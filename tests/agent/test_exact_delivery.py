@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
-from openai import OpenAI
+from openai import APIStatusError, OpenAI
 
 from rollbook.agent import HttpClient
 from tests.agent.relays import relayed
@@ -147,6 +147,56 @@ def test_a_reply_that_a_tunnel_lost_is_replayed_at_whichever_worker(stack, scene
     sandbox.agent.wait_for_fates("delivered")
     assert scene.checkpoint().take().kinds() == {sandbox.reply(): "delivered"}
     assert sandbox.agent.generated == 1
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_equal_requests_each_get_one_row_though_a_first_try_is_given_up_and_comes_late(
+    stack, scene, book, tunnel, way
+):
+    agent = scene.agent()
+    first = Sandbox(stack, book, agent, way, tunnel.url).reply()
+    agent.wait_for_fates("delivered")
+    kept, freed = tunnel.keep_next_call()
+    sandbox = Sandbox(stack, book, agent, way, tunnel.url)
+    assert kept.wait(PATIENCE_S)
+    tunnel.drop_clients()
+    second = sandbox.reply()
+    agent.wait_for_fates("delivered", "delivered")
+    tunnel.passing.clear()
+    freed.set()
+    assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+    assert list(scene.checkpoint().take().kinds()) == [first, second] and agent.generated == 2
+
+
+def test_an_old_agent_with_a_runners_url_proves_nothing_and_earns_no_reward(scene, book):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+
+    def launch():
+        """As `Runner` does."""
+        url = book.base_url(agent.rollout, timeline=book.timeline())
+        return OpenAI(base_url=url, api_key=book.key(agent.rollout), http_client=HttpClient(), max_retries=0)
+
+    def ask(sdk, messages):
+        return sdk.chat.completions.create(messages=messages, **agent.fields)
+
+    scene.upstream.stalled.add(agent.rollout)
+    with launch() as old, ThreadPoolExecutor(1) as sandbox:
+        asking = sandbox.submit(ask, old, agent.messages)
+        until(lambda: agent.generated, "the call")
+        checkpoint.prepare().ok()
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 1)
+        checkpoint.commit().ok()
+        said = {"role": "assistant", "content": (held := asking.result()).choices[0].message.content}
+        book.restore(checkpoint.name)
+        for messages in agent.messages, [*agent.messages, said, {"role": "user", "content": "Go on."}]:
+            with pytest.raises(APIStatusError, match="410 - The run was restored"):
+                ask(old, messages)
+    assert agent.fates() == {held.id: "owed"}
+    with launch() as new:
+        assert ask(new, agent.messages).id == held.id
+    book.finish(agent.rollout, last_call="latest", one_agent=True)
+    assert [sample.calls for sample in book.samples(agent.rollout)] == [[held.id]] and agent.generated == 1
 
 
 def test_a_reply_that_the_agent_leaves_unread_in_its_socket_is_no_row(scene, book):

@@ -20,11 +20,17 @@ class Tunnel(ExitStack):
         self.passing = threading.Event()
         """While it is clear, replies stay in the tunnel."""
         self.keeps_a_reply = threading.Event()
-        self._clients = []
+        self._clients, self._delay = [], None
         self.passing.set()
         self.callback(self.passing.set)
         self.callback(_end, self._door)
         in_background(self._accept)
+
+    def keep_next_call(self):
+        """Returns an event for when it has that request, and one that lets it go on."""
+        self._delay = kept, freed = threading.Event(), threading.Event()
+        self.callback(freed.set)
+        return kept, freed
 
     def drop_clients(self):
         """The workers hear nothing of it."""
@@ -43,6 +49,10 @@ class Tunnel(ExitStack):
     def _carry(self, source, target):
         with suppress(OSError):
             while data := source.recv(2**20):
+                if b"/chat/completions" in data and (delay := self._delay):
+                    (kept, freed), self._delay = delay, None
+                    kept.set()
+                    freed.wait()
                 if b"Rollbook-Receipt:" in data and not self.passing.is_set():
                     self.keeps_a_reply.set()
                     self.passing.wait()

@@ -72,7 +72,7 @@ async def a_sandbox_vanishes_behind_a_tunnel_while_its_reply_is_held(stage):
     assert await commit() == (0, 1), "It is a row."
 
 
-@script(Plant(ReceiptWait._deadline, "else timing.COMMIT_SILENCE", "else timing.CLIENT_SILENCE"), "no row")
+@script(Plant(ReceiptWait._deadline, "timing.COMMIT_SILENCE", "timing.CLIENT_SILENCE"), "no row")
 async def a_held_replys_receipt_takes_seconds(stage):
     connection, commit = await held(stage)
     committing = asyncio.ensure_future(commit())
@@ -112,13 +112,21 @@ async def nor_does_it_ask_the_shards_again_for_one(stage):
 async def a_sandbox_with_no_proxy_stays_paused_through_the_commit(stage):
     _, commit = await held(stage, tunnelled=False)
     counts, took_s = await timed(stage, commit())
-    assert counts == (1, 0) and took_s < 2, "It is no row."
+    assert counts == (1, 0) and took_s < 3, "It is no row."
 
 
-@script(Plant(ReceiptWait.look, " and self._caller.presence() is Presence.THERE", ""), "is a row")
+@script(Plant(ReceiptWait.look, "if heard_at == -math.inf:", "if False:"), "waited")
 async def one_that_dies_as_its_kernel_takes_the_reply_leaves_no_row(stage):
     connection, commit = await held(stage, tunnelled=False)
     connection.at_step["settled"] = lambda: connection.leave("close")
+    counts, took_s = await timed(stage, commit())
+    assert counts == (0, 1) and took_s < 2, "The commit waited."
+
+
+@script(Plant(ReceiptWait.look, "if heard_at > self", "if now() > self"), "is a row")
+async def nor_does_one_that_vanishes_then(stage):
+    connection, commit = await held(stage, tunnelled=False)
+    connection.at_step["settled"] = lambda: connection.leave("silent")
     assert await commit() == (0, 1), "It is a row."
 
 

@@ -9,7 +9,7 @@ import math
 
 from rollbook.core.call import CUT, NO_RECEIPT, NO_ROOM, TAKEN, UNKNOWN, UNREAD
 from rollbook.protocol import timing
-from rollbook.protocol.ports import Caller, Presence
+from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now, running_loop
 from rollbook.protocol.workers.sending import Send
 
@@ -50,25 +50,34 @@ class ReceiptWait:
             return None
         self._taken_at = min(self._taken_at, now())
         counted = held or send.hurried_at < math.inf
-        if not send.called_off and (left_s := self._deadline(counted, paused) - now()) > 0:
+        deadline = self._deadline(counted, paused)
+        if counted and self._direct and send.outcome is TAKEN:
+            # A client says so if its agent leaves a reply unread. So if its own kernel has the reply, and
+            # answers a probe after the receipt was due, the agent has stayed and is only paused.
+            heard_at = now() - self._caller.quiet_s()
+            if heard_at > self._counted_since + timing.RECEIPT:
+                return None
+            if heard_at == -math.inf:  # It has closed the connection, but a receipt may be on its way.
+                deadline = min(deadline, self._counted_since + timing.RECEIPT)
+        if not send.called_off and (left_s := deadline - now()) > 0:
             return min(left_s, _LOOK_S)
-        if send.outcome is CUT:
-            return None
-        # A client says so if its agent leaves a reply unread, and one that has died has no connection. So if
-        # its own kernel has the reply and still answers, its agent has stayed, and is only paused.
-        if not (counted and self._direct and self._caller.presence() is Presence.THERE):
+        if send.outcome is TAKEN:
             send.outcome, send.cause = UNKNOWN, NO_RECEIPT
         return None
 
+    @property
+    def _counted_since(self) -> float:
+        hurried_at = self._send.hurried_at
+        return max(self._taken_at, hurried_at) if hurried_at < math.inf else self._taken_at
+
     def _deadline(self, counted: bool, paused: bool) -> float:
         """`counted` says that a checkpoint has the call as a row only if this wait ends well."""
-        taken_at, hurried_at = self._taken_at, self._send.hurried_at
+        taken_at = self._taken_at
         if self._send.outcome is CUT:  # Whoever reset the connection may have had all of the reply.
             own = taken_at + timing.RECEIPT
         elif counted:
-            since = max(taken_at, hurried_at) if hurried_at < math.inf else taken_at
-            patience_s = timing.RECEIPT if self._direct else timing.COMMIT_SILENCE
-            own = min(since + patience_s, hurried_at + timing.TAKING + timing.RECEIPT)
+            latest = self._send.hurried_at + timing.TAKING + timing.RECEIPT
+            own = min(self._counted_since + timing.COMMIT_SILENCE, latest)
         else:  # In a pause, its sandbox may have been frozen just before it could send the receipt.
             own = math.inf if paused else taken_at + timing.CLIENT_SILENCE
         return min(own, max(taken_at, self._wanted_at) + timing.RECEIPT)
