@@ -1,6 +1,6 @@
 # One scheduler, and a window for each shard
 
-**The quota and the rule for a standing queue have since been [replaced](admission.md).**
+**The quota and the rule for a standing queue have since been [replaced](admission.md), and so has [the window's rule](congestion.md).**
 
 The [first work on overload](overload.md) added a mechanism for each symptom. Three faults were left. At a reopening, new requests starved the
 calls that had queued in the pause. An overload was refused only after 12 or 20 s, so it outlasted its cause. And a worker's share of a shard was
