@@ -175,7 +175,7 @@ def test_requests_that_wait_in_a_frozen_worker_do_not_cross_a_restore(own_scene)
     finally:
         os.kill(pid, signal.SIGCONT)
     cluster.wait_until_healthy()
-    assert (finish.finish().answer().error, ask.answer().status) == ((503, "timeline_ended"), 503)
+    assert (finish.finish().answer().error, ask.answer().status) == ((410, "timeline_ended"), 503)
     assert (agent.fates(), ending(agent)) == ({call: "delivered"}, [])
 
 
