@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from rollbook.trainers.sandboxes import Caller, Docker, Qemu, SandboxLost, check_driver
+from rollbook.trainers.sandboxes import Bridge, Caller, Docker, Qemu, SandboxError, SandboxLost, check_driver
 from tests.sandboxes.real.drivers import LIMITS
 from tests.sandboxes.real.tour import PATIENCE_S, Tour
 from tests.support.upstream import running_upstream
@@ -49,3 +49,9 @@ def test_a_greedy_sandbox_meets_its_limits_and_still_has_an_exit_code(driver):
     assert found["memory"] != 0
     if not isinstance(driver, Qemu):
         assert found["privileges"] == ["CapEff:\t00000000000000fb\n", "NoNewPrivs:\t1\n"]
+
+
+def test_a_bridge_can_be_used_again_and_takes_no_network_that_is_in_use():
+    assert Bridge("10.90.0.1/16", "first").address == Bridge("10.90.0.1/16", "first").address
+    with pytest.raises(SandboxError, match="another network"):
+        Bridge("10.90.0.2/16", "second")

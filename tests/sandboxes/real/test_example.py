@@ -11,7 +11,7 @@ from tests.docs.pages import ROOT
 def test_unchanged_agents_under_a_runner_are_exact_through_a_crash_a_death_and_a_fork(tmp_path):
     words = [ROOT / "examples/sandboxes/tour.py", tmp_path / "tour", f"{os.environ['SANDBOX_KIT']}/mini"]
     done = subprocess.run(
-        [sys.executable, *words, "--count=2", "--steps=20", "--tool-s=1"],
+        ["unshare", "--net", "--mount", sys.executable, *words, "--count=2", "--steps=20", "--tool-s=1"],
         capture_output=True,
         text=True,
         check=False,

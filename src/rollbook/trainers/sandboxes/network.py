@@ -1,6 +1,7 @@
 """A network namespace for each sandbox, on one bridge of this machine."""
 
 import ipaddress
+import json
 import random
 import re
 from contextlib import suppress
@@ -36,6 +37,11 @@ class Bridge:
         if not 8 <= self._interface.network.prefixlen <= 24:
             raise ValueError(f"{address} must be in a network of /8 to /24, as in 10.81.0.1/16.")
         self.address = str(self._interface.ip)
+        for route in json.loads(
+            host.run("ip", "-4", "-json", "route", "show", "table", "all", "root", self._interface.network)
+        ):
+            if route.get("type") is None and route.get("dev") != device:
+                raise SandboxError(f"{route['dst']} is in use here. Choose another network than {address}.")
         try:
             _ip(f"link add {device} address {_mac(self._interface.ip)} type bridge")
         except SandboxError as error:
