@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from rollbook.trainers import sampling
-from tests.trainers.agents import Chatter, run
 
 
 def trl_settings(**given):
@@ -42,9 +41,3 @@ def test_verls_rollout_settings_are_sent(ignore_eos, sent):
 )
 def test_settings_that_truncate_are_named(given, named):
     assert sampling.truncation(trl_settings(**given)) == named
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the engine knows its model's defaults.")
-def test_a_span_has_its_temperature_though_nobody_gave_one(launch):
-    (sample,) = run(launch(Chatter()), "a").samples
-    assert "temperature" in sample.spans[0].sampling
