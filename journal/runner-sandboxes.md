@@ -26,3 +26,9 @@ So a fork that finds no source begins as a plain rollout from the same snapshot.
 
 An agent's own forks had a hole of their own: a roll lacks what begins after it opens, though a snapshot may know it. Listing the forks during every hold would ask every shard once for each rollout.
 So one listing at the roll's end finds the agents that fork, the roll is taken again, and only those are asked during their holds.
+
+## A run under kills
+
+A loop on `groups` and `publish` ran 60 tasks twice each in `Processes` sandboxes, with `tries=1`, on two busy cores. The job was killed every 8 to 22 s, 28 times in all, and a sandbox every 1.5 s.
+Every task was trained on once. All 120 rollouts trained on exactly the replies that their sandboxes' files named, and none was over `max_lag=2`. 90 deaths were rewound, and 112 that had no snapshot yet started again.
+At the end no sandbox was left, and the 157 snapshots were exactly those that the folders named.
