@@ -39,3 +39,18 @@ What is left is the wait for a turn: a rollout is paused for 11 s on average unt
 A client that goes silent as its held reply is sent delays no other rollout. But the commit still waits up to 10 s for it, counted from that rollout's own reopening.
 Letting the block return before the commit looks easy, and is wrong as it stands: a pause takes its weight version at the decision, so the next step's `set_weights` would be stored in this checkpoint.
 The version would first have to be fixed at the reopening.
+
+## What each change gains
+
+[Performance](../docs/performance.md#the-stall-on-one-machine) has the method. Medians of the stall, in ms:
+
+| | 4,000 | 40,000 | 40,000, with 30% of each core stolen |
+| --- | --- | --- | --- |
+| 0.3.0 | 185 | 796 | 1,460 |
+| Shorter rounds, shares, fewer wake-ups and wider instructions, together | 198 | 808 | 1,158 |
+| And `each` | 151 | 298 | 534 |
+
+The first four changes do nothing for a calm stall. With stolen CPU their runs' medians were 1,319, 1,092 and 1,174, against six of 0.3.0 from 1,019 to 1,672, so that gain is not beyond doubt. `each` is 2.7 times better at 40,000, and only 1.2 at 4,000,
+where the rounds are nearly all of the stall. It misses its targets of 100 and 250. No variant ran on separate machines.
+
+In the third run's second checkpoint, all three clusters with `each` had a p99 of over 4 s from a rollout's reopening, and the plain ones had their worst stalls too. They shared only the machine and its disk, so a stall of those is likely. It was not traced.
