@@ -25,3 +25,14 @@ So it runs again, and is waited for the second time. All of it runs again, since
 ## `publish`
 
 The version is set after `load` has returned, so a load that fails leaves the old label. The servers stay paused then, since nobody knows which weights they have.
+
+## Measured
+
+Once each, with the stub, one worker and agents of one call, all on two busy cores:
+
+| Rollouts, in groups of 8 | Until all have a reply | `save` | `restore` | Finishing and reading all groups |
+| --- | --- | --- | --- | --- |
+| 64 | 1.4 s | 0.20 s | 0.12 s | 1.0 s |
+| 4,000 | 38 s | 2.3 s | 1.3 s | 54 s |
+
+`examples/trainers/grpo.py` trained SmolLM2-135M-Instruct on vLLM 0.36 for six steps through three kills, with each prompt once. The server ran on a CPU, with `VLLM_RELOAD_MODE=layerwise`.

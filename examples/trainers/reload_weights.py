@@ -1,7 +1,8 @@
 """Gives weights to a vLLM server on a CPU, where the trainers' own ways, which need GPUs, do not work.
 
-Start the server on this machine, with VLLM_SERVER_DEV_MODE=1. On a CPU, vLLM 0.32 does not reload an output
-layer that is tied to the embeddings. So serve an untied copy of such a model, which this makes:
+Start the server on this machine, with VLLM_SERVER_DEV_MODE=1, and for vLLM 0.36 VLLM_RELOAD_MODE=layerwise.
+On a CPU, vLLM 0.32 does not reload an output layer that is tied to the embeddings. So serve an untied copy of
+such a model, which this makes:
 
     python examples/trainers/reload_weights.py MODEL FOLDER
 """

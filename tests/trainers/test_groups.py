@@ -1,5 +1,6 @@
 """Each group comes once, from weights that are new enough, however the job is interrupted."""
 
+import asyncio
 import itertools
 import json
 import shutil
@@ -191,6 +192,8 @@ def test_no_token_is_made_while_weights_load_and_later_ones_have_their_step(own_
     started, runner_book = [], Rollbook.from_dir(own_cluster.dir)
     with Runner(own_cluster.dir, agent := Chatter(), tmp_path) as runner:
         runner.publish(9, lambda: None)
+        with pytest.raises(TypeError, match="cannot be async"):
+            runner.publish(10, lambda: asyncio.sleep(0))
         with pytest.raises(OSError, match="torn"):
             runner.publish(10, load, abort=abort)
         runner.publish(10, load, abort=abort)
