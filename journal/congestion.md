@@ -41,14 +41,14 @@ With 512 senders of small rows, the rows come in clumps, and the figure says onl
 | 110 ms | **18 to 100, 25 to 100** | 81 to 97, 106 to 100 | Over 100 in both, 84 to 100 |
 | 300 ms | **Calls failed to 101, 21 to 100** | **57 to 105, 24 to 100** | 122 to 110, 15 to 100 |
 
-`benchmarks/strains.py slow-rounds` has real processes on five cores of a busy machine: 36 workers, 400 calls a second, and syncs of 0.11 s. Old and new ran in turn, and each run is shown. The old code had shares by what each worker sends, and kept its credit through a pause.
+`benchmarks/strains.py slow-rounds` has real processes on five cores of a busy machine: 36 workers, 400 calls a second, and syncs of 0.11 s. Old and new ran in turn, and each run is shown. The last old run shared its cores with another benchmark for a while. The old code had shares by what each worker sends, and kept its credit through a pause.
 
 | | Before | After |
 | --- | --- | --- |
-| Calls a second | 296, 304 | 384, 394, 394 |
-| p99, s | 3.471, 4.396 | 0.596, 0.451, 0.496 |
-| The next stall, s | 9.57, 9.45 | 1.50, 1.75, 1.96 |
-| p99 after it, s | 10.680, 10.379 | 0.294, 0.522, 0.555 |
+| Calls a second | 296, 304, 288 | 384, 394, 394 |
+| p99, s | 3.471, 4.396, 3.121 | 0.596, 0.451, 0.496 |
+| The next stall, s | 9.57, 9.45, 16.32 | 1.50, 1.75, 1.96 |
+| p99 after it, s | 10.680, 10.379, and 567 `ledger_busy` | 0.294, 0.522, 0.555 |
 
 Each part alone: without the rounds in the target, or with appends sized by their whole time, four senders of large rows stay under 90% at 300 ms. Without the memory, a worker's 40 queued calls took 0.97 s after a pause, against 0.62.
 

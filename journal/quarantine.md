@@ -96,6 +96,22 @@ We first meant the way in which the relay closed its connection to be the report
 A try is passed on only if the one before it was redirected. A follower whose call failed at its target looks the same, and is passed on for one try.
 Clients that state no retry count still get a 503: they may know other workers, and a slow relay delays every prepare. The simulator has no relay, so only `tests/limits/test_relay.py` checks it.
 
+## Its load comes back in steps
+
+With no calls, a host at a third of its speed answers promptly. Its quarantine ended, all its agents came back at once, and it jammed until it was quarantined again.
+
+A worker that was slow now keeps a share of its rollouts, and redirects the first tries of the others. The share starts at 5%, gains 5% in each second in which requests wait under 30 ms to start, and otherwise falls by 30%.
+The worker decides that by itself, since only it sees its load. Judging it under a test load would need calls that it may serve outside the roster.
+
+`benchmarks/strains.py slow-host --scale 0.62`, one run each, from 25 to 75 s after one host of six lost two thirds of its quota:
+
+| | p99 | Worst | 503s |
+| --- | --- | --- | --- |
+| All at once | 1.2 s, and 10.7 just after its return | 13 s | 180 |
+| In steps | **0.12 s** | **0.52 s** | **None** |
+
+**The first jam remains:** a p99 of 10 s and about 250 503s in both. With the other hosts 90% busy, the slow one was left in for 47 s. Shedding in this way whenever a worker is behind would cover both, but was not built: if all are behind, redirects only add uploads.
+
 ## Not covered
 
 - A slow keeper beside sound workers is not quarantined. It [gives up its leads](starved-hosts.md) by itself.

@@ -13,11 +13,13 @@ from rollbook.config import Config
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of, worker_name
 from rollbook.core.cluster.run import Run
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, WorkerBehind
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.session import Quarantined
 from rollbook.protocol.workers.worker import Worker, stopping
 from rollbook.server import auth
 from rollbook.server.calls import receipts, relay
+from rollbook.server.calls.comeback import Comeback
 
 _LONGEST_RETRY_AFTER_S = 59
 """Some SDKs ignore a longer one."""
@@ -54,6 +56,12 @@ class Signpost:
         self._process = worker.process
         self._listed: Run | None = None
         self._sound: dict[str, list[str]] = {}
+        self._comeback = Comeback(worker.lateness)
+        self._process.view.listeners.append(self._observe)
+
+    def _observe(self) -> None:
+        if (case := self._process.view.run.keeps_out(self._process.name)) and case.reason == "slow":
+            self._comeback.begin()
 
     def answer(self, headers: Mapping[str, str], target: str, rollout: str) -> ApiError | None:
         """For a request that has shown its key. None leaves it to the worker, which serves or refuses it.
@@ -63,7 +71,9 @@ class Signpost:
         """
         run, draining = self._process.view.run, self._worker.draining
         case = run.keeps_out(self._process.name) if run.quarantined else None
-        if not (case or draining) or not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
+        if not (case or draining or self._comeback.under_way):
+            return None
+        if not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
             return None
         retry = headers.get("x-stainless-retry-count", "")
         redirects = _needs_redirect(headers) and bool(self.sound_workers())
@@ -74,6 +84,11 @@ class Signpost:
             if retry and case.steady_s:  # Two retries then span a first quarantine.
                 refusal.retry_after_s = min(math.ceil(2 * case.steady_s), _LONGEST_RETRY_AFTER_S)
             return refusal
+        if not draining:  # It can serve, so only a first try that no other worker sent here goes away.
+            stays = not redirects or retry not in ("", "0") or auth.has_pass(target)
+            if stays or self._comeback.keeps(rollout, now()):
+                return None
+            return self._redirect(WorkerBehind(), headers, target, rollout)
         if receipts.HEADER in headers:  # It knows the other workers.
             return stopping()
         # An SDK that is back may follow no redirect. It is served if that can be, and else told to wait.
@@ -111,7 +126,7 @@ class Signpost:
             for name, url in worker_urls(self._config, run).items():
                 if name in serving:
                     self._sound.setdefault(host_of(name), []).append(url)
-        left_out = self._process.host if self._worker.draining else None
+        left_out = self._process.host if self._worker.draining or self._comeback.under_way else None
         return [urls for host, urls in self._sound.items() if host != left_out]
 
 
