@@ -13,6 +13,8 @@ In a rollout's first life keys were not told apart, since an agent may make one 
 The rules for samples already handle several agents in a life, so they did not change. A request with no parent keeps its key's random part, and a branch lists the keys that began it again.
 An earlier request that failed does not count, so a client may retry with a fresh key. Agents that share one key still look like one agent's threads.
 
+At first `one_agent` overruled this, and the guide and `Runner` always send it. A record of real clients showed that: the tests had left it out. It is now ignored where two agents began the rollout.
+
 **A second ending.** A second `finish` or `cancel` with another `last_call` acked that reply, which changed samples that a reader might already have. It now gets 409 `already_ended`.
 An earlier try at this was undone because the simulator failed. Its trainer does end rollouts twice: 179 times in 1,200 seeds with other replies named. The oracle now allows that refusal only where another ending exists.
 

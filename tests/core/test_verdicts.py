@@ -881,11 +881,12 @@ def group_on_one_rollout(run):
         run.call(f"{name}3", after=f"{name}2", sender=key(run, name))
 
 
+@pytest.mark.parametrize("one_agent", [False, True])
 @pytest.mark.parametrize("name", "abc")
-def test_agents_that_begin_one_rollout_with_their_own_keys_do_not_share_a_reward(run, name):
+def test_agents_that_begin_one_rollout_with_their_own_keys_do_not_share_a_reward(run, name, one_agent):
     group_on_one_rollout(run)
-    assert run.declare(ending="finished", latest=True).code == "latest_unknown"
-    run.declare(ending="finished", ack=f"{name}3")
+    assert run.declare(ending="finished", latest=True, one_agent=one_agent).code == "latest_unknown"
+    run.declare(ending="finished", ack=f"{name}3", one_agent=one_agent)
     for _ in range(2):
         assert run.trained() == {f"{name}{turn}" for turn in (1, 2, 3)}
         run.round_trip()
