@@ -43,6 +43,22 @@ makes it fail, which only costs the wait. So a send that a checkpoint needs is d
 This needs a running client to say when its agent left a reply unread, or it would pass for paused. Closing the connection was the first idea. But the connection is by then back in a pool, perhaps under another rollout's long generation,
 and a proxy would not pass the close on. So the client sends the receipt with `unread-` in it. An earlier release takes that for an unknown call, and ignores it. It also spares a commit its 10 s wait.
 
+## What it costs
+
+`python benchmarks/receipts.py`: 4,000 agents with the HTTP client, 480 calls/s of short histories, 3 hosts of 4 workers and the agents on one machine of 32 cores, and about 1,060 held replies in each pause.
+The stall is the prepare, and then the time until the last held reply is read. Each figure is the median of three alternating runs' medians, in seconds, with the worst checkpoint in brackets.
+
+| Rule | Prepare | Last held reply | Stall | Commit | CPU a call |
+| --- | --- | --- | --- | --- | --- |
+| The socket, with receipts after 1 s | 0.029 | 0.103 | 0.135 (0.152) | 0.098 (0.113) | 6.6 ms |
+| The receipt | 0.029 | 0.124 | 0.150 (0.386) | 0.204 (0.598) | 6.8 ms |
+| The receipt, as first built. Another set of runs, where the socket's stall was 0.123 (0.136) | 0.132 | 0.118 | 0.252 (0.388) | 0.199 (0.329) | 6.4 ms against 6.8 |
+
+So the median stall is 15 ms longer, and the worst is clearly worse in both sets. The likely cause is that the first receipts compete with the last replies, but that was not traced. Calls flow during the commit.
+The CPU is within the runs' spread: these agents' tools take 2 s on average, so most receipts went alone before too. Agents with quicker tools now pay for a request a call, which was not measured.
+
+The first version's prepare took 0.1 s longer, though it waited for no receipt. A shard still counted those sends as open, so the coordinator took its slow path, and waited for outcomes that are synced lazily.
+
 ## What went wrong on the way
 
 - Receipts now go alone after 10 ms, and not 1 s. A worker that is behind says so on every answer but a call's, so each receipt would have moved its rollout, where the worker meant to move a share of them.

@@ -217,7 +217,8 @@ def check_restores(evidence: Evidence) -> None:
         over = exchange.final and exchange.error == "timeline_ended"
         if over and history.final and history.final.timeline == timeline:
             raise Violation("continuous", f"{exchange} was told that the present timeline has ended.")
-        if successor and successor.answered_at < exchange.ready_at and exchange.written_at < NEVER:
+        ready_at = min(exchange.ready_at, exchange.written_at)  # A silent client's reply may have no date.
+        if successor and successor.answered_at < ready_at and exchange.written_at < NEVER:
             raise Violation("continuous", f"{exchange} was answered after its timeline had ended.")
     for word in history.words:
         known = all(evidence.surely_has(call, word.timeline, NEVER) for call in word.acks)
