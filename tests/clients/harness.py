@@ -89,7 +89,9 @@ class Sandbox:
         }
         with open(self._log, "ab") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            process = subprocess.Popen(command, cwd=self.work, env=environment, process_group=0, **streams)
+            process = subprocess.Popen(
+                command, cwd=self.work, env=environment, start_new_session=True, **streams
+            )
         try:
             yield process
             assert process.wait(PATIENCE_S) == 0
