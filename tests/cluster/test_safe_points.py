@@ -74,7 +74,7 @@ def test_a_call_whose_connection_was_dropped_in_silence_is_no_safe_point(scene):
 
 def test_a_trainer_that_stops_waiting_leaves_no_hold(scene):
     [agent], roll = begun(scene, 1), Roll(scene)
-    body = {"rollouts": [agent.rollout], "when": "in_call", "wait_s": 20}
+    body = {"rollouts": [agent.rollout], "when": "in_call", "wait_s": 20, "epoch": roll.opened["epoch"]}
     asking = Exchange(
         "POST", f"{scene.cluster.next_worker()}{roll.path}/hold", body, bearer(scene.cluster.token)
     )
