@@ -280,7 +280,7 @@ threading.Thread(target=train).start()
 )
 async def test_options_that_could_never_work_are_refused_before_any_request(options):
     roll = AsyncRollbook("http://127.0.0.1:1", "x" * 16).rolling("step-1")
-    with pytest.raises((ValueError, TypeError), match=r"at_once|limit_s|function"):
+    with pytest.raises((ValueError, TypeError), match=r"at_once|over_s|limit_s|function"):
         await roll.each(**{"snapshot": str, **options})
 
 

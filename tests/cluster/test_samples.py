@@ -58,7 +58,8 @@ def test_a_finished_rollout_is_one_sample_with_its_reward(scene):
 
 
 def test_a_rollout_with_no_calls_has_no_samples(scene):
-    found, end = samples(scene.agent())
+    (agent := scene.agent()).tell("start").ok()
+    found, end = samples(agent)
     assert (found, end["state"]) == ([], "live")
 
 

@@ -337,7 +337,7 @@ def test_a_refused_commit_with_no_epoch_commits_no_later_attempt(scene, verb, re
     checkpoint = scene.checkpoint() if refusal == "unknown" else uncut_roll(scene)[0]
     if refusal == "aborted":
         checkpoint.abort().ok()
-    assert checkpoint.commit(metadata="old", request_id="first").status in (404, 409)
+    assert checkpoint.commit(metadata="old", request_id="first", timeline=present(scene)).status in (404, 409)
     checkpoint.abort()
     scene.cluster.post(f"{checkpoint.path}/{verb}").ok()
     uncut = scene.cluster.get(f"{checkpoint.path}/uncut").rows() if verb == "open" else []

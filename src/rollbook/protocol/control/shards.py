@@ -36,6 +36,8 @@ class Shards:
         try:
             return await self.session.ledger.ask(shard, command, timeline)
         except TimelineEnded as error:
+            if self._pinned and timeline:  # As a request that came a moment later, it is told what to do.
+                require_timeline(max(self.session.view.run.timeline, timeline), timeline)
             raise ApiError(410 if self._pinned and timeline else 503, error.code, error.message) from error
 
     async def ask_about(self, rollout: str, command: commands.Command) -> commands.Answer:
