@@ -41,3 +41,20 @@ Smaller choices:
 
 `tests/engines/real/test_recording.py` has each engine read a recorded reply as a prompt, which gives the likeliest tokens at each place by other code than the sampler's.
 Each mask must be the top 6 there, and each logprob within 0.01, in both modes, through an abort and through lost workers. A greedy reply must also be the same with and without the detour.
+
+## What it costs
+
+`python benchmarks/recording.py`, once, on three cores of an overloaded machine. CPU ms of one call in a worker's client of the engine, with the packing of its row, and that row's KB.
+The stub's masks have 4.5 ids on average. Real ones had 1 to 50 at top-p 0.95 and top-k 50. Its rendering of a chat has no prompt, so a real vLLM's long prompts cost more than this shows.
+
+| Engine | Prompt, reply | Nothing | Masks | Masks and top 20 |
+| --- | --- | --- | --- | --- |
+| vLLM | 1,000, 60 | 1.1 (1.0) | 2.3 (2.0) | 5.4 (9.7) |
+| vLLM | 128,000, 500 | 10.0 (5.3) | 17.0 (13.8) | 44.1 (74.8) |
+| vLLM | 1,000, 20,000 | 19 (177) | 151 (253) | 1,466 (1,998) |
+| SGLang | 1,000, 60 | 1.4 (1.1) | 1.5 (3.3) | 1.8 (11.0) |
+| SGLang | 128,000, 500 | 8.7 (5.3) | 10.1 (24.4) | 11.7 (85.8) |
+| SGLang | 1,000, 20,000 | 20 (177) | 36 (655) | 89 (2,409) |
+
+SGLang's base64 is stored nearly as it comes. vLLM's JSON takes about 7 µs a token for masks and 70 for top logprobs, and the largest reply held the event loop for 0.2 s. Nothing of that has been tuned.
+The next steps would be to read its lists in the C module, and to render a text completion without its prompt, which now crosses the network twice each way.

@@ -11,6 +11,7 @@ from rollbook import Rollbook, config, stub
 from rollbook.client.export import read
 from rollbook.client.samples import Sample
 from rollbook.core.worker.kept import Candidates, Kept
+from rollbook.doctor.engine import tokens
 from rollbook.engines.upstream import Upstreams
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.answers import Engine
@@ -167,6 +168,14 @@ async def test_they_last_through_saves_and_lost_workers(name, record):
     if record == BOTH:
         pairs = zip(made.token_ids, made.logprobs, strict=True)
         assert lists_of(made.kept.top_logprobs) == [stub.top_logprobs(*pair, TOP) for pair in pairs]
+
+
+@either_engine
+@pytest.mark.parametrize("record, gives", [(None, True), (BOTH, True), (BOTH, False)])
+async def test_the_doctor_fails_just_a_server_that_lacks_what_must_be_recorded(name, record, gives):
+    with running_engine(name, sampling_masks=gives) as engine:
+        finding = await tokens(engine.url, config.Engine(record=record), None)
+    assert finding.level == ("ok" if gives else "fail"), finding
 
 
 def sglang_behind(middleware):

@@ -86,7 +86,7 @@ class VllmDetour:
                 choice["logprobs"] = text_logprobs(choice["logprobs"]["content"] or [])
         except _MALFORMED:
             raise unusable("it is not an answer of the route for ids") from None
-        envelope = {key: given.get(key) for key in _ENVELOPE} | {"id": given.get("request_id")}
+        envelope = {key: given[key] for key in _ENVELOPE if key in given} | {"id": given.get("request_id")}
         return dumps(
             envelope | {"object": "chat.completion" if chat else "text_completion", "choices": [choice]}
         )
