@@ -121,7 +121,8 @@ class _View:
         return self._numbers.get((timeline, len(self._rewinds.get(timeline, ())) + 1), 0)
 
     def _exchange(self, each: Exchange) -> Exchange:
-        receipts = (Receipt(self._numbers.get((r.timeline, r.life), 0), r.call) for r in each.receipts)
+        read = (r for r in each.receipts if r.read)
+        receipts = (Receipt(self._numbers.get((r.timeline, r.life), 0), r.call) for r in read)
         return replace(
             each,
             timeline=self._numbers[each.timeline, each.life],
