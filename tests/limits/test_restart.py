@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import openai
 import pytest
 
+from rollbook import Rollbook
 from rollbook.release import release
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
@@ -153,6 +154,28 @@ def test_a_call_waits_for_a_dead_workers_successor_unless_that_dies_too(scene):
         if until(lambda: refuses(worker) or health(worker), "a refusal or a successor") is True:
             break
     scene.cluster.wait_until_healthy()
+
+
+def ask_a_successor(scene, *, restored_since):
+    """The call waits in the port of a dead worker. Its key is from before or after the run's last restore."""
+    cluster, [worker] = scene.cluster, scene.cluster.hosts[0].workers
+    book = Rollbook(cluster.workers, cluster.token)
+    old = book.key("r")
+    book.resume()
+    key = old if restored_since else book.key("r")
+    os.kill(pid := health(worker)["pid"], signal.SIGKILL)
+    until(lambda: not os.path.exists(f"/proc/{pid}"), "its death")
+    until(lambda: not refuses(worker), "the node to take the port")
+    return fetch("POST", f"{worker}/r/r/v1/chat/completions", HELLO, bearer(key))
+
+
+def test_a_new_worker_does_not_take_an_earlier_restore_for_one_that_overtook_a_call(scene):
+    assert ask_a_successor(scene, restored_since=False).ok()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new worker cannot date the last restore.")
+def test_a_new_worker_serves_a_memory_images_call_that_waited_for_it(scene):
+    assert ask_a_successor(scene, restored_since=True).status == 200
 
 
 def test_a_stop_overrules_a_restart_and_a_stopped_node_cannot_restart(scene):
