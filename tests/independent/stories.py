@@ -409,6 +409,9 @@ class Story:
 
     def look(self):
         answer, p, evidence = self.settle(), self.process, self.evidence
+        if answer.status == 404 and answer.code == "unknown_rollout":  # It has had no call and no ending.
+            self.expect(evidence.state, "live", evidence.state == "live")
+            return self.view("the run", evidence, self.rows(), [], [])
         if answer.lines is None:
             return self.expect("its samples", answer.body[-300:].decode(), False)
         end, more = json.loads(answer.body.splitlines()[-1]), {}
