@@ -26,3 +26,9 @@ So the whole run is bound by CPU, and more runners gain nothing until that falls
 | Coverage counts the sweep's own seeds | No CPU, but its 150 seeds are now shared among runners |
 
 [Tests that failed by chance](tests-that-fail-by-chance.md) has the rest of this work.
+
+## The result so far
+
+No run on an idle machine has been timed, so the 10 minutes are not shown. On 27 cores shared with other work, at loads of 110 to 220, the clusters' part took 1,170 s and 11,975 s of CPU before these changes.
+After them it took 1,050 s and 10,311 s, with 5% more tests. The other parts but the simulator's used about 3,300 s. That much CPU is over 400 s of 32 cores before the simulator has any, so CPU is what to cut next.
+The archives' tests are the largest share: each starts up to three clusters and many commands.

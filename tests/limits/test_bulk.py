@@ -105,7 +105,8 @@ async def test_readers_of_large_samples_take_room_by_their_size(monkeypatch):
     building, counts = set(), []
 
     async def outlines_of(_):
-        yield [SimpleNamespace(steps=[SimpleNamespace(size=limits.WORKER_CONTROL_BYTES // 8)] * 2)]
+        steps = [SimpleNamespace(size=limits.WORKER_CONTROL_BYTES // 8)] * 2
+        yield [SimpleNamespace(steps=steps, deleted=False)]
 
     async def build(request, harvest, outlines, *_):
         async for _ in outlines:
