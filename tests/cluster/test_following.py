@@ -158,10 +158,8 @@ def test_a_restore_stops_a_follower_until_it_names_the_new_timeline(scene):
     feed = book.follow(saved)
     assert len(list(islice(feed, 4))) == 4
     timeline = book.restore(checkpoint.name)
-    with pytest.raises(TimelineEnded):  # Its next request may have been under way, and so cannot name it.
-        next(feed)
     with pytest.raises(TimelineEnded, match=f"ask for timeline {timeline}"):
-        next(book.follow(saved, timeline=timeline - 1))
+        next(feed)
     assert {each.rollout for each in book.follow(saved, timeline=timeline, wait=False)} == kept
 
 
