@@ -16,7 +16,7 @@ Starting 40,000 rollouts on 16 hosts drew 12,709 `ledger_busy` in three runs, wi
 One rule, in `protocol/congestion.py`, as in FAST TCP. A row that left with `n` bytes under way and took `t` shows that `n * target / t` would have taken `target` at most. The window moves toward that, up only while rows wait.
 Each worker runs it for its small and its large rows, and the leader for the rows that it calls in. The leader's shares are gone, and all that it tells a worker is the target.
 
-The target is 0.6 s and three rounds. A round is the second quickest copy's sync, and a heartbeat's round trip. Heartbeats have a connection of their own, so no queue of rows is in either. It counts for 0.4 s at most.
+The target is 0.2 s and four rounds, and at least 0.6 s. A round is the second quickest copy's sync, and a heartbeat's round trip. Heartbeats have a connection of their own, so no queue of rows is in either. It counts for 0.4 s at most.
 
 | Not chosen. None but the first was built | Why |
 | --- | --- |
@@ -50,13 +50,18 @@ With 512 senders of small rows, the rows come in clumps, and the figure says onl
 | The next stall, s | 9.57, 9.45, 16.32 | 1.50, 1.75, 1.96 |
 | p99 after it, s | 10.680, 10.379, and 567 `ledger_busy` | 0.294, 0.522, 0.555 |
 
+Both tables were measured with the first target, described below. With the present one, the five cells that a test checks are over 90%, and one real run gave 393 calls a second, a p99 of 0.56 s, a stall of 1.79 s and then 0.54 s.
+
 Each part alone: without the rounds in the target, or with appends sized by their whole time, four senders of large rows stay under 90% at 300 ms. Without the memory, a worker's 40 queued calls took 0.97 s after a pause, against 0.62.
 
 ## Wrong guesses
 
 - That a window in bytes could be rounded down to rows. With 64 senders and rounds of 0.3 s, each learnt of 1.2 rows, sent one, and so never learnt of more. The shard stored 64% of what it could, and 95% once small rows were rounded up.
+- That the target could be 0.6 s and three rounds. A narrow link slows heartbeats too, so the queue there grew, and a refusal that was behind it took 2.1 s where 2 are allowed.
 - That the leader's window needed no other change. A late copy of an offer got a grant whose row had already come, which shut a small window for 4 s. The old window had hidden that by its size. The leader now remembers the grants that were used.
 
 ## Not done
 
 An append waits for the answer to the one before. So where a follower's link or CPU is the limit and rounds are slow too, it idles for a part of each round.
+
+`benchmarks/strains.py strays` has no result yet. In its one run, 66 workers on five cores of a busy machine stopped answering, and no checkpoint committed. The old code was not run beside it.
