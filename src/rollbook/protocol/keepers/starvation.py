@@ -57,7 +57,7 @@ class Starvation:
             else:
                 late = min(self._late_s) > timing.HALTING and self.late_s > _STARVED_S
             starved = late and median(self._working) < _WORKING
-            if starved or process.starved_for:
+            if starved or resting or process.starved_for:
                 shards = list(self._replicas)
                 left = await every(self._leaves(shard, starved=starved) for shard in shards)
                 process.starved_for = set(compress(shards, left))
@@ -69,6 +69,8 @@ class Starvation:
         sound = len(others) == COPIES - 1 and not placement.learner
         if starved and sound and self.late_s > _TIMES_OTHERS * max(others):
             self._rest()
+            return True
+        if sound and now() < self._rests_until:  # It may have taken the lead so that a copy could move.
             return True
         # A leader whose copy is leaving waits for the shard's home to take over.
         has_left = shard in process.starved_for and placement.leader not in (process.host, placement.leaving)
