@@ -1,0 +1,42 @@
+"""What a job has made outlasts another job on its cluster, and a prune of its archive."""
+
+from contextlib import suppress
+from functools import partial
+
+import pytest
+
+from rollbook import RequestRejected, Rollbook, Runner
+from tests.archives.support import rollbook
+from tests.support.cluster import running_cluster
+from tests.support.waiting import until
+from tests.trainers.agents import Chatter, run, saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A runner does not name its run.")
+def test_a_second_jobs_resume_leaves_the_first_ones_live_run(tmp_path):
+    one, other = tmp_path / "one", tmp_path / "other"
+    with running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster:
+        with Runner(cluster.dir, Chatter(), other) as earlier:
+            earlier.save(other / "1", 1)
+        with Runner(cluster.dir, Chatter(), one) as first:
+            rollout = run(first, "a").rollout
+            with Runner(cluster.dir, Chatter(), other) as second, suppress(RequestRejected):
+                second.restore(other / "1", 1)
+            assert rollout in {row.rollout for row in Rollbook.from_dir(cluster.dir).calls()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A prune counts a runner's timed saves.")
+def test_a_prune_that_keeps_as_many_as_there_are_folders_spares_each_folders_checkpoint(tmp_path):
+    job, archive = tmp_path / "job", tmp_path / "archive"
+    new_cluster = partial(running_cluster, hosts=1, workers=1, options=["--archive", archive])
+    with new_cluster(tmp_path / "first") as cluster, Runner(cluster.dir, Chatter(), job) as runner:
+        runner.set_weights(1)
+        run(runner, "early")
+        runner.save(job / "1", 1)
+        runner.set_weights(2)
+        runner.save(job / "2", 2)
+        run(runner, "late")
+        until(lambda: "late" in saved(job / "2")["tasks"], "the runner's own save")
+    rollbook("archive", "prune", archive, "--keep", 2)
+    with new_cluster(tmp_path / "second") as cluster, Runner(cluster.dir, Chatter(), job) as runner:
+        assert runner.restore(job / "1", 1) == {"early"}
