@@ -479,6 +479,13 @@ def test_a_twin_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link(kind
     assert run.trained() == {"a", "next"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A main line after a sub-agent sends this.")
+def test_a_window_that_comes_to_equal_its_own_earlier_history_is_not_verified_to_it():
+    said(run := Run("ledger"), "messages", "first", ["q"], "ls")
+    said(run, "messages", "second", ["q", "ls", "one file"], "ls")
+    assert said(run, "messages", "third", ["q", "ls", "two files"], "pwd").id != "first"
+
+
 @pytest.mark.xfail(strict=True, reason="An agent that used the other draw sends the same.")
 def test_a_history_that_was_rewritten_to_equal_another_draw_is_not_verified_to_it():
     chat(run := Run("ledger"), "used", [user("q")], "I will look")
