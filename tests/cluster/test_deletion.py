@@ -127,5 +127,6 @@ def test_a_checkpoint_that_the_archive_lacks_is_kept_unless_forced(tmp_path):
             take(book, "b")
         take(book, "d", "e")
         until(lambda: outcomes(book.delete_checkpoints(["d"])) == {"d": "deleted"}, "the save of d")
+        book.save("e")  # Until it is in the archive, `keep_last` spares the last one that it knows there.
         assert outcomes(book.keep_last(1)) == {"c": "deleted", "b": "deleted"}  # The refused attempt.
         assert book.load("b").epoch < book.get_checkpoint("e").epoch
