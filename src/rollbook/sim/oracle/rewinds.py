@@ -90,11 +90,17 @@ def _may_have_acted_unseen(history: History, exchange: Exchange) -> bool:
 
 
 def _was_replaced(history: History, exchange: Exchange, life: int) -> Bounds:
-    """A later life's own key had called, in a checkpoint that this life came from."""
+    """In a checkpoint that this life came from, a later life's key had called or its rewind refused keys."""
     timeline, rollout, key = exchange.timeline, exchange.prompt.rollout, exchange.credential
     must = may = False
     while key and key.name and (base := _base_of(history, timeline, rollout, life)):
         timeline, life = base.timeline, life_in(base, acted(history, base.timeline, rollout))
+        if (
+            life > 1
+            and (timeline, life) > key.made_for
+            and acted(history, timeline, rollout)[life - 2].refuses
+        ):
+            return Bounds(True, True)
         for each in history.exchanges if (timeline, life) > key.made_for else ():
             if (
                 each.prompt.rollout == rollout
