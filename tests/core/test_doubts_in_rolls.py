@@ -32,3 +32,20 @@ def test_what_a_restore_would_undo_settles_no_doubt(then, upset, on_doubt):
     assert shard.ask(commands.ReadProgress(epoch, doubted=True)).doubted == ["r"]
     listed = shard.listed(shard.checkpoint())
     assert [each.unconfirmed for each in listed.values()] == [[call]] * (on_doubt == "keep")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The cancel names the rollout, and not its life."
+)
+def test_a_doubt_in_a_life_that_was_rewound_does_not_cancel_the_next():
+    base = (shard := Shard()).checkpoint()
+    call, _ = shard.arrive("r")
+    shard.roll()
+    held, epoch = shard.hold("r"), shard.run.epoch
+    shard.record(call)
+    shard.release(held)
+    shard.record(call, Stamp(epoch))
+    shard.ask(commands.Settle("r", call, UNKNOWN, WORKER_LOST))
+    shard.rewind(base, "r", 1)
+    shard.ask(commands.Overrule(epoch, {call: "r"}, True))
+    assert (shard.book.branch("r").life, shard.book.branch("r").ended) == (2, None)
