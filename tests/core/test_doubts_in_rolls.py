@@ -34,9 +34,6 @@ def test_what_a_restore_would_undo_settles_no_doubt(then, upset, on_doubt):
     assert [each.unconfirmed for each in listed.values()] == [[call]] * (on_doubt == "keep")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The cancel names the rollout, and not its life."
-)
 def test_a_doubt_in_a_life_that_was_rewound_does_not_cancel_the_next():
     base = (shard := Shard()).checkpoint()
     call, _ = shard.arrive("r")
