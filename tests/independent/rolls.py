@@ -269,7 +269,9 @@ class Rolls(Run):
             if time.time() > deadline:
                 raise Stuck(f"{left} could not be cut: {note['holds'][-3:]}")
             if draw.random() < 0.3 and len(left) > self.size // 2:
-                note["early"].append(self.step(note, "commit").json)
+                # With no id of its own, its refusal would make the real commit look like a late copy.
+                id = f"{note['name']} early {len(note['early'])}"
+                note["early"].append(self.step(note, "commit", request_id=id).json)
             left += [s.rollout for s in self.live()[-2:] if self.births[s.rollout][0] > note["p1"]]
             draw.shuffle(left)
             batches = [left[:3], *([rollout] for rollout in left[3:])]
