@@ -93,8 +93,8 @@ class Agent:
         end(self.rollout, last_call=self.rng.choice([self.last, None]))
 
 
-def play(book):
-    agents = [Agent(book, f"r{n}") for n in range(24)]
+def play(book, count):
+    agents = [Agent(book, f"r{n}") for n in range(count)]
     for name in CHECKPOINTS:
         for agent in agents:
             agent.wander()
@@ -114,16 +114,16 @@ def play(book):
                 agent.turns = state[0]
                 agent.wander()
             agent.turns, agent.last = state
-        for _ in range(4):
+        for _ in range(count // 6):
             agents.pop().end()
     time.sleep(5)  # The ended rollouts become records.
 
 
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder, tarfile.open(STORED, "w:xz") as tar:
+def write(stored, agents):
+    with tempfile.TemporaryDirectory() as folder, tarfile.open(stored, "w:xz") as tar:
         root = Path(folder)
         with up(root / "run") as book:
-            play(book)
+            play(book, agents)
             book.save("three", str(root / "archive"))
         (root / "settings").write_text((root / "run/rollbook.toml").read_text().replace(folder, "$folder"))
         for pattern in "settings", "run/control.db", "run/h0/ledger/*.log", "archive":
@@ -131,3 +131,14 @@ if __name__ == "__main__":
                 tar.add(path, path.relative_to(root))
         (root / "samples.json").write_text(json.dumps(views(root)))
         tar.add(root / "samples.json", "samples.json")
+
+
+def unpack(stored, root):
+    with tarfile.open(stored) as tar:
+        tar.extractall(root, filter="data")
+    (root / "run/rollbook.toml").write_text((root / "settings").read_text().replace("$folder", str(root)))
+    return root
+
+
+if __name__ == "__main__":
+    write(STORED, agents=24)

@@ -1,20 +1,15 @@
 """What was stored before replies needed a proof gives the samples that it gave then."""
 
 import json
-import tarfile
 
 import pytest
 
-from tests.storage.before_proofs import STORED, up, view, views
+from tests.storage.before_proofs import STORED, unpack, up, view, views
 
 
 @pytest.fixture
 def root(tmp_path):
-    with tarfile.open(STORED) as tar:
-        tar.extractall(tmp_path, filter="data")
-    settings = (tmp_path / "settings").read_text().replace("$folder", str(tmp_path))
-    (tmp_path / "run/rollbook.toml").write_text(settings)
-    return tmp_path
+    return unpack(STORED, tmp_path)
 
 
 def test_old_checkpoints_archives_and_ended_rollouts_give_the_samples_that_they_gave(root):

@@ -40,7 +40,7 @@ from rollbook.core.weights import interned
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
@@ -66,7 +66,7 @@ class Book(Lookup):
     def snapshot(self) -> bytes:
         """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
-        return msgpack.encode(_Snapshot(10, self.summary, [], unsettled, list(self.rollouts)))
+        return msgpack.encode(_Snapshot(11, self.summary, [], unsettled, list(self.rollouts)))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)

@@ -613,7 +613,7 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(9, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
+        return Packed(10, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -694,7 +694,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]
     id: str
     number: int
     branches: list[_PackedBranch]
