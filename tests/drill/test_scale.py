@@ -167,3 +167,10 @@ async def test_a_machine_learns_the_trainers_clock():
     now = time.time()
     assert abs(convert(now) - now - 7) <= error_s + 1e-6 and convert(0) == 0
     assert stranger.offset_s is None
+
+
+def test_pauses_that_end_for_each_rollout_are_timed_and_checked(tmp_path):
+    steps = "--hosts 1 --workers 2 --checkpoints 1 --restores 0 --hold 2 --warm 2 --play 2 --no-follow --each"
+    subprocess.run([ROLLBOOK, "drill", "scale", *f"{SMALL} {steps} --out {tmp_path}".split()], check=True)
+    [pause] = record.load(tmp_path).pauses
+    assert len(pause.reopened) > 50 and len(set(pause.reopened.values())) > 30

@@ -31,6 +31,7 @@ from rollbook.cli.drill import (
 from rollbook.cli.output import plain, print_json
 
 CALLERS_PER_WORKER = 64
+EARLY_BATCHES = 40
 
 
 def _names(listed: str | None) -> tuple[str, ...]:
@@ -73,6 +74,9 @@ def scale(
     ] = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
+    each: Annotated[
+        bool, Option("--each", help="End each timed pause rollout by rollout, evenly over the hold.")
+    ] = False,
     roll_for: RollFor = None,
     roll: Annotated[
         float | None, Option(min=1, metavar="SECONDS", help="Add one such roll, after half of the pauses.")
@@ -143,6 +147,8 @@ def scale(
         **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores, rolling=rolling),
         outside_faults=outside_faults,
     )
+    if each:
+        settings = replace(settings, early="calls", early_batches=EARLY_BATCHES)
     if name == "saturated":
         all_workers = len(target.urls) if target else settings.hosts * settings.workers
         rollouts = rollouts or CALLERS_PER_WORKER * all_workers

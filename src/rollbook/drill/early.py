@@ -4,16 +4,13 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
 from rollbook.drill.record import Pause
 from rollbook.drill.settings import Settings
-from rollbook.drill.traffic.fleet import Fleet
 
 _LOOK_S = 0.02
-_BATCHES = 6
-"""The last is left to the commit."""
 
 
 async def prepare(book: AsyncRollbook, settings: Settings, pause: Pause, name: str) -> Checkpoint:
@@ -30,19 +27,19 @@ async def prepare(book: AsyncRollbook, settings: Settings, pause: Pause, name: s
 
 async def reopen(
     book: AsyncRollbook,
-    fleet: Fleet,
+    snapshotted: Callable[[str], Awaitable[list[str]]],
     settings: Settings,
     pause: Pause,
     epoch: int,
     snapshot: Awaitable[list[str]],
 ) -> list[str]:
     """Returns the rollouts whose snapshots failed."""
-    failed = await snapshot
-    done = sorted(set(await fleet.snapshotted(pause.name)).difference(failed))
+    began, batches, failed = time.time(), settings.early_batches, await snapshot
+    done = sorted(set(await snapshotted(pause.name)).difference(failed))
     random.Random(pause.name).shuffle(done)
-    for batch in range(_BATCHES - 1):
-        await asyncio.sleep(settings.hold_s / _BATCHES)
-        rollouts, sent = done[batch::_BATCHES], time.time()
+    for batch in range(batches - 1):
+        await asyncio.sleep(began + settings.hold_s * (batch + 1) / batches - time.time())
+        rollouts, sent = done[batch::batches], time.time()
         with contextlib.suppress(CheckpointRefused):  # The commit will say so again.
             await book.reopen(pause.name, rollouts, epoch=epoch, admit=settings.early == "calls")
         pause.reopened |= dict.fromkeys(rollouts, (sent, time.time()))

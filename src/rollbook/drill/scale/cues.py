@@ -21,6 +21,10 @@ class Snapshot(Struct, tag=True):
     """For the rewind and the restore."""
 
 
+class NameRollouts(Struct, tag=True):
+    """Those that this machine's agents play now."""
+
+
 class TakeRoll(Struct, tag=True):
     """Hold, snapshot and release this machine's agents. The trainer opens and commits."""
 
@@ -50,9 +54,10 @@ class Finish(Struct, tag=True):
     """The machine's record is the answer."""
 
 
-Cue = Play | Leave | Snapshot | TakeRoll | Halt | Revive | Stop | PutBack | Finish
+Cue = Play | Leave | Snapshot | NameRollouts | TakeRoll | Halt | Revive | Stop | PutBack | Finish
 
 
 class Answer(Struct):
     taken: Taken | None = None
     halted: list[str] = []
+    playing: list[str] = []

@@ -62,6 +62,9 @@ class _Trainer(Trainer):
                 whole.without += answer.taken.without
         return whole
 
+    async def _snapshotted(self, name: str) -> list[str]:
+        return [each for answer in await self.crew.cue(cues.NameRollouts()) for each in answer.playing]
+
     async def _read_soon(self, pause: Pause) -> None:
         """Checkpoints are read once the agents have stopped, so that reading delays no call."""
 
@@ -166,7 +169,7 @@ class _Run:
         plan, settings = self._plan, self._plan.settings
         async with self._playing(ramp_s):
             await _until(plan.snapshot_pause)
-            how = settings if settings.rolling else replace(settings, hold_s=SNAPSHOT_HOLD_S)
+            how = settings if settings.rolling else replace(settings, hold_s=SNAPSHOT_HOLD_S, early="no")
             pause = await self._checkpoint(how, to_restore=True)
             if plan.rewinds:
                 await _until(plan.rewind, settings.play_s)

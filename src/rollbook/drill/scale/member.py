@@ -167,6 +167,9 @@ class _Agents:
                 await fleet.leave(LEAVING_PER_S * span_s, span_s, ways)
             case cues.Snapshot():
                 await fleet.snapshot(SAVED_AS)
+            case cues.NameRollouts():
+                await fleet.snapshot("timed")
+                return cues.Answer(playing=await fleet.snapshotted("timed"))
             case cues.TakeRoll() if fleet.has_agents:
                 return cues.Answer(taken=await self._take_roll(cue))
             case cues.Halt():
