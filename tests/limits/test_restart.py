@@ -6,14 +6,22 @@ import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from random import Random
+from unittest.mock import MagicMock, Mock
 from urllib.parse import urlsplit
 
 import openai
 import pytest
 
 from rollbook import Rollbook
+from rollbook.core.cluster.run import Run
+from rollbook.core.errors import ApiError
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.worker import Worker
 from rollbook.release import release
+from rollbook.server import last_timeline
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
@@ -173,9 +181,25 @@ def test_a_new_worker_does_not_take_an_earlier_restore_for_one_that_overtook_a_c
     assert ask_a_successor(scene, restored_since=False).ok()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new worker cannot date the last restore.")
 def test_a_new_worker_serves_a_memory_images_call_that_waited_for_it(scene):
     assert ask_a_successor(scene, restored_since=True).status == 200
+
+
+async def test_a_new_worker_trusts_only_the_very_timeline_that_the_last_one_had_heard_of(tmp_path):
+    def serves_what_waited(cluster, *timelines):
+        reached, process = now() - 1, MagicMock(view=View(Mock(), Random()))
+        last_timeline.remember(worker := Worker(process), tmp_path / "timeline-0")
+        process.view.listeners.append(worker._observe)
+        for timeline in timelines:
+            process.view.run = Run(cluster, ("h0",), 2, timeline=timeline)
+            for listener in process.view.listeners:
+                listener()
+        with suppress(ApiError):
+            return worker.require_present(reached) is None
+        return False
+
+    lives = [("a", 2), ("a", 2), ("a", 3), ("a", 3, 3), ("a", 3, 4), ("a", 4), ("b", 4)]
+    assert [serves_what_waited(*life) for life in lives] == [False, True, False, True, False, True, False]
 
 
 def test_a_stop_overrules_a_restart_and_a_stopped_node_cannot_restart(scene):
