@@ -26,6 +26,7 @@ SHOWN = {
     "stall": "Stall",
     "prep": "  prepare",
     "commit": "  commit",
+    "durable": "  until it is durable",
     "after": _AFTER,
     "held": "  held replies: last",
     "queued": "  queued calls: last",

@@ -1,11 +1,15 @@
-"""A pause that ends for some rollouts before its commit."""
+"""A pause that ends for some rollouts before its commit, or for the trainer before the decision."""
 
 import asyncio
 
+from rollbook.core.cluster import run
+from rollbook.core.shard import rewinding
 from rollbook.core.worker.gate import Gate
+from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.workers.session import Session
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
+from rollbook.sim.rewinds import rewind
 from tests.sim.pauses import commit, generating
 from tests.sim.stage import Scripts, perform
 
@@ -25,6 +29,58 @@ async def only_the_named_rollouts_go_on(stage):
     assert max(ready.exchange.taken_at, late.exchange.taken_at) < NEVER, "A reply waited for the commit."
     await commit(stage, prepared)
     await paused.over
+
+
+async def with_a_silent_client(stage):
+    """Returns the pause, another rollout's held call, and the silent one's. It vanishes as it is sent to."""
+    silent, other = [await generating(stage, 2) for _ in range(2)]
+    silent._hear_ack = lambda left: None
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await asyncio.sleep(4)
+    return prepared, other, silent
+
+
+@script(Plant(run.advance, "pause.checkpoint if pause.released else ", ""), "It has the weights after")
+@script(Plant(Coordinator._store_release, "0 if go_on else timing.SLOW_COMMIT", "99"), "The trainer waited")
+async def a_silent_client_delays_only_the_decision(stage):
+    prepared, other, silent = await with_a_silent_client(stage)
+    await stage.requests.set_weights("before")
+    assert (await stage.requests.commit("c", prepared.epoch, wait=False)).is_open, "The trainer waited."
+    await stage.requests.set_weights("after")
+    await other.over
+    later = await stage.call(stage.workers[1])
+    assert stage.cluster.store.run.pause, "The silent client was not waited for."
+    committed = await stage.requests.commit("c", prepared.epoch)
+    assert committed.weight_version == "before", f"It has the weights {committed.weight_version}."
+    await stage.requests.read_checkpoint(pause := stage.world.history.pauses[prepared.epoch])
+    assert (list(pause.rows), list(pause.unconfirmed)) == ([other.exchange.call], [silent.exchange.call])
+    assert later.read
+
+
+@script(Plant(Session.observe, "run.pause and run.pause.released", "False"), "It is still held")
+async def a_worker_that_gets_no_order_reopens_by_the_record(stage):
+    held = await generating(stage, 2)
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await asyncio.sleep(4)
+    stage.world.history.pauses[prepared.epoch].commit_asked_at = stage.world.now
+    view = stage.program(name := stage.workers[1]).process.view
+    await stage.start(name, view.update(lambda known, _: run.release(known, prepared.epoch)))
+    await asyncio.sleep(2)
+    assert held.exchange.read, "It is still held."
+    assert (await commit(stage, prepared)).held == 1
+
+
+@script(Plant(rewinding._epoch, " + bool(run.pause)", ""), "wrongly holds life 2")
+@script(Plant(Coordinator._store_release, "timing.SLOW_COMMIT", "99"), "The rewind waited")
+async def a_rollout_is_rewound_while_a_commit_waits_for_another(stage):
+    rollout = (await stage.call(stage.workers[0])).prompt.rollout
+    await commit(stage, first := await stage.requests.prepare("first", 0, 28, "refuse"))
+    prepared, *_ = await with_a_silent_client(stage)
+    committing = stage.world.spawn(commit(stage, prepared))
+    base = stage.world.history.pauses[first.epoch]
+    [rewound] = await rewind(stage.world, stage.requests, base, {rollout: 1})
+    assert rewound.acted and not committing.done(), "The rewind waited."
+    await committing
 
 
 @script.each()

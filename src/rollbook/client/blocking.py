@@ -108,6 +108,7 @@ class BlockingPaused(BlockingAttempt):
 
     each = _blocking(Paused.each)
     reopen = _blocking(Paused.reopen)
+    wait = _blocking(Paused.wait)
 
 
 class BlockingRoll(BlockingAttempt):
@@ -118,6 +119,7 @@ class BlockingRoll(BlockingAttempt):
     uncut = _blocking(Roll.uncut)
     hold = _blocking(Roll.hold)
     release = _blocking(Roll.release)
+    wait = _blocking(Roll.wait)
 
 
 class Rollbook(ClientBase):

@@ -25,9 +25,9 @@ class Paused(Attempt):
     __slots__ = ("_asked", "_sending", "_unfinished")
 
     def __init__(
-        self, book: CheckpointSteps, name: str, metadata: Any, options: dict[str, Any], *, wait_saved: bool
+        self, book: CheckpointSteps, name: str, metadata: Any, options: dict[str, Any], **waits: bool
     ) -> None:
-        super().__init__(book, name, metadata, options, wait_saved=wait_saved)
+        super().__init__(book, name, metadata, options, **waits)
         self._sending: set[str] = set()
         """The rollouts that a reply from before the close may still reach. No snapshot may be taken yet."""
         self._asked: set[str] = set()
@@ -145,7 +145,7 @@ class _Sweep:
         self._pause._go_without(rollout, f"{TRIES} snapshots failed, and the last {failure}")
 
     async def _reopen_in_batches(self) -> None:
-        """No batch waits for the answer to an earlier one, which one slow worker can hold up."""
+        """No batch waits for the answer to an earlier one, whose worker may be slow."""
         while True:
             await self._any_done.wait()
             self._reopen_done()
@@ -163,5 +163,6 @@ class _Sweep:
             self._done = []
 
     async def _ask(self, rollouts: list[str]) -> list[str] | None:
+        """Only one that names no rollout is for its answer. The others wait for no worker."""
         name, epoch = self._pause.name, self._pause.prepared.epoch
-        return await self._book.reopen(name, rollouts, epoch=epoch, admit=self._admit)
+        return await self._book.reopen(name, rollouts, epoch=epoch, admit=self._admit, wait=not rollouts)

@@ -71,6 +71,7 @@ class Roll(Attempt):
         hold_limit_s: float | None = None,
         on_doubt: OnDoubt = "refuse",
         wait_saved: bool = False,
+        wait: bool = True,
         opened: Checkpoint | None = None,
     ) -> None:
         super().__init__(
@@ -79,6 +80,7 @@ class Roll(Attempt):
             {} if metadata is None else metadata,
             {"limit_s": math.inf if opened else limit_s, "hold_limit_s": hold_limit_s},
             wait_saved=wait_saved,
+            wait=wait,
         )
         self._on_doubt: OnDoubt = on_doubt
         self._tries: dict[str, _Try] = {}

@@ -23,11 +23,15 @@ class Step(IntEnum):
     CLOSED = auto()
     PREPARED = auto()
     RELEASED = auto()
+    LEFT_RUNNING = auto()
+    """The trainer has gone on, or the commit waits for some client."""
 
     @staticmethod
     def of(run: Run) -> "Step":
         if not run.pause:
             return Step.OPEN
+        if run.pause.released:
+            return Step.LEFT_RUNNING
         return Step.PREPARED if run.pause.checkpoint.state == "prepared" else Step.CLOSED
 
 

@@ -26,7 +26,7 @@ class Rush:
         if self._reached <= (epoch, Step.OPEN) and step > Step.OPEN:
             self._rested = now() > self._until + REST_S
         self._reached = epoch, step
-        if self._rested and step not in (Step.OPEN, Step.PREPARED):
+        if self._rested and step in (Step.CALLED, Step.CLOSED, Step.RELEASED):
             self._until = now() + LONGEST_S
         else:
             self._until = min(self._until, now())

@@ -1,4 +1,4 @@
-"""A trainer that ends a pause for each rollout as its snapshot ends."""
+"""A trainer that ends a pause for each rollout as its snapshot ends, or goes on before the decision."""
 
 import asyncio
 
@@ -29,3 +29,20 @@ async def snapshot_each(
         world.counts["pause.reopened_early"] += len(batch)
     world.counts["pause.named"] += len(pause.quiet_at)
     return taken
+
+
+async def commit_and_go_on(
+    world: World, requests: Requests, prepared: Checkpoint, without: list[str]
+) -> Checkpoint:
+    """The next step's weights are set while the commit may still be waiting for a client."""
+    name, epoch = prepared.name, prepared.epoch
+    await requests.set_weights(version := f"in {epoch}")
+    found = await requests.commit(name, epoch, without, wait=False)
+    if found.is_open:
+        await requests.set_weights(f"after {epoch}")
+        world.counts["pause.outrun"] += world.history.pauses[epoch].ended_at == NEVER
+        await asyncio.sleep(min(world.about(world.shape.generate_s / 2), 5))
+        found = await requests.commit(name, epoch, without)
+    if (found.state, found.epoch) == ("committed", epoch) and found.weight_version != version:
+        world.fail("exact", f"{name} has the weights {found.weight_version!r}, and not {version!r}.")
+    return found

@@ -15,7 +15,9 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records, restoring
+from rollbook.protocol.control.announcements import set_weights
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
+from rollbook.protocol.control.going_on import without_waiting
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.control.sample_reader import SampleReader
@@ -131,12 +133,11 @@ class Requests:
     async def _coordinate(
         self, what: str, name: str, work: Callable[[Coordinator], Awaitable[Checkpoint]]
     ) -> Checkpoint:
+        return await self._step(what, name, lambda w, session: work(Coordinator(w.process, session)))
+
+    async def _step(self, what: str, name: str, work: Handler[Checkpoint]) -> Checkpoint:
         asked_at = self._world.now
-        checkpoint = await self.ask(
-            what,
-            lambda worker, session: work(Coordinator(worker.process, session)),
-            lambda: name in self._history.deleted_names,
-        )
+        checkpoint = await self.ask(what, work, lambda: name in self._history.deleted_names)
         live.check_answer(self._world, checkpoint, asked_at)
         return checkpoint
 
@@ -176,27 +177,38 @@ class Requests:
         world, pause = self._world, self._history.pauses[epoch]
         pause.admits |= admit
         pause.reopened_at = dict.fromkeys(rollouts, world.now) | pause.reopened_at
+        wait = not (rollouts and world.tends("goes_on", 0.8))
         answer: Checkpoint | list[str] | None = await self.ask(
             f"reopen {name} {epoch} for {rollouts}",
-            lambda w, session: Coordinator(w.process, session).reopen_for(name, epoch, rollouts, admit=admit),
+            lambda w, s: Coordinator(w.process, s).reopen_for(name, epoch, rollouts, admit=admit, wait=wait),
             lambda: name in self._history.deleted_names,
         )
         for rollout in pause.quiet_at.keys() - answer if isinstance(answer, list) else ():
             pause.quiet_at[rollout] = min(pause.quiet_at[rollout], world.now)
         return not isinstance(answer, Checkpoint)
 
-    async def commit(self, name: str, epoch: int, without: Sequence[str] = ()) -> Checkpoint:
+    async def commit(
+        self, name: str, epoch: int, without: Sequence[str] = (), *, wait: bool = True
+    ) -> Checkpoint:
         pause = self._history.pauses[epoch]
-        pause.without += without
+        pause.without += [rollout for rollout in without if rollout not in pause.without]
         pause.commit_asked_at = min(pause.commit_asked_at, self._world.now)
         sent = self._metadata.setdefault(epoch, [])
 
-        def commit(coordinator: Coordinator) -> Awaitable[Checkpoint]:
+        def commit(worker: Worker, session: Session) -> Awaitable[Checkpoint]:
             """Each try has other metadata, of which one must win whole."""
             sent.append(b'"%b"' % (f"{epoch}/{len(sent)} ".encode() * (1 + 5 * (epoch % 4))))
-            return coordinator.commit(name, epoch, sent[-1], without)
+            whole = partial(Coordinator(worker.process, session).commit, name, epoch, sent[-1], without)
+            return whole() if wait else without_waiting(worker.process.crew, lambda then: whole(go_on=then))
 
-        return await self._coordinate(f"commit {name} {epoch} without {without}", name, commit)
+        what = f"commit {name} {epoch} without {without}" + ", not waiting" * (not wait)
+        return await self._step(what, name, commit)
+
+    async def set_weights(self, version: str) -> None:
+        timeline = self.timeline
+        await self.ask(
+            f"set the weights to {version}", lambda w, _: set_weights(w.process, version, version, timeline)
+        )
 
     async def abort(self, name: str, epoch: int) -> Checkpoint:
         return await self._coordinate(f"abort {name} {epoch}", name, lambda c: c.abort(name, epoch))

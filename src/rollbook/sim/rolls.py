@@ -10,6 +10,7 @@ from rollbook.core.cluster.answers import Late
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import HoldOutcome, OnDoubt, Released
 from rollbook.protocol import timing
+from rollbook.protocol.control.going_on import GoOn, without_waiting
 from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
@@ -149,11 +150,21 @@ class RollRequests:
             self.seen.commit_asked_at,
         )
         seen.commit_asked_at, seen.without = min(earlier, self._world.now), list(without)
+
+        def commit(roller: Roller, go_on: GoOn | None = None) -> Awaitable[Checkpoint]:
+            return roller.commit(self.name, self.epoch, metadata, without, self._on_doubt, go_on=go_on)
+
         try:
-            answer = await self._ask(
-                f"commit without {without}",
-                lambda roller: roller.commit(self.name, self.epoch, metadata, without, self._on_doubt),
-            )
+            if self._world.tends("goes_on", 0.8):
+                answer = await self._ask(
+                    f"commit without {without}, not waiting",
+                    lambda roller: without_waiting(roller._process.crew, partial(commit, roller)),
+                )
+                if answer.reason == "uncut":
+                    seen.commit_asked_at = earlier
+                    return answer
+                await asyncio.sleep(self._world.about(0.05))
+            answer = await self._ask(f"commit without {without}", commit)
             seen.commit_asked_at = earlier
         except Over as over:
             answer = over.checkpoint

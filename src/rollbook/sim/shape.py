@@ -153,6 +153,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "generates_ahead"))
         if Random(duration_s + 48).random() < 0.25:
             shape = replace(shape, habits=(*shape.habits, "reopens"))
+        if Random(duration_s + 49).random() < 0.25:
+            shape = replace(shape, habits=(*shape.habits, "goes_on"))
         for offset, habit in enumerate(("models", "starts"), 30):
             if Random(duration_s + offset).random() < 0.25:
                 shape = replace(shape, habits=(*shape.habits, habit))

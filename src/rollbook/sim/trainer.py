@@ -13,7 +13,7 @@ from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import Pause, Start
-from rollbook.sim.reopening import snapshot_each
+from rollbook.sim.reopening import commit_and_go_on, snapshot_each
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
 from rollbook.sim.rewinds import Rewinder
@@ -168,7 +168,10 @@ class Trainer:
             await asyncio.sleep(began_at + shape.pause_limit_s + world.random.uniform(-0.05, 0.1) - world.now)
         if world.tends("abort", 0.15):
             return await self._requests.abort(prepared.name, prepared.epoch)
-        return await self._requests.commit(prepared.name, prepared.epoch, list(dict.fromkeys(failed)))
+        failed = list(dict.fromkeys(failed))
+        if self._busy and world.tends("goes_on", 0.8):
+            return await commit_and_go_on(world, self._requests, prepared, failed)
+        return await self._requests.commit(prepared.name, prepared.epoch, failed)
 
     async def settle_doubts(self, rollouts: Iterable[str]) -> None:
         """Do as a refusal advises: ack what the agents have, and abandon the rest."""

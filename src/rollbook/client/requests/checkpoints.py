@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -39,6 +40,8 @@ from rollbook.client.steps import OnDoubt, When, distinct
 from rollbook.client.transport import ANSWER_LIMIT_S, Transport, parse
 from rollbook.client.unanswered import BEGINNING, Request, new_id
 
+logger = logging.getLogger("rollbook")
+
 MAX_PAUSE_S = 28.0
 REOPENED_AT_ONCE = 1000
 _OPEN = ("preparing", "prepared", "rolling")
@@ -57,16 +60,19 @@ class CheckpointRequests(Requests):
         generate_ahead: bool = False,
         only_each: bool = False,
         wait_saved: bool = False,
+        wait: bool = True,
     ) -> Paused:
         """A block in which the run is paused. It commits if the block ends well, and aborts if it raises.
 
         With `only_each` it begins without waiting for clients that are slow to take a reply. Every snapshot
         must then be taken by the block's `each`, which waits for those rollouts alone.
+        Without `wait` it ends before the commit is decided, and its object's `wait()` gives the outcome.
         """
         self._require_entered()
         options = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
         options |= {"generate_ahead": generate_ahead, "only_each": only_each}
-        return Paused(self, name, {} if metadata is None else metadata, options, wait_saved=wait_saved)
+        metadata = {} if metadata is None else metadata
+        return Paused(self, name, metadata, options, wait_saved=wait_saved, wait=wait)
 
     def _require_entered(self) -> None:
         """A trainer that forgot `with` must not go on in the belief that it has checkpoints."""
@@ -94,13 +100,14 @@ class CheckpointRequests(Requests):
         return await self._begin(name, "prepare", body | not_none(name_sending=only_each or None))
 
     async def reopen(
-        self, name: str, rollouts: Iterable[str], *, epoch: int, admit: bool = True
+        self, name: str, rollouts: Iterable[str], *, epoch: int, admit: bool = True, wait: bool = True
     ) -> list[str] | None:
         """End the pause for these rollouts, whose snapshots are done. With `admit`, their calls go on too.
 
-        Returns the others that a reply may still reach, or None if some worker did not say.
+        Returns the others that a reply may still reach, or None without `wait` or some worker's word.
         """
         path, body = f"{checkpoint_path(name)}/reopen", await self._attempt(name, epoch) | {"admit": admit}
+        body |= {} if wait else {"wait": False}
         for batch in in_batches(distinct(rollouts), REOPENED_AT_ONCE) or [[]]:
             transport = self._every_worker[next(_turns) % len(self._every_worker)]
             status, answer = await transport.request("POST", path, body | {"rollouts": batch})
@@ -117,6 +124,7 @@ class CheckpointRequests(Requests):
         hold_limit_s: float | None = None,
         on_doubt: OnDoubt = "refuse",
         wait_saved: bool = False,
+        wait: bool = True,
     ) -> Roll:
         """A block in which rollouts are snapshotted one by one, while the others run.
 
@@ -131,6 +139,7 @@ class CheckpointRequests(Requests):
             hold_limit_s=hold_limit_s,
             on_doubt=on_doubt,
             wait_saved=wait_saved,
+            wait=wait,
         )
 
     async def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> Roll:
@@ -199,6 +208,7 @@ class CheckpointRequests(Requests):
         return [hold for answer in answers for hold in answer]
 
     async def _begin(self, name: str, action: str, options: dict[str, Any]) -> Checkpoint:
+        await self._see_commits_through()
         body = await self._own(options)
         for earlier in self._unanswered.about(BEGINNING + name):
             if (earlier.verb, earlier.arguments) != (action, body):
@@ -210,6 +220,16 @@ class CheckpointRequests(Requests):
             if refusal.reason != "busy" or not await self._abort_unanswered():
                 raise
         return await self._ask_to_begin(name, request())
+
+    async def _see_commits_through(self) -> None:
+        """Only one attempt can be open, and this client may have gone on from its last before the end."""
+        for subject in self._unanswered.subjects():
+            for request in self._unanswered.about(subject):
+                if (name := request.found.get("left_running")) and self._unanswered.take(request):
+                    try:
+                        await self._send_commit(name, request)
+                    except (CheckpointRefused, RequestRejected, NotSaved) as error:
+                        logger.warning("The commit of %r, which was not waited for, failed: %s", name, error)
 
     async def _abort_unanswered(self) -> bool:
         """Whether an attempt was open that this client began and never heard of. Nobody else would end it."""
@@ -257,12 +277,15 @@ class CheckpointRequests(Requests):
         snapshots: Mapping[str, str | None] | None = None,
         on_doubt: OnDoubt | None = None,
         wait_saved: bool = False,
+        wait: bool = True,
     ) -> Checkpoint:
         """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest.
 
         `without` names the rollouts that have no snapshot. They go on, and a restore cancels them.
         `snapshots` has the others' ids. `on_doubt` is for a roll, since a pause has it from `prepare`.
         With `wait_saved`, it returns once the cluster's archive has the checkpoint, or raises `NotSaved`.
+        Without `wait` it may return the open attempt, which nothing that the trainer does from then on
+        changes. Commit again for the outcome.
 
         After an unknown outcome, a repeat has all that the first try had, and may change none of it.
         """
@@ -274,7 +297,8 @@ class CheckpointRequests(Requests):
             wait_saved=wait_saved or None,
         )
         try:
-            return await self._send_commit(name, await self._commit_request(name, epoch, as_json(given)))
+            request = await self._commit_request(name, epoch, as_json(given))
+            return await self._send_commit(name, request, wait=wait)
         except Unavailable as error:
             raise Unavailable(f"{error}\n{commit_unknown(name)}") from error
 
@@ -299,7 +323,8 @@ class CheckpointRequests(Requests):
         request.found |= not_none(epoch=epoch)
         return request
 
-    async def _send_commit(self, name: str, request: Request) -> Checkpoint:
+    async def _send_commit(self, name: str, request: Request, *, wait: bool = True) -> Checkpoint:
+        request.found.pop("left_running", None)
         try:
             if "epoch" not in request.found:  # Apart, so that a command has noted it before it sends.
                 with self._unanswered.sending(request):
@@ -307,11 +332,17 @@ class CheckpointRequests(Requests):
             with self._unanswered.sending(request):
                 body = commits.body_of(request.arguments) | await self._attempt(name, request.found["epoch"])
                 body |= not_none(must_exist=self._launched.others(body.get("without", ())) or None)
-                return await self._commit(name, body | {"request_id": request.id})
+                unsaved = not wait and body.pop("wait_saved", False)
+                body |= {"request_id": request.id} | ({} if wait else {"wait": False})
+                found = await self._commit(name, body)
         except (CheckpointRefused, RequestRejected, NotSaved) as answer:
             if sequel := commits.sequel(request, answer):
                 self._unanswered.keep(sequel)
             raise
+        if found.state in _OPEN or unsaved:
+            request.repeated, request.found["left_running"] = True, name
+            self._unanswered.keep(request)
+        return found
 
     async def _commit(self, name: str, body: dict[str, Any]) -> Checkpoint:
         """A save may take long, but a cluster that is not there is reported within the usual timeout."""

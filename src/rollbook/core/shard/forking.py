@@ -57,7 +57,7 @@ def _replies_in(branch: Branch, line: list[Call]) -> bytes:
 
 def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:
     """A prepare asks every shard, so no fork comes between its answer and its commit."""
-    if run.pause:
+    if run.is_paused:
         return commands.IN_PAUSE
     id, branch = command.rollout, entry.book.branch(command.rollout)
     if branch.forked_from == command.origin and not branch.deleted_in:

@@ -28,7 +28,7 @@ async def rewind(
 ) -> list[RewindOutcome]:
     """`lives` has the life that each rollout is to leave. The outcomes are in its order."""
     reading = await shards.session.view.read(name, timeline=shards.timeline)
-    if (run := reading.run).pause:
+    if (run := reading.run).is_paused:
         raise commands.IN_PAUSE.error()
     latest = latest_attempt(run, reading.stored, name)
     attempt = latest if latest and latest.epoch == epoch else None

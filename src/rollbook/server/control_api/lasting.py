@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from functools import wraps
 from typing import Any
 
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.control.witnesses import leave_evidence
 from rollbook.server.control_api.checkpoints import NotSaved
@@ -19,7 +20,8 @@ def lasting(route: Callable[[Request], Awaitable[Any]]) -> Callable[[Request], A
             if isinstance(error, NotSaved) or error.checkpoint.state == "committed":
                 await _witness(request)
             raise
-        await _witness(request)
+        if not (isinstance(found, Checkpoint) and found.is_open):  # That promises nothing.
+            await _witness(request)
         return found
 
     return answer
@@ -27,4 +29,5 @@ def lasting(route: Callable[[Request], Awaitable[Any]]) -> Callable[[Request], A
 
 async def _witness(request: Request) -> None:
     if session := request.worker.session:
-        await leave_evidence(request.worker.process, session.ledger)
+        with request.worker.scheduler.claim():
+            await leave_evidence(request.worker.process, session.ledger)

@@ -1,0 +1,37 @@
+"""Answering a commit before its decision, which one silent client can keep waiting for seconds.
+
+The commit itself is unchanged, and runs to its end. See journal/going-on.md.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.protocol.waiting import Crew, running_loop
+
+logger = logging.getLogger(__name__)
+
+GoOn = Callable[[Checkpoint], None]
+"""A commit gives it the open attempt, once all that the trainer does belongs to the next checkpoint."""
+
+
+async def without_waiting(crew: Crew, commit: Callable[[GoOn], Awaitable[Checkpoint]]) -> Checkpoint:
+    """The open attempt as soon as the trainer may go on, or whatever the commit gives before that."""
+    answer: asyncio.Future[Checkpoint] = running_loop().create_future()
+
+    def go_on(checkpoint: Checkpoint) -> None:
+        if not answer.done():
+            answer.set_result(checkpoint)
+
+    async def see_through() -> None:
+        try:
+            go_on(await commit(go_on))
+        except Exception as error:
+            if not answer.done():
+                answer.set_exception(error)
+            else:  # A repeat of the request meets the same, or else finishes the commit.
+                logger.warning("A commit that nobody waited for has failed: %s", error)
+
+    crew.spawn(see_through())
+    return await answer

@@ -1,0 +1,69 @@
+"""A commit that its trainer does not wait for."""
+
+import logging
+
+import pytest
+
+from rollbook import CheckpointRefused, Rollbook
+
+
+@pytest.fixture
+def book(scene):
+    return Rollbook.from_dir(scene.cluster.dir)
+
+
+def test_the_next_step_begins_while_a_client_has_yet_to_take_its_reply(scene, book):
+    (reader, other), checkpoint = scene.agents(2), scene.checkpoint()
+    first = other.turn()
+    exchange, call = reader.being_sent()
+    with book.checkpoint(checkpoint.name, only_each=True, wait=False, metadata={"step": 1}) as attempt:
+        attempt.each(lambda rollout: "snap", [other.rollout])
+        attempt.without.append(reader.rollout)
+        book.set_weights("1")
+    assert attempt.outcome_unknown and not hasattr(attempt, "committed")
+    book.set_weights("2")
+    other.turn()
+    assert book.get_checkpoint(checkpoint.name).state == "prepared"
+    assert exchange.answer().id == call
+    committed = attempt.wait()
+    assert (committed.weight_version, committed.metadata, committed.counts.without) == ("1", {"step": 1}, 1)
+    assert (attempt.committed, attempt.outcome_unknown) == (committed, False)
+    assert committed.snapshots == {other.rollout: "snap"}
+    assert checkpoint.kinds() == {first: "delivered", call: "delivered"}
+
+
+@pytest.mark.parametrize("kind", ["checkpoint", "rolling"])
+def test_the_next_checkpoint_sees_the_last_one_through(scene, book, kind):
+    agent, names = scene.agent(), [scene.checkpoint().name for _ in range(3)]
+    calls = [agent.turn()]
+    attempts = []
+    for name in names:
+        with getattr(book, kind)(name, wait=False) as attempt:
+            attempt.each(lambda _, name=name: name, *[[agent.rollout]] * (kind == "checkpoint"))
+        attempts.append(attempt)
+        calls.append(agent.turn())
+    for number, attempt in enumerate(attempts):
+        assert attempt.wait().snapshots[agent.rollout] == attempt.name
+        rows = [row.id for row in book.checkpoint_calls(attempt.name) if row.rollout == agent.rollout]
+        assert rows == calls[: number + 1]
+
+
+def test_a_commit_that_fails_later_is_told_of(scene, book, caplog):
+    reader, checkpoint = scene.agent(), scene.checkpoint()
+    exchange, _ = reader.being_sent()
+    with book.checkpoint(checkpoint.name, only_each=True, wait=False) as attempt:
+        pass
+    checkpoint.abort().ok()
+    exchange.answer()
+    with caplog.at_level(logging.WARNING), book.checkpoint(scene.checkpoint().name):
+        assert f"{checkpoint.name!r}, which was not waited for, failed" in caplog.text
+    with pytest.raises(CheckpointRefused):
+        attempt.wait()
+    assert not attempt.outcome_unknown
+
+
+def test_a_save_cannot_be_waited_for_without_the_commit(scene):
+    answer = scene.cluster.post(
+        f"/v1/checkpoints/{scene.checkpoint().name}/commit", wait=False, wait_saved=True
+    )
+    assert answer.status == 400 and "wait: false" in answer.json["error"]["message"]
