@@ -38,7 +38,7 @@ async def a_save_waits_for_the_rounds_but_not_for_a_lost_coordinator(stage):
     assert rush.LONGEST_S - 0.01 < await read(called=True) < rush.LONGEST_S + 1, "It did not wait."
 
 
-@script(Plant(Rush.note, "(Step.OPEN, Step.PREPARED)", "(Step.OPEN,)"), "waited")
+@script(Plant(Rush.note, "(Step.CALLED, ", "(Step.PREPARED, Step.CALLED, "), "waited")
 async def a_save_goes_on_during_the_snapshots(stage):
     read = await after_a_checkpoint(stage)
     await asyncio.sleep(2 * REST_S)
