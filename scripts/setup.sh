@@ -3,6 +3,7 @@
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 tools=$PWD/.tools
 export PATH=$tools/bin:$PATH
+ROLLBOOK_VENV=${ROLLBOOK_VENV:-.venv}
 # Many images set this. Each of the tests' thousands of processes would then compile all that it imports.
 unset PYTHONDONTWRITEBYTECODE
 
@@ -29,8 +30,19 @@ set_up_uv() {
 # Gets uv, then the locked packages. Arguments go to `uv sync`.
 set_up_python() {
     set_up_uv
-    UV_PROJECT_ENVIRONMENT=.venv uv sync --quiet --locked "$@"
-    export PATH=$PWD/.venv/bin:$PATH
+    UV_PROJECT_ENVIRONMENT=$ROLLBOOK_VENV uv sync --quiet --locked "$@"
+    export PATH=$PWD/$ROLLBOOK_VENV/bin:$PATH
+}
+
+# Makes `set_up_python` use a second environment, here and in the scripts that this one starts.
+# Its Python was compiled with a profile, which those of pyenv and of many images were not, and takes a fifth less CPU.
+# Benchmarks and the ruler stay in .venv, so that their figures compare with earlier ones.
+use_optimised_python() {
+    local python=$tools/python-3.11/bin/python
+    set_up_uv
+    [[ -x $python ]] || from_conda_forge python=3.11 >&2 || return 0
+    export ROLLBOOK_VENV=.tools/venv
+    uv venv --quiet --allow-existing --python "$python" "$ROLLBOOK_VENV"
 }
 
 # from_apt PROGRAM PACKAGE unpacks the package, and whatever it needs that this machine lacks.

@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 import sys
@@ -29,6 +30,17 @@ def pytest_configure(config):
     is_runner_of_ci = "CI" in os.environ and hasattr(config, "workerinput")
     if is_runner_of_ci and sys.platform == "linux" and os.sched_getscheduler(0) != os.SCHED_IDLE:
         os.setsid()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """The modules and the list of tests last until the end, so the garbage collector need never walk them."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 class _Folder(pytest.Package):

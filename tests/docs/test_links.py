@@ -41,5 +41,10 @@ def test_the_journal_s_index_has_each_file_once():
 def test_the_pages_that_code_and_alerts_name_exist():
     pattern = r"\b(docs|journal)/[a-z/-]+\.md(#[a-z-]+)?"
     folders = ["src", "benchmarks", "deploy", "examples", "journal", "scripts"]
-    named = subprocess.check_output(["grep", "-rIohE", pattern, *folders], cwd=ROOT, text=True)
+    search = [
+        "grep",
+        "-rIohE",
+        "--exclude=*.patch",
+    ]  # A patch may add a page, or name one that has gone since.
+    named = subprocess.check_output([*search, pattern, *folders], cwd=ROOT, text=True)
     assert [each for each in re.findall(r"(.+\.md)#?(.*)", named) if missing(*each)] == []

@@ -6,7 +6,6 @@ from urllib.parse import urlsplit
 
 from rollbook import tls
 from rollbook.config import Config, ConfigError, is_loopback, public_url
-from rollbook.host import certificates
 
 
 def require_closed(config: Config, path: Path) -> None:
@@ -20,8 +19,11 @@ def require_closed(config: Config, path: Path) -> None:
             raise ConfigError(f"`https = true` needs certificates, and {path} names none. {advice}")
         if config.etcd_members():
             raise ConfigError(f"With no certificates, etcd would be open to every local process. {advice}")
-    elif problem := certificates.problem_with(config):
-        raise ConfigError(f"{problem}. {advice}")
+    else:
+        from rollbook.host.certificates import problem_with  # Slow to import.
+
+        if problem := problem_with(config):
+            raise ConfigError(f"{problem}. {advice}")
     for url in config.etcd:
         if urlsplit(url).scheme == "http" and not is_loopback(urlsplit(url).hostname or ""):
             raise ConfigError(

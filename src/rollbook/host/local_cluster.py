@@ -18,7 +18,7 @@ from rollbook.adapters.control_store.control import open_control
 from rollbook.adapters.net.listening import listens
 from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.durable import make_directory, open_private, sync_directory, write_private
-from rollbook.host import certificates, machine
+from rollbook.host import machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.model_servers import note_vetted, vet
 from rollbook.host.node import ONE_COPY
@@ -64,7 +64,9 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         machine.require_free_ports(LOOPBACK, [planned.stub_port] if planned.stub_port else [], advice)
         (directory / "cluster.json").unlink(missing_ok=True)
         if config.certificates:
-            certificates.issue(config)
+            from rollbook.host.certificates import issue  # Slow to import.
+
+            issue(config)
         if planned.new_archive:
             with suppress(OSError):  # The status then says what is wrong with it.
                 make_directory(planned.new_archive)

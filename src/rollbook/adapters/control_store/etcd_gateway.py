@@ -7,7 +7,6 @@ from contextlib import suppress
 from ssl import SSLContext
 from typing import Any
 
-import aiohttp
 import msgspec
 
 from rollbook.config import public_url
@@ -38,6 +37,9 @@ class Gateway:
     """Callers set their own deadlines."""
 
     def __init__(self, tls: SSLContext | None = None) -> None:
+        import aiohttp  # A third of a keeper's start, and only etcd needs it there.
+
+        self._failures = aiohttp.ClientError, OSError, msgspec.DecodeError
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls or True, keepalive_timeout=IDLE_S),
             timeout=aiohttp.ClientTimeout(),
@@ -55,7 +57,7 @@ class Gateway:
                 body = await response.read()
             if response.status == 200:
                 return msgspec.json.decode(body, type=Json)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except self._failures as error:
             raise ControlUnavailable(f"etcd at {public_url(url)}: {error}") from error
         said = body[:300].decode(errors="replace")
         if "database space exceeded" in said:
@@ -74,7 +76,7 @@ class Gateway:
     async def changes(self, url: str, prefix: str, after: int) -> AsyncIterator[tuple[float, list[Json]]]:
         """A revision and what was written up to it, until the watch breaks. Infinity if that is compacted."""
         request = {"create_request": key_range(prefix) | {"start_revision": after + 1}}
-        with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+        with suppress(*self._failures):
             async with self._session.post(f"{url}/v3/watch", json=request) as response:
                 unread = b""
                 async for chunk in response.content.iter_any():
