@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import ExitStack
+from itertools import pairwise
 
 import pytest
 from aiohttp import web
@@ -54,7 +55,9 @@ def stub():
     async def accept(_):
         return web.Response()
 
-    app = make_app(Model(tokens=LogNormal(8, 16), vary=True), engine=Engine(vocabulary=Real(SMOL)))
+    app = make_app(
+        Model(tokens=LogNormal(8, 16), vary=True), engine=Engine(vocabulary=Real(SMOL), sampling_masks=True)
+    )
     app.router.add_post("/collective_rpc", accept)
     app.router.add_post("/reset_prefix_cache", accept)
     return app
@@ -273,12 +276,36 @@ def test_trl_refuses_sampling_that_would_spoil_its_importance_ratios(new_job):
     program = """
 from trl import GRPOConfig
 from rollbook.trainers.trl import RollbookGRPOTrainer
-settings = GRPOConfig("out", use_cpu=True, use_vllm=True, vllm_mode="server", min_p=0.1, top_k=512)
-RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print)
+settings = GRPOConfig("out", use_cpu=True, use_vllm=True, vllm_mode="server", min_p=0.1)
+try:
+    RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print)
+finally:
+    settings.top_k = 512
+    RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print, without_masks=True)
 """
     (job := new_job("trl", 1)).start("python", "-c", program)
     job.wait(status=1)
+    assert "With min_p, importance ratios are biased" in job.log()
     assert "With top_k and min_p, vLLM's logprobs" in job.log()
+
+
+def test_trl_scores_each_token_within_the_mask_that_it_was_drawn_from(new_job, model):
+    job = new_job("trl", 1)
+    job.start(*trl(job, model, {"per_device_train_batch_size": 2, "top_k": 6, "top_p": 0.9, "beta": 0.01}))
+    job.wait()
+    trained = job.notes(0, "trained")
+    assert len(trained) > GROUP
+    for each in trained:
+        [recorded] = (
+            one for one in job.book.samples(each["rollout"]) if one.token_ids.tolist() == each["ids"]
+        )
+        mask = recorded.sampling_mask
+        lists = [mask.ids[start:end].tolist() for start, end in pairwise(mask.offsets)]
+        assert [row for row, used in zip(each["drawn_from"], each["mask"], strict=True) if used] == [
+            *filter(None, lists)
+        ]
+        assert distance(each, "scores", "alone") < 1e-3
+        assert not REAL_SERVER or distance(each, "scores", "logprobs") < 1e-2
 
 
 def test_the_grpo_example_learns_from_each_prompt_once_through_kills(new_job, model):
@@ -388,6 +415,15 @@ def test_verls_other_scorers_cover_a_whole_rollout_or_stop_the_job(new_job, scor
     job = new_job("verl", 1)
     job.start("python", PROGRAMS / "verl_scoring.py", scorer)
     job.wait()
+
+
+def test_verl_gets_top_logprobs_and_experts_of_several_turns_and_refuses_a_biased_top_p(new_job, model):
+    job = new_job("verl", 1)
+    job.start("python", PROGRAMS / "verl_scoring.py", "replay")
+    job.wait()
+    job.start(*verl(job, model, "actor_rollout_ref.rollout.top_p=0.9"))
+    job.wait(status=1)
+    assert "With top_p, importance ratios are biased" in job.log()
 
 
 @pytest.mark.parametrize("case", ["dead actor", "groups"])

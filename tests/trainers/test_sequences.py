@@ -18,6 +18,7 @@ from rollbook.trainers.sequences import sequences
 )
 def test_a_sequence_has_the_oldest_versions_that_its_tokens_can_have(first, ranges, versions, unlabelled):
     arrays = dict.fromkeys(("token_ids", "loss_mask", "logprobs"), np.arange(3))
+    arrays |= dict.fromkeys(("top_logprobs", "routed_experts"))
     sample = SimpleNamespace(spans=[Span("c", 1, 3, True, first)], weight_versions=ranges, **arrays)
     [sequence] = sequences(SimpleNamespace(samples=[sample]))
     assert (sequence.versions, sequence.unlabelled) == (versions, unlabelled)

@@ -5,11 +5,13 @@ import enum
 import importlib
 import pkgutil
 import sys
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
 
-from rollbook.trainers import Outcome
+from rollbook.stub.kept import sampling_mask
+from rollbook.trainers import AgentFailed, Outcome
 from rollbook.trainers.sampling import UNCHANGED
 from tests.support.waiting import PATIENCE_S
 from tests.trainers.agents import Chatter, ask, get_stuck, known, run
@@ -57,6 +59,7 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         sglang_router_ip="router",
         sglang_router_port=1,
         rollout_top_p=1.0,
+        rollout_top_k=-1,
         use_rollout_routing_replay=False,
         partial_rollout=False,
         group_rm=False,
@@ -101,6 +104,31 @@ async def test_an_evaluations_own_sampling_settings_reach_the_agent(slime, book)
     (made,) = await adapter.generate(args, prompt(), given, evaluation=True)
     span = book().samples(made.metadata["rollout"])[0].spans[0]
     assert span.sampling == {"repetition_penalty": 1.5, "min_tokens": 2}
+
+
+async def test_a_top_p_comes_with_the_tokens_that_it_left(slime):
+    adapter, args, _ = slime
+    vars(args).update(rollout_top_p=0.9, rollout_top_k=5)
+    for made in await adapter.generate(args, prompt(), {"top_p": 0.9, "top_k": 5}):
+        ids, offsets = made.rollout_top_p_token_ids, made.rollout_top_p_token_offsets
+        tokens = zip(made.tokens[-made.response_length :], made.loss_mask, strict=True)
+        assert [ids[start:end] for start, end in pairwise(offsets)] == [
+            sampling_mask(token, 5) if trained else [] for token, trained in tokens
+        ]
+
+
+@pytest.mark.parametrize(
+    ("setting", "advice"),
+    [
+        ({"use_score_centering": True, "score_centering_top_k": 4}, "top_logprobs:4"),
+        ({"use_rollout_routing_replay": True}, "--routed-experts"),
+    ],
+)
+async def test_a_loss_that_needs_what_the_cluster_does_not_record_stops_the_job(slime, setting, advice):
+    adapter, args, _ = slime
+    vars(args).update(setting)
+    with pytest.raises(AgentFailed, match=advice):
+        await adapter.generate(args, prompt(), {})
 
 
 async def reward_one(_, sample):
@@ -190,10 +218,17 @@ def test_a_rollout_counts_once_in_its_own_group(slime):
 
 
 @pytest.mark.parametrize(
-    "setting", [{"rollout_top_p": 0.9}, {"partial_rollout": True}, {"group_rm": True}, {"rollbook": {}}]
+    "setting",
+    [
+        {"rollout_top_p": 0.9},
+        {"rollout_top_k": 5},
+        {"partial_rollout": True},
+        {"group_rm": True},
+        {"rollbook": {}},
+    ],
 )
 async def test_a_setting_that_cannot_work_is_refused(slime, setting):
     adapter, args, _ = slime
     vars(args).update(setting)
-    with pytest.raises(ValueError, match=r"cannot|needs"):
+    with pytest.raises(ValueError, match=r"cannot|needs|biased"):
         await adapter.generate(args, prompt(), {})

@@ -21,7 +21,9 @@ _DROPPED_BY_A_PIN = (
     *("logit_bias", "use_beam_search", "allowed_token_ids", "bad_words"),
     *("custom_logit_processor", "custom_params", "logits_processors", "vllm_xargs"),
 )
+ACCEPT_BIAS = "To train on such replies anyway, set `without_masks`."
 _RENAMED = {"max_new_tokens": "max_tokens", "min_new_tokens": "min_tokens", "sampling_seed": "seed"}
+_OF_VERLS_SERVERS = "logprobs", "topk_log_probs"
 _OF_SLIMES_TEXT = ("skip_special_tokens", "spaces_between_special_tokens", "no_stop_trim")
 """They change no token. slime sets them for its own decoding, and an agent expects a chat reply."""
 
@@ -53,6 +55,14 @@ def truncation(sampling: Mapping[str, Any]) -> list[str]:
     return [name for name, applies in cuts.items() if applies]
 
 
+def check_maskable(sampling: Mapping[str, Any]) -> None:
+    if (cut := truncation(sampling)) and "top_k" not in cut:
+        raise ValueError(
+            f"With {' and '.join(cut)}, importance ratios are biased unless each token has a sampling mask, "
+            f"and engines give one only with a `top_k`. Add one, such as 256. {ACCEPT_BIAS}"
+        )
+
+
 def of_slime(parameters: Mapping[str, Any]) -> dict[str, Any]:
     given = {name: value for name, value in parameters.items() if value is not None}
     return _renamed({name: value for name, value in given.items() if name not in _OF_SLIMES_TEXT})
@@ -79,7 +89,7 @@ def of_verl(
 ) -> dict[str, Any]:
     """verl's servers apply the settings in `rollout` to no HTTP request."""
     return {
-        **{name: value for name, value in parameters.items() if name != "logprobs"},
+        **{name: value for name, value in parameters.items() if name not in _OF_VERLS_SERVERS},
         "max_tokens": rollout.response_length,
         **({"ignore_eos": True} if rollout.ignore_eos else {}),
         **({"chat_template_kwargs": dict(template)} if template else {}),

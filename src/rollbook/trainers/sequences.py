@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from rollbook.client import RollbookError
-from rollbook.client.samples import Sample, Span
+from rollbook.client.samples import Candidates, Sample, Span
 from rollbook.trainers.episode import Result
 
 
@@ -22,6 +22,11 @@ class Sequence:
     """Of the weights that generated its trained tokens, or else the oldest that can have."""
     unlabelled: bool = False
     """Some of those tokens have neither, so they may be as old as the rollout."""
+    sampling_mask: Candidates | None = None
+    top_logprobs: Candidates | None = None
+    """These two are of the response's tokens."""
+    routed_experts: Any = None
+    """Of all its tokens but the last."""
 
 
 def nothing(token: int) -> Sequence:
@@ -31,7 +36,7 @@ def nothing(token: int) -> Sequence:
 
 def check_text(result: Result) -> None:
     for sample in result.samples:
-        if _trained(sample) and any(span.media for span in sample.spans):
+        if trained_spans(sample) and any(span.media for span in sample.spans):
             raise RollbookError(
                 f"{result.rollout} has an image or the like, and adapters hand over only text."
             )
@@ -41,7 +46,7 @@ def check_temperature(result: Result, sampling: dict[str, Any]) -> None:
     """A trainer scores tokens at its own temperature, so those drawn at another would bias its gradient."""
     wanted = 1 if sampling.get("temperature") is None else sampling["temperature"]
     for sample in result.samples:
-        for span in _trained(sample):
+        for span in trained_spans(sample):
             used = span.sampling.get("temperature")  # With none, engines take it from the model's files.
             if used is None or not math.isclose(used, wanted, rel_tol=1e-6):
                 at = "its server's default temperature" if used is None else f"temperature {used}"
@@ -51,15 +56,21 @@ def check_temperature(result: Result, sampling: dict[str, Any]) -> None:
                 )
 
 
-def _trained(sample: Sample) -> list[Span]:
+def trained_spans(sample: Sample) -> list[Span]:
     return [span for span in sample.spans if span.trained and span.end > span.start]
 
 
-def sequences(result: Result) -> list[Sequence]:
+def _from(start: int, listed: Candidates | None) -> Candidates | None:
+    """No token before `start` is trained on, so none has a list."""
+    return listed and Candidates(listed.ids, listed.logprobs, listed.offsets[start:])
+
+
+def sequences(result: Result, *, masks: bool = False) -> list[Sequence]:
+    """With `masks`, for a loss that normalises over those, the logprobs are normalised so too."""
     check_text(result)
     found = []
     for sample in result.samples:
-        if not (trained := _trained(sample)):
+        if not (trained := trained_spans(sample)):
             continue
         start, ids = trained[0].start, sample.token_ids
         ranges = [each for each in sample.weight_versions if each.end > start]
@@ -70,11 +81,14 @@ def sequences(result: Result) -> list[Sequence]:
                 prompt_ids=ids[:start].tolist(),
                 response_ids=ids[start:].tolist(),
                 mask=sample.loss_mask[start:].tolist(),
-                logprobs=sample.logprobs[start:].tolist(),
+                logprobs=(sample.logprobs_within_mask if masks else sample.logprobs)[start:].tolist(),
                 calls=len(sample.spans),
                 truncated=trained[-1].finish_reason == "length",
                 versions=versions,
                 unlabelled=labelled < sum(span.end - span.start for span in trained),
+                sampling_mask=_from(start, sample.sampling_mask) if masks else None,
+                top_logprobs=_from(start, sample.top_logprobs),
+                routed_experts=sample.routed_experts,
             )
         )
     return found

@@ -11,6 +11,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Callable
 from copy import copy
+from functools import partial
 from typing import Any
 from uuid import uuid4
 
@@ -19,10 +20,11 @@ from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
 
 from rollbook.threads import in_new_thread
+from rollbook.trainers import replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
-from rollbook.trainers.sampling import of_slime
-from rollbook.trainers.sequences import check_text, nothing, sequences
+from rollbook.trainers.sampling import ACCEPT_BIAS, of_slime
+from rollbook.trainers.sequences import Sequence, check_text, nothing, sequences
 
 ABORT_POLL_S = 0.2
 """slime gives up the rollouts that it no longer needs by setting a flag."""
@@ -42,7 +44,7 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
     if result is None:
         sample.status = sample.Status.ABORTED
         return [sample]
-    made = _samples(sample, result, _agents_reward(args, result, evaluation), state.tokenizer)
+    made = _samples(args, sample, result, _agents_reward(args, result, evaluation), state.tokenizer)
     return made[-1:] if evaluation else made
 
 
@@ -104,14 +106,23 @@ class _Agents:
         options = dict(getattr(args, "rollbook", {}))
         if not {"cluster", "agent"} <= options.keys():
             raise ValueError("The file of --custom-config-path needs `rollbook: {cluster: ..., agent: ...}`.")
-        if args.rollout_top_p != 1.0 or args.use_rollout_routing_replay:
-            raise ValueError("The adapter cannot give slime the replay data of top-p sampling or of routing.")
+        if args.rollout_top_p != 1.0:
+            if options.get("without_masks") or args.rollout_top_k <= 0:
+                raise ValueError(
+                    "With a top-p, slime needs each token's sampling mask, and SGLang gives one only with a "
+                    "top-k. Add --rollout-top-k, such as 256, and leave out `without_masks`."
+                )
+        elif args.rollout_top_k > 0 and not options.get("without_masks"):
+            raise ValueError(
+                "With --rollout-top-k, importance ratios are biased, since slime uses sampling masks only "
+                f"with a --rollout-top-p below 1. Add one, such as 0.999. {ACCEPT_BIAS}"
+            )
         if args.partial_rollout:
             raise ValueError("slime's --partial-rollout cannot keep a rollout that has several samples.")
         if args.group_rm:
             raise ValueError("slime's --group-rm cannot reward a rollout that has several samples.")
         agent = pkgutil.resolve_name(options.pop("agent"))
-        self._runner = Runner(agent=agent, directory=args.save or ".", check=check_text, **options)
+        self._runner = Runner(agent=agent, directory=args.save or ".", check=partial(_check, args), **options)
         self._runner.sweep()
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
@@ -152,9 +163,32 @@ def _agents_reward(args: Any, result: Result, evaluation: bool) -> Any:
     return {key: result.reward} if key else result.reward
 
 
-def _samples(asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[Any]:
+def _head_width(args: Any) -> int:
+    return args.score_centering_top_k if getattr(args, "use_score_centering", False) else 0
+
+
+def _check(args: Any, result: Result) -> None:
+    check_text(result)
+    replay.check_heads(result, _head_width(args))
+    if args.use_rollout_routing_replay:
+        replay.check_experts(result)
+
+
+def _add_replay(args: Any, sample: Any, sequence: Sequence) -> None:
+    if args.rollout_top_p != 1.0:
+        sample.rollout_top_p_token_ids, sample.rollout_top_p_token_offsets = replay.flat_mask(sequence)
+    if width := _head_width(args):
+        sample.rollout_topk_token_ids, sample.rollout_topk_log_probs = replay.heads(sequence, width)
+    if args.use_rollout_routing_replay and sequence.calls:  # slime fills in those of an empty one.
+        import torch
+
+        experts = torch.from_numpy(sequence.routed_experts).reshape(-1, args.num_layers, args.moe_router_topk)
+        sample.rollout_routed_experts = experts.to(torch.uint8 if args.num_experts <= 256 else torch.int32)
+
+
+def _samples(args: Any, asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[Any]:
     made = []
-    for sequence in sequences(result) or [nothing(0)]:
+    for sequence in sequences(result, masks=args.rollout_top_p != 1.0) or [nothing(0)]:
         sample = copy(asked)
         sample.rollout_id = asked.index  # So that slime averages the loss over the whole rollout.
         sample.tokens = sequence.prompt_ids + sequence.response_ids
@@ -165,5 +199,6 @@ def _samples(asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[An
         sample.reward = reward
         sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
         sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout, "agent_reward": result.reward}
+        _add_replay(args, sample, sequence)
         made.append(sample)
     return made

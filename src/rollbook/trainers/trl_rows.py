@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from torch.nn.utils.rnn import pad_sequence
 
+from rollbook.trainers.replay import mask_rows
 from rollbook.trainers.sequences import Sequence, nothing
 
 BREAK = 2**31 - 1
@@ -22,24 +23,27 @@ Scores = tuple[Any, Any, Any]
 """As TRL has them: logprobs, then entropies and an auxiliary loss if those were asked for."""
 
 
-def joined(parts: list[Sequence], end: int) -> dict[str, list[Any]]:
+def joined(parts: list[Sequence], end: int, *, masks: bool = False) -> dict[str, list[Any]]:
     parts = parts or [nothing(end)]
-    ids, mask, logprobs = [], [], []
+    ids, mask, logprobs, drawn_from = [], [], [], []
     for index, part in enumerate(parts):
         opening = [BREAK, *part.prompt_ids, BREAK] if index else []
         ids += opening + part.response_ids
         mask += [0] * len(opening) + part.mask
         logprobs += [0.0] * len(opening) + part.logprobs
-    return {"prompt_ids": parts[0].prompt_ids, "completion_ids": ids, "env_mask": mask, "logprobs": logprobs}
+        drawn_from += [[token] for token in opening] + mask_rows(part) if masks else []
+    row: dict[str, list[Any]] = {"prompt_ids": parts[0].prompt_ids, "completion_ids": ids}
+    row |= {"env_mask": mask, "logprobs": logprobs}
+    return row | {"sampling_mask": drawn_from} if masks else row
 
 
-def scored_apart(score: Callable[[Any, Any, int], Scores], ids: Any, attention: Any, width: int) -> Scores:
-    """Scores the last `width` columns, each sample in its own context.
+def scored_apart(score: Callable[..., Scores], ids: Any, attention: Any, width: int, masks: Any) -> Scores:
+    """Scores the last `width` columns, each sample in its own context, and within any sampling `masks`.
 
     It takes one pass of the model however many samples there are, since sharded ranks must keep in step.
     """
     if not (ids == BREAK).any():
-        return score(ids, attention, width)
+        return score(ids, attention, width, sampling_mask=masks)
     prompts, responses, places = [], [], []
     for row, (tokens, attended) in enumerate(zip(ids, attention.bool(), strict=True)):
         completion = tokens[-width:][attended[-width:]]  # Empty if TRL has masked it as truncated.
@@ -52,8 +56,13 @@ def scored_apart(score: Callable[[Any, Any, int], Scores], ids: Any, attention: 
     # One column at least, as in TRL's own batches.
     answers = pad_sequence([*responses, ids.new_zeros(1)], batch_first=True, padding_value=-1)[:-1]
     apart = torch.cat([pad_sequence(prompts, True, -1, padding_side="left"), answers], dim=1)
-    logprobs, entropies, auxiliary = score(apart.clamp(min=0), (apart >= 0).long(), answers.size(1))
     at = torch.cat(places).to(ids.device)
+    if masks is not None:
+        padded = masks.new_full((*answers.shape, masks.size(-1)), -1)
+        masks = padded.index_put((answers >= 0,), masks.flatten(0, 1)[at])
+    logprobs, entropies, auxiliary = score(
+        apart.clamp(min=0), (apart >= 0).long(), answers.size(1), sampling_mask=masks
+    )
 
     def put_back(values: Any) -> Any:
         return values.new_zeros(len(ids) * width).index_put((at,), values[answers >= 0]).view(-1, width)

@@ -14,6 +14,7 @@ from omegaconf import OmegaConf, open_dict
 from verl.trainer import main_ppo
 
 from rollbook.trainers import verl_agent_loop
+from rollbook.trainers.sampling import ACCEPT_BIAS, truncation
 from rollbook.trainers.verl_trainers import TRAINERS, TaskRunner
 
 
@@ -25,8 +26,16 @@ def train(config: Any) -> None:
     if (mode := config.trainer.v1.trainer_mode) not in TRAINERS:
         raise ValueError(f"The trainer's mode must be one of {', '.join(TRAINERS)}, not {mode}.")
     rollout = config.actor_rollout_ref.rollout
-    if rollout.enable_rollout_routing_replay or rollout.topk_log_probs:
-        raise ValueError("The adapter hands over neither routed experts nor top-k logprobs.")
+    cut = truncation({"top_p": rollout.top_p, "top_k": rollout.top_k})
+    centred = OmegaConf.select(config, "algorithm.rollout_correction.score_centering")
+    if cut and not (
+        config.rollbook.get("without_masks") or (centred and 0 < rollout.top_k < rollout.topk_log_probs)
+    ):
+        raise ValueError(
+            f"With {' and '.join(cut)}, importance ratios are biased. verl normalises over the tokens that "
+            "could be drawn only with score centering, and a `rollout.top_k` from 1 to below "
+            f"`rollout.topk_log_probs`. Set those, or sample from all tokens. {ACCEPT_BIAS}"
+        )
     model = config.actor_rollout_ref.model
     if (model.lora_rank or model.lora.rank) and not model.lora.merge:
         raise ValueError("verl's servers apply a LoRA adapter to no HTTP request, so set `model.lora.merge`.")
@@ -34,6 +43,10 @@ def train(config: Any) -> None:
         raise ValueError("The adapter brings its own agent loop, so give no `agent_loop_config_path`.")
     with open_dict(config):
         config.rollbook.cluster = str(Path(config.rollbook.cluster).expanduser().absolute())
+        if cut:
+            config.rollbook.without_masks = True  # Its top logprobs stand for them.
+        config.rollbook.head_width = rollout.topk_log_probs
+        config.rollbook.needs_experts = rollout.enable_rollout_routing_replay
         config.trainer.default_local_dir = str(Path(config.trainer.default_local_dir).absolute())
         rollout.agent.default_agent_loop = verl_agent_loop.NAME
         rollout.agent.agent_loop_config_path = str(Path(verl_agent_loop.__file__).with_suffix(".yaml"))

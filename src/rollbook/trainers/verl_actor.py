@@ -5,6 +5,7 @@ import pkgutil
 from typing import Any
 
 from rollbook.client import RollbookError
+from rollbook.trainers import replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
 from rollbook.trainers.sequences import check_text
@@ -17,8 +18,14 @@ def prompt_of(key: str) -> str:
 
 
 class RunnerActor:
-    def __init__(self, agent: str, **options: Any) -> None:
-        self._runner = Runner(agent=pkgutil.resolve_name(agent), check=check_text, **options)
+    def __init__(self, agent: str, head_width: int, needs_experts: bool, **options: Any) -> None:
+        def check(result: Result) -> None:
+            check_text(result)
+            replay.check_heads(result, head_width)
+            if needs_experts:
+                replay.check_experts(result)
+
+        self._runner = Runner(agent=pkgutil.resolve_name(agent), check=check, **options)
         self._failure: str | None = None
 
     async def run(self, key: str, task: Any, sampling: dict[str, Any], on_policy: bool) -> Result:

@@ -8,13 +8,15 @@ from contextlib import suppress
 from functools import cache
 from typing import Any
 
+import numpy as np
 import ray
 from verl.experimental.agent_loop.agent_loop import AgentLoopBase, AgentLoopMetrics, AgentLoopOutput
 from verl.trainer.ppo.v1.agent_loop_tq import AgentLoopWorkerTQ
 
+from rollbook.trainers import replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.sampling import of_verl
-from rollbook.trainers.sequences import nothing, sequences
+from rollbook.trainers.sequences import Sequence, nothing, sequences
 from rollbook.trainers.verl_actor import ACTOR
 from rollbook.trainers.verl_advantages import BY_GROUP, BY_SAMPLE
 
@@ -59,7 +61,19 @@ class Worker(_VerlsWorker):
             )
         for each in outputs[:-1]:  # verl asks its teacher only about the last.
             await self._compute_teacher_logprobs(each, each.prompt_ids, each.response_ids, validate, row)
+        for each in outputs:
+            each.routed_experts = self._experts(each)
         await super()._agent_loop_postprocess(outputs, validate, **row)
+
+    def _experts(self, output: AgentLoopOutput) -> Any:
+        """By token, layer and place. SGLang's come flat, and a rollout with no sample has none."""
+        if not self.rollout_config.enable_rollout_routing_replay:
+            return None
+        if (recorded := output.routed_experts) is not None and recorded.ndim == 3:
+            return recorded
+        model = self.model_config.hf_config.get_text_config()
+        shape = model.num_hidden_layers, model.num_experts_per_tok
+        return np.zeros((1, *shape), np.int16) if recorded is None else recorded.reshape(-1, *shape)
 
     async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
         """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
@@ -82,7 +96,15 @@ class AgentLoop(AgentLoopBase):
         named = re.match(r"step(\d+)-", row["uid"])  # A validation's prompts are not.
         result = await _runner().run.remote(key, task, sampling, on_policy=bool(named))
         step = int(named[1]) if named else row["global_steps"]
-        return outputs(result, step - 1, time.monotonic() - began, self.tokenizer.eos_token_id)
+        end, width = self.tokenizer.eos_token_id, sampling_params.get("topk_log_probs", 0)
+        return outputs(result, step - 1, time.monotonic() - began, end, width)
+
+
+class Output(AgentLoopOutput):
+    def as_dict(self) -> dict[str, Any]:
+        """verl takes top logprobs of one turn only, since its own loops have none for a tool's tokens."""
+        one_turn = self.model_copy(update={"num_turns": 2})
+        return AgentLoopOutput.as_dict(one_turn) | {"num_turns": self.num_turns}  # type: ignore[no-any-return]
 
 
 @cache
@@ -90,15 +112,24 @@ def _runner() -> Any:
     return ray.get_actor(ACTOR)
 
 
-def outputs(result: Result, step: int, seconds: float, end: int) -> list[AgentLoopOutput]:
-    """One for each sample. verl counts the rollout's reward once in its group, and trains on them all."""
+def _heads(sequence: Sequence, width: int) -> dict[str, Any]:
+    ids, logprobs = replay.heads(sequence, width)
+    whole = np.isneginf(logprobs[:, -1]) | np.equal(sequence.mask, 0)
+    return {"response_topk_ids": ids, "response_topk_log_probs": logprobs, "response_support_complete": whole}
+
+
+def outputs(result: Result, step: int, seconds: float, end: int, width: int = 0) -> list[AgentLoopOutput]:
+    """One for each sample. verl counts the rollout's reward once in its group, and trains on them all.
+
+    `width` is the number of top logprobs for each token.
+    """
     found = []
     for sequence in sequences(result) or [nothing(end)]:
         steps = [int(version) for version in sequence.versions if version.isdecimal()]
         steps += [step] * (sequence.unlabelled or not steps)
         extra = {"min_global_steps": min(steps), "max_global_steps": max(steps), "rollout": result.rollout}
         found.append(
-            AgentLoopOutput(
+            Output(
                 prompt_ids=sequence.prompt_ids,
                 response_ids=sequence.response_ids,
                 response_mask=sequence.mask,
@@ -106,7 +137,8 @@ def outputs(result: Result, step: int, seconds: float, end: int) -> list[AgentLo
                 reward_score=result.reward,
                 num_turns=2 * sequence.calls,
                 metrics=AgentLoopMetrics(generate_sequences=seconds),
-                extra_fields=extra | {"reward_extra_info": {}},
+                extra_fields=extra | {"reward_extra_info": {}} | (_heads(sequence, width) if width else {}),
+                routed_experts=sequence.routed_experts,
             )
         )
     return found

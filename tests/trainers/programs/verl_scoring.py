@@ -9,9 +9,11 @@ import numpy as np
 import torch
 import transfer_queue
 from omegaconf import OmegaConf
+from transformers import PretrainedConfig
 from verl import DataProto
 from verl.experimental.agent_loop.agent_loop import AgentLoopMetrics, AgentLoopOutput
 
+from rollbook.client.samples import Candidates, Span
 from rollbook.trainers import verl_advantages, verl_agent_loop
 from rollbook.trainers.verl_agent_loop import Worker
 
@@ -20,13 +22,17 @@ async def teach(sequence_ids, **_):
     return torch.tensor(sequence_ids)[:, None], torch.zeros(len(sequence_ids), 1)
 
 
-def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grpo", **algorithm):
+def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grpo", made=None, **algorithm):
     worker = object.__new__(Worker)
+    worker.rollout_config = SimpleNamespace(enable_rollout_routing_replay=bool(made))
+    worker.model_config = SimpleNamespace(
+        hf_config=PretrainedConfig(num_hidden_layers=3, num_experts_per_tok=2)
+    )
     worker.config = OmegaConf.create({"algorithm": {"adv_estimator": estimator, **algorithm}})
     worker.reward_loop_worker_handles = None if colocated else []
     worker.distillation_enabled, worker.teacher_key, worker.processor = teacher, "data_source", None
     worker.teacher_server_manager = SimpleNamespace(compute_teacher_logprobs_single=teach)
-    outputs = [
+    outputs = made or [
         AgentLoopOutput(
             prompt_ids=[1],
             response_ids=[2 + number],
@@ -66,7 +72,34 @@ async def stays_running_beside_a_dead_actor():
     return dead.report.remote.called and not prompt.done()
 
 
-if sys.argv[1] == "dead actor":
+def check_replay():
+    """A prompt of two tokens, a reply, a tool's token and another reply, drawn from only itself."""
+    top = Candidates(
+        np.array([7, 3, 9, 0]), np.log([0.5, 0.3, 0.1, 1], dtype="f"), np.array([0, 0, 0, 3, 3, 4])
+    )
+    sample = SimpleNamespace(
+        token_ids=np.array([1, 2, 3, 4, 0]),
+        loss_mask=np.array([0, 0, 1, 0, 1]),
+        logprobs=np.zeros(5),
+        spans=[Span("a", 2, 3, True), Span("b", 4, 5, True)],
+        weight_versions=[],
+        top_logprobs=top,
+        routed_experts=np.arange(24).reshape(4, 6),
+    )
+    results = [SimpleNamespace(rollout="r", reward=1.0, samples=each) for each in ([sample], [])]
+    fields, empty = (hand_over(0, 0, made=verl_agent_loop.outputs(each, 0, 0, 0, 2)) for each in results)
+    assert fields["rollout_topk_ids"][0][1:4].tolist() == [[7, 3], [0, 1], [0, 1]]
+    chances = fields["rollout_topk_log_probs"][0][1:4].exp()
+    assert torch.allclose(chances, torch.tensor([[0.5, 0.3], [0.5, 0.5], [1, 0]]))
+    assert fields["rollout_support_complete"][0][1:4].tolist() == [False, True, True]
+    assert fields["routed_experts"][0][:4].flatten().tolist() == list(range(24))
+    assert fields["routed_experts"][0].shape == (5, 3, 2) and empty["routed_experts"][0].shape == (2, 3, 2)
+    assert list(fields["num_turns"]) == [4]
+
+
+if sys.argv[1] == "replay":
+    check_replay()
+elif sys.argv[1] == "dead actor":
     assert asyncio.run(stays_running_beside_a_dead_actor())
 elif sys.argv[1] == "groups":
     filtered = hand_over(2, 0.5, filter_groups={"enable": True, "metric": "acc"})["extra_fields"]
