@@ -39,7 +39,9 @@ def _names(listed: str | None) -> tuple[str, ...]:
 
 
 def scale(
-    name: Annotated[Literal["today", "tenfold", "reach", "saturated"], Argument(help="The load.")] = "today",
+    name: Annotated[
+        Literal["today", "tenfold", "reach", "heavy", "saturated"], Argument(help="The load.")
+    ] = "today",
     out: Annotated[Path | None, Option(metavar="DIR", help="Where this machine keeps its record.")] = None,
     machines: Annotated[
         str | None, Option(metavar="TRAINER,A,B", help="The trainer's address, then the agents' machines.")
@@ -106,7 +108,8 @@ def scale(
 ) -> None:
     """Time checkpoints, a restore and calls under a load that may come from many machines, and check the run.
 
-    `today` has 4,000 rollouts, `tenfold` 40,000 and `reach` 100,000, with 1, 4 and 8 readers. `saturated` has
+    `today` has 4,000 rollouts, `tenfold` 40,000 and `reach` 100,000, with 1, 4 and 8 readers. `heavy` has
+    32,000, with prompts of 128,000 tokens, sampling masks and 8 readers. `saturated` has
     64 callers a worker that never wait. Run the same command on every machine, changing only --me. Without
     --machines all of it runs here, and so does the cluster unless one is named. A restore rolls back the
     whole cluster.

@@ -3,16 +3,34 @@
 import math
 import struct
 from base64 import b64encode
+from functools import lru_cache
+from itertools import repeat
 from typing import Any
+
+import msgspec
 
 TOP_K = 8
 """The model's own."""
+_WIDEST = 25
+"""Masks then have 13 ids on average, as a real model's had at top-p 0.95 and top-k 50."""
+
+
+def widest_mask(top_k: int | None) -> int:
+    return min(top_k, _WIDEST) if top_k and top_k > 0 else TOP_K
 
 
 def sampling_mask(token: int, top_k: int | None = None) -> list[int]:
     """The tokens that `token` was drawn from."""
-    most = top_k if top_k and top_k > 0 else TOP_K
-    return [token ^ other for other in range(1 + token % min(most, TOP_K))]
+    return [token ^ other for other in range(1 + token % widest_mask(top_k))]
+
+
+def vllms_masks(tokens: list[int], top_k: int | None) -> msgspec.Raw:
+    return msgspec.Raw(b"[%b]" % b",".join(map(_spelled_mask, tokens, repeat(top_k))))
+
+
+@lru_cache(2**16)
+def _spelled_mask(token: int, top_k: int | None) -> bytes:
+    return msgspec.json.encode(sampling_mask(token, top_k))
 
 
 def top_logprobs(token: int, logprob: float, most: int) -> dict[int, float]:

@@ -68,8 +68,8 @@ def add_routes(
         logprobs = split.derendered_logprobs(vocabulary, made, chat=False)
         return {"choices": [made | {"text": vocabulary.decode(made["token_ids"]), "logprobs": logprobs}]}
 
-    def render(body: Json) -> Json:
-        return split.rendered(body) if masks else {"sampling_params": split.NO_PENALTIES}
+    def render(_: Json) -> Json:
+        return {"sampling_params": split.NO_PENALTIES}
 
     def separate_reasoning(body: Json) -> Json:
         return dict(zip(("reasoning_text", "text"), _split_reasoning(body["text"]), strict=True))
@@ -90,10 +90,11 @@ def add_routes(
         app.router.add_post("/parse_function_call", _handler(parse_function_call))
     else:
         app.router.add_post("/v1/chat/completions/derender", _handler(derender))
-        app.router.add_post("/v1/chat/completions/render", _handler(render))
         if masks:
             app.router.add_post("/v1/completions/derender", _handler(derender_text))
             app.router.add_post("/v1/completions/render", _handler(lambda body: [split.rendered(body)]))
+        else:
+            app.router.add_post("/v1/chat/completions/render", _handler(render))
 
 
 def _handler(answer: Callable[[Json], object]) -> Callable[[web.Request], Awaitable[web.Response]]:

@@ -101,6 +101,15 @@ def make_app(
     async def health(_: web.Request) -> web.Response:
         return web.Response()
 
+    async def render(http: web.Request) -> web.StreamResponse:
+        try:
+            body = await _read(http)
+            if pieces := split.rendered_outline(body):
+                return await _send(http, pieces)
+            return _json(split.rendered(msgspec.json.decode(body)))
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
+            raise web.HTTPBadRequest(text=f"The stub cannot read this request: {error!r}") from None
+
     app = web.Application(client_max_size=MAX_BODY_BYTES)
     app.router.add_post("/v1/chat/completions", complete)
     app.router.add_post("/v1/completions", complete)
@@ -108,6 +117,7 @@ def make_app(
         app.router.add_post("/generate", complete)
     elif engine.sampling_masks:
         app.router.add_post(split.GENERATE, complete)
+        app.router.add_post("/v1/chat/completions/render", render)
     app.router.add_get("/v1/models", models)
     app.router.add_get("/stats", stats)
     app.router.add_get("/health", health)
@@ -210,7 +220,10 @@ async def _answer(
 async def _send_in_pieces(http: web.Request, answer: dict[str, Any], prompt: Outline) -> web.StreamResponse:
     """The prompt's ids go from the tape to the kernel. No JSON has a zero byte, so one marks their place."""
     before, after = msgspec.json.encode(answer, enc_hook=lambda _: msgspec.Raw(b"\0")).split(b"\0")
-    pieces = [before, *prompt.ids_as_json(), after]
+    return await _send(http, [before, *prompt.ids_as_json(), after])
+
+
+async def _send(http: web.Request, pieces: list[bytes | memoryview]) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": "application/json"})
     response.content_length = sum(map(len, pieces))
     await response.prepare(http)

@@ -10,12 +10,14 @@ import msgspec
 from rollbook.stub import kept
 from rollbook.stub.logprobs import entries
 from rollbook.stub.model import Request
+from rollbook.stub.outline import Outline
 from rollbook.stub.vocabulary import Sampled, Vocabulary
 
 Json = dict[str, Any]
 GENERATE = "/inference/v1/generate"
 NO_PENALTIES = {"presence_penalty": 0.0, "frequency_penalty": 0.0, "repetition_penalty": 1.0}
 _TEXT_LIMIT = 16
+_IDS = b'{"token_ids":'
 
 
 def rendered(request: Json) -> Json:
@@ -41,9 +43,26 @@ def rendered(request: Json) -> Json:
     }
 
 
+def rendered_outline(body: bytes) -> list[bytes | memoryview] | None:
+    """`rendered`, in pieces and with all of the prompt's ids, if the chat completion has an outline."""
+    request = msgspec.json.decode(body, type=Json)
+    if not (text := (request.get("stub") or {}).get("outline")) or "kv_transfer_params" in request:
+        return None
+    rest = {key: value for key, value in rendered(request).items() if key != "token_ids"}
+    return [_IDS, *Outline(text).ids_as_json(), b",", msgspec.json.encode(rest)[1:]]
+
+
+def _without_outlined_ids(body: bytes) -> bytes:
+    """The stub goes by the outline, and parsing the ids would be most of its work."""
+    start = body.find(_IDS[1:] + b"[") + len(_IDS)
+    end = body.find(b"]", start)
+    short = body[:start] + b"0" + body[end:]
+    return short if start >= len(_IDS) and b'"outline":"' in short else body
+
+
 def as_completion(body: bytes) -> bytes:
     """A body for the route for ids. Raises `msgspec.DecodeError`."""
-    fields = msgspec.json.decode(body, type=Json)
+    fields = msgspec.json.decode(_without_outlined_ids(body), type=Json)
     carried, sampling = (
         msgspec.convert(fields.pop(key, {}), Json) for key in ("stub_request", "sampling_params")
     )
@@ -62,7 +81,7 @@ def reshape(answer: Json, request: Request, sampled: Sampled) -> None:
     }
     choice |= {
         "token_ids": tokens,
-        "sampling_mask": [kept.sampling_mask(token, request.top_k) for token in tokens],
+        "sampling_mask": kept.vllms_masks(tokens, request.top_k),
     }
     if request.output_mode == "text":
         choice["logprobs"] = _spelled(sampled.spellings(), sampled.logprobs)

@@ -128,6 +128,13 @@ def _agents(name: str, rollouts: int, readers: int) -> Plan:
     return Plan(name, settings, readers=readers)
 
 
+def _heavy(plan: Plan) -> Plan:
+    """Half of the calls, each of 128,000 tokens on average, with 500 more in its reply and masks of 13."""
+    sizes = {"first_kb": 212, "last_kb": 812, "reply_tokens": 500, "top_k": 50}
+    profile = replace(plan.settings.profile, latency_s=7.2, think_s=5.6, **sizes)
+    return replace(plan, settings=replace(plan.settings, profile=profile))
+
+
 _SATURATED = Settings(_cheap(SATURATING), checkpoints=1, restores=0, hold_s=1, play_s=3)
 PLANS = {
     plan.name: plan
@@ -135,6 +142,7 @@ PLANS = {
         _agents("today", 4000, 1),
         _agents("tenfold", 40_000, 4),
         _agents("reach", 100_000, 8),
+        _heavy(_agents("heavy", 32_000, 8)),
         Plan("saturated", _SATURATED, readers=0),
     )
 }

@@ -19,6 +19,7 @@ import msgspec
 from rollbook.client import AsyncRollbook, EndedRollout, RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.client.transport import Transport
+from rollbook.drill.masks import has_stubs_masks
 from rollbook.drill.readings import insist
 from rollbook.drill.record import Deletion, Followed, Listing, Row, Writer
 from rollbook.drill.runner import REQUEST_TIMEOUT_S, first_error
@@ -41,6 +42,7 @@ class Job(msgspec.Struct):
     urls: list[str]
     token: str
     directory: str
+    top_k: int
 
 
 @contextlib.asynccontextmanager
@@ -51,7 +53,8 @@ async def reading(
     async with contextlib.AsyncExitStack() as stack:
         ranks = []
         for rank in plan.ranks_on(me):
-            job = Job(plan.run, rank, plan.readers, timeline, list(target.urls), target.token, str(directory))
+            where = list(target.urls), target.token, str(directory)
+            job = Job(plan.run, rank, plan.readers, timeline, *where, plan.settings.profile.top_k)
             environment = os.environ | {JOB: msgspec.json.encode(job).decode()}
             command = sys.executable, "-m", MODULE
             ranks.append(await stack.enter_async_context(child(command, grace_s=0, env=environment)))
@@ -121,6 +124,8 @@ class _Rank:
             self._complain(f"It was given {ended.rollout}, which is another rank's.")
         if ended.rollout in self._given:
             self._complain(f"It was given {ended.rollout} twice.")
+        if (top_k := self._job.top_k) and not all(has_stubs_masks(each, top_k) for each in ended.samples):
+            self._complain(f"The sampling masks of {ended.rollout} are not those that the stub gave.")
         trained = [span.call for each in ended.samples for span in each.spans if span.trained]
         self._unswept[ended.rollout] = Counter([*trained, *(each.call for each in ended.left_out)])
         self._given[ended.rollout] = time.time()

@@ -193,6 +193,7 @@ class Script:
         if episode.outline:
             steering["outline"] = _outline_of(episode)
         rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.greedy * b',"temperature":0'
+        rest += b',"top_k":%d' % profile.top_k if profile.top_k else b""
         rest += profile.steered * (b',"stub":' + _encode(steering))
         messages, history = episode.transcript()
         judged = profile.judged and _first_draw(self._purpose(episode, "model")) < profile.judged

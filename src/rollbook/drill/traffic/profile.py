@@ -52,6 +52,8 @@ class Profile(Struct, frozen=True):
     token_sample: float = 0.01
     greedy: bool = False
     """Requests have a temperature of 0. Otherwise their seeds keep their tokens from being saved."""
+    top_k: int = 0
+    """Above 0, requests have it, so each reply has a sampling mask."""
     steered: bool = True
     """Requests tell the stub how long to take and what to say, in a field that other gateways may refuse."""
     outlined: float = 0
