@@ -276,7 +276,8 @@ def test_trl_refuses_sampling_that_would_spoil_its_importance_ratios(new_job):
     program = """
 from trl import GRPOConfig
 from rollbook.trainers.trl import RollbookGRPOTrainer
-settings = GRPOConfig("out", use_cpu=True, use_vllm=True, vllm_mode="server", min_p=0.1)
+settings = GRPOConfig("out", use_cpu=True, use_vllm=True, vllm_mode="server")
+settings.generation_kwargs = {"min_p": 0.1}
 try:
     RollbookGRPOTrainer("no-model", args=settings, cluster="run", agent=print)
 finally:

@@ -59,7 +59,7 @@ def check_maskable(sampling: Mapping[str, Any]) -> None:
     if (cut := truncation(sampling)) and "top_k" not in cut:
         raise ValueError(
             f"With {' and '.join(cut)}, importance ratios are biased unless each token has a sampling mask, "
-            f"and engines give one only with a `top_k`. Add one, such as 256. {ACCEPT_BIAS}"
+            f"and engines give one only with a `top_k`. Add one, such as 512. {ACCEPT_BIAS}"
         )
 
 

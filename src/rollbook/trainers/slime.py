@@ -110,7 +110,7 @@ class _Agents:
             if options.get("without_masks") or args.rollout_top_k <= 0:
                 raise ValueError(
                     "With a top-p, slime needs each token's sampling mask, and SGLang gives one only with a "
-                    "top-k. Add --rollout-top-k, such as 256, and leave out `without_masks`."
+                    "top-k. Add --rollout-top-k, such as 512, and leave out `without_masks`."
                 )
         elif args.rollout_top_k > 0 and not options.get("without_masks"):
             raise ValueError(
