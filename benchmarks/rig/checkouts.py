@@ -23,6 +23,7 @@ from zlib import crc32
 import msgspec
 
 from rig import text
+from rig.agents import HEAVY_KINDS
 from rig.events import Events
 from rig.model import Model
 from rollbook.config import load
@@ -38,7 +39,9 @@ _PR_SET_PDEATHSIG = 1
 def configure(folder, kind, sites, model_port, **settings):
     """Writes rollbook.toml, and returns what is in it. `sites` has each host's address and first port."""
     engine = {} if kind == "chat" else {"model": "stub", "sampling": {"temperature": 1.0, "top_p": 1.0}}
-    if kind == "token-in":
+    if kind in HEAVY_KINDS:
+        engine["sampling"] |= {"top_p": 0.95, "top_k": 50}
+    if kind.endswith("token-in"):
         apart(text.write_tokenizer, folder / "tokenizer").join()  # Its threads would not survive a fork.
         engine |= {"tokenizer": "tokenizer", "renderer": "qwen3"}
     hosts = [

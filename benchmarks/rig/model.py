@@ -13,6 +13,7 @@ from itertools import accumulate
 from rig import text
 from rig.agents import BUSY_MARK, BUSY_SPEED
 from rig.events import LENGTH, Link
+from rig.masked import Masked
 
 _SIGMA = math.log(8) / 2.326
 """The 99th percentile of a generation's time is 8 times the median."""
@@ -40,6 +41,7 @@ class Model:
         )
         if tokenizer:
             self._learn(tokenizer)
+        self.masked = Masked(self, ids, [_ENTRY % each for each in logprobs]) if traffic.masks else None
         self._listener = socket.create_server(("127.0.0.1", port), backlog=8192)
         events.watch(self._listener, lambda: _Connection(self, self._listener.accept()[0]))
 
@@ -50,7 +52,7 @@ class Model:
         said = f'{text.SAID}\n<tool_call>\n{{"name": "bash", "arguments": {text.ARGUMENTS}}}\n</tool_call>'
         self._characters = {ord(each): b"%d," % tokenizer.token_to_id(each) for each in "ME_.0123456789"}
         self._said_ids = text.spelled(tokenizer.encode(said + text.END).ids)[1:-1]
-        self._said = text.spelled(said)[1:-1]
+        self.said = text.spelled(said)[1:-1]
 
     def takes_s(self, size, start):
         if size < _QUESTION_BYTES:
@@ -62,38 +64,44 @@ class Model:
             BUSY_SPEED if BUSY_MARK in start else 1
         )
 
+    def ids(self, start, end):
+        return self._ids[self._ends[start] : self._ends[end] - 1]
+
+    def message(self, stamp):
+        called = text.TOOL_CALL % (b"call_%024x" % self._rng.getrandbits(96)) if self._traffic.tools else b""
+        return b'"message":{"role":"assistant","content":"%b%b"%b},' % (stamp, text.SAID.encode(), called)
+
     def chat(self, size, stamp):
-        prompt, ends, tools = size // 4 + 1, self._ends, self._traffic.tools
-        called = text.TOOL_CALL % (b"call_%024x" % self._rng.getrandbits(96)) if tools else b""
+        prompt, tools = size // 4 + 1, self._traffic.tools
         return [
             b'{"id":"c","object":"chat.completion","created":1,"model":"stub","choices":[{"index":0,',
-            b'"message":{"role":"assistant","content":"%b%b"%b},' % (stamp, text.SAID.encode(), called),
+            self.message(stamp),
             b'"logprobs":{"content":[',
             self._entries,
             b']},"finish_reason":"%b","token_ids":[' % (b"tool_calls" if tools else b"stop"),
-            self._ids[ends[prompt] : ends[prompt + text.REPLY_TOKENS] - 1],
+            self.ids(prompt, prompt + text.REPLY_TOKENS),
             b']}],"prompt_token_ids":[',
-            self._ids[: ends[prompt] - 1],
+            self.ids(0, prompt),
             b"]" + _usage(prompt, text.REPLY_TOKENS),
         ]
 
-    def _reply_ids(self, stamp):
+    def reply_ids(self, stamp):
         return b"".join(map(self._characters.get, stamp)) + self._said_ids
 
     def generation(self, stamp):
         """vLLM's own route for token ids, which skycap calls."""
-        reply = self._reply_ids(stamp)
+        reply = self.reply_ids(stamp)
         entries = b",".join([_ENTRY % -0.5] * (reply.count(b",") + 1))
         return [b'{"choices":[{"token_ids":[%b],"logprobs":{"content":[%b]}}]}' % (reply, entries)]
 
     def completion(self, body, stamp):
         start = body.index(b"[", body.index(b'"prompt":')) + 1
         prompt = body[start : body.index(b"]", start)]
-        reply = self._reply_ids(stamp)
+        reply = self.reply_ids(stamp)
         tokens = reply.count(b",") + 1
         return [
             b'{"id":"c","object":"text_completion","created":1,"model":"stub","choices":[{"index":0,',
-            b'"text":"%b%b","logprobs":%b,' % (stamp, self._said, self._logprobs(tokens)),
+            b'"text":"%b%b","logprobs":%b,' % (stamp, self.said, self._logprobs(tokens)),
             b'"finish_reason":"stop","token_ids":[%b],"prompt_token_ids":[' % reply,
             prompt,
             b"]}]" + _usage(prompt.count(b",") + 1, tokens),
@@ -119,7 +127,7 @@ class _Connection(Link):
             self._path, self._size = head.split(b" ", 2)[1], int((LENGTH.search(head) or (0, 0))[1])
             self._missing, self._body = self._size - len(body), [body]
         while self._missing:
-            if self._path == b"/v1/completions":
+            if self._path == b"/v1/completions" or (self._model.masked and b"/chat/" not in self._path):
                 self._body.append(self.receive(self._missing))
                 self._missing -= len(self._body[-1])
             elif dropped := self.sock.recv_into(_sink, min(self._missing, len(_sink)), socket.MSG_TRUNC):
@@ -129,6 +137,9 @@ class _Connection(Link):
         start, self._start, now = self._start, b"", self.events.now()
         if self._path.endswith((b"/completions", b"/generate")):
             self.events.at(now + self._model.takes_s(self._size, start), self._reply, now)
+        elif self._model.masked and self._path.endswith(b"/render"):
+            body, self._body = b"".join(self._body), []
+            self._answer(200, self._model.masked.rendering(self._path, self._size, body))
         else:
             self._answer(*((200, [_MODELS]) if self._path in (b"/health", b"/v1/models") else (404, [b"{}"])))
 
@@ -136,6 +147,8 @@ class _Connection(Link):
         stamp, body, self._body = b"M%.6f_%.6fE" % (came, self.events.now()), self._body, []
         if self._path == b"/v1/completions":
             self._answer(200, self._model.completion(b"".join(body), stamp))
+        elif self._model.masked and self._path.endswith(b"/generate"):
+            self._answer(200, self._model.masked.generation(b"".join(body), stamp))
         elif self._path.endswith(b"/generate"):
             self._answer(200, self._model.generation(stamp))
         else:
