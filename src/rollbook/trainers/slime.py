@@ -180,10 +180,8 @@ def _add_replay(args: Any, sample: Any, sequence: Sequence) -> None:
     if width := _head_width(args):
         sample.rollout_topk_token_ids, sample.rollout_topk_log_probs = replay.heads(sequence, width)
     if args.use_rollout_routing_replay and sequence.calls:  # slime fills in those of an empty one.
-        import torch
-
-        experts = torch.from_numpy(sequence.routed_experts).reshape(-1, args.num_layers, args.moe_router_topk)
-        sample.rollout_routed_experts = experts.to(torch.uint8 if args.num_experts <= 256 else torch.int32)
+        experts = sequence.routed_experts.reshape(-1, args.num_layers, args.moe_router_topk)
+        sample.rollout_routed_experts = experts.astype("uint8" if args.num_experts <= 256 else "int32")
 
 
 def _samples(args: Any, asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[Any]:
