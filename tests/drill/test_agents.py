@@ -48,3 +48,12 @@ def test_they_provoke_every_rule_of_evidence_and_the_promises_hold(tmp_path, tin
     assert report.passed, "\n".join(report.verdict_lines())
     counts = sum((verdict.counts for verdict in report.verdicts), Counter())
     assert not PROVOKED - counts.keys()
+
+
+def test_a_failed_snapshot_of_a_rollout_that_has_made_no_call_refuses_no_commit(tmp_path, tiny):
+    async def before_any_call(trainer):
+        assert len((await trainer.try_checkpoint()).without) == 20
+
+    settings = replace(tiny, hosts=1, hold_s=0, profile=replace(tiny.profile, failed_snapshots=0.5))
+    asyncio.run(runner.run(Scenario("test", before_any_call, settings), tmp_path, print))
+    assert [pause.state for pause in record.load(tmp_path).pauses] == ["committed"]
