@@ -444,6 +444,6 @@ async def test_a_worker_knows_that_its_host_came_empty_until_every_shard_is_whol
     steps = [(short, short, True), (whole, short, True), (whole, whole, False), (whole, short, False)]
     for serial, (*voters, wanted) in enumerate(steps):
         worker = start() if restarts else worker
-        worker.process.view.hear(None, [Placement(each, serial=serial) for each in voters])
+        worker.process.view.hear(None, {at: Placement(each, serial=serial) for at, each in enumerate(voters)})
         assert worker.filling is wanted
         await asyncio.to_thread(until, lambda wanted=wanted: marker.exists() == wanted, "the file")

@@ -119,6 +119,15 @@ async def test_a_change_under_the_prefix_wakes_every_waiter(config, store, only_
         await asyncio.wait_for(other.wait("live/", revision), 30)  # One that comes late is not kept waiting.
 
 
+async def test_a_wait_gives_all_that_was_written_under_the_prefix(store):
+    before = await store.swap({}, {"live/a": b"old", "live/b": b"old"})
+    waiting = asyncio.create_task(store.wait("live/", before))
+    first = await store.swap({}, {"live/a": b"1", "live/c": b"1", "other": b"1"})
+    assert await waiting == (first, {"live/a": (b"1", first), "live/c": (b"1", first)})
+    second = await store.swap({}, {"live/a": b"2"})
+    assert await store.wait("live/", first) == (second, {"live/a": (b"2", second)})
+
+
 async def test_a_wait_returns_by_itself(store):
     before = await store.read("live/")
     await asyncio.wait_for(store.wait("live/", before.revision), 30)

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import host_of, keeper_name, shard_of
 from rollbook.protocol import timing
 from rollbook.protocol.control.hosts import drain
 from rollbook.protocol.control.status import cluster_status, health_problem
@@ -38,6 +38,14 @@ FAULTS = [
     *product(["undialable", "cannot_dial", "blocked_port", "large_in", "large_out"], ["k"]),
     ("blocked_port", "w0"),
 ]
+
+
+def prompt_for(stage, leader):
+    placements = stage.cluster.store.placements
+    prompts = iter(stage.fleet.first_prompt, None)
+    return next(
+        each for each in prompts if placements[shard_of(each.rollout, len(placements))].leader == leader
+    )
 
 
 async def keep_calling(stage, worker, until):
@@ -171,6 +179,8 @@ async def cut_from_some(fault, far, stage, most_bytes=NO_ROW_FITS):
     with patch.object(faults, "Bottleneck", lambda links, _: Bottleneck(links, most_bytes)):
         heal, began = getattr(stage.faults, fault)("h0/k"), world.now
     callers = [world.spawn(keep_calling(stage, worker, began + 2 * LASTS_S)) for worker in healthy]
+    for worker in healthy:  # Left to chance, one might first meet the fault when it should be over.
+        world.scheduler.after(RIDE_OUT_S - timing.PEER - 0.5, stage.send, worker, prompt_for(stage, "h0"))
     while not all(caller.done() for caller in callers):
         asked = world.now
         await commit_one(stage, cluster.pick_worker())

@@ -122,7 +122,7 @@ def test_a_keeper_passes_a_new_level_on_without_waiting_for_other_news():
         view = View(None, stage.world.random)
         view.learn(stage.cluster.store.run)
         for level in ("full", None):
-            news = asyncio.create_task(tell(view, Listen(view.run.serial, view.run.epoch, 0)))
+            news = asyncio.create_task(tell(view, Listen(view.run.serial, view.run.epoch, [])))
             await asyncio.sleep(0.001)
             view.learn(replace(publish(view.run, "h1", level).run, serial=view.run.serial + 1))
             await asyncio.sleep(0.001)

@@ -602,9 +602,7 @@ async def workers_start_and_join_without_reading_the_control_store(stage):
     assert all(problems)
 
 
-@script(
-    Plant(Fanout.__init__, "self._leads = {", "self._leads = dict.fromkeys(by_host, 0) | {"), "waited for"
-)
+@script(Plant(Fanout._gather, "if host in self._leads:", "if True:"), "waited for")
 async def a_checkpoint_does_not_wait_for_a_frozen_keeper_that_leads_nothing(stage):
     host = next(host for host in stage.cluster.hosts if host != stage.leader)
     stage.faults.freeze(keeper_name(host))

@@ -4,33 +4,85 @@ A host's keeper is already connected to the asker and to its own workers, so nob
 """
 
 import asyncio
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Broadcast, Declined, Gather, Gathered, Learn, Ping, Reply, Unanswered
+from rollbook.protocol.messages import (
+    Broadcast,
+    Declined,
+    Gather,
+    Gathered,
+    Learn,
+    Observe,
+    Outdated,
+    Ping,
+    Poll,
+    Reopen,
+    Reply,
+    Unanswered,
+)
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Deferred, Expected, ask, running_loop
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import Deferred, Expected, ask, beside, every, running_loop
+
+T = TypeVar("T")
+Told = TypeVar("Told", bound=Observe | Poll | Reopen)
+
+
+def abridged(view: View, request: Broadcast) -> Broadcast:
+    if isinstance(request, Ping):
+        return request
+    run, members = view.abridger.abridge(request.run)
+    return replace(request, run=run, members=members)
+
+
+def completed(view: View, request: Told) -> Told | None:
+    """None if this process lacks what was left out."""
+    run = view.complete(request.run, request.members)
+    return replace(request, run=run, members=b"") if run else None
 
 
 class Fanout:
     def __init__(self, process: Process, workers: Iterable[str], request: Broadcast, seconds: float) -> None:
         self._routes = process.routes
-        self._request = request
+        self._request, self._abridged = request, abridged(process.view, request)
         self._seconds = seconds
-        by_host: dict[str, list[str]] = {}
+        self._by_host: dict[str, list[str]] = {}
         for worker in workers:
-            by_host.setdefault(host_of(worker), []).append(worker)
-        # A keeper that leads no shard may be dead or frozen, and nothing else would wait for it.
+            self._by_host.setdefault(host_of(worker), []).append(worker)
         self._leads = {placement.leader: shard for shard, placement in enumerate(process.view.placements)}
         self._first: dict[str, asyncio.Task[dict[str, Reply]]] = {}
         self._reached: set[str] = set()
-        for host, members in by_host.items():
-            if host in self._leads:
-                self._first |= dict.fromkeys(members, process.crew.spawn(self._gather(host, members)))
+        for host, members in self._by_host.items():
+            self._first |= dict.fromkeys(members, process.crew.spawn(self._gather(host, members)))
+
+    async def replies(self) -> dict[str, Reply | None]:
+        return await self.each(lambda _, reply: reply, self.ask)
+
+    async def each(
+        self, ends: Callable[[str, Reply], T | None], go_on: Callable[[str], Awaitable[T]]
+    ) -> dict[str, T]:
+        """What `ends` makes of each worker's first answer. If that is None, what `go_on` gets by `ask`.
+
+        Most first answers are final, and a task for each would be most of a large cluster's checkpoint.
+        """
+        results: dict[str, T] = {}
+
+        async def of_host(workers: list[str]) -> None:
+            for worker, reply in (await self._first[workers[0]]).items():
+                if (result := ends(worker, reply)) is not None:
+                    results[worker] = result
+            if left := [worker for worker in workers if worker not in results]:
+                results.update(zip(left, await every(map(go_on, left)), strict=True))
+
+        await every(map(of_host, self._by_host.values()))
+        return {worker: results[worker] for workers in self._by_host.values() for worker in workers}
 
     async def ask(self, worker: str) -> Reply | None:
         """It goes through the worker's keeper until that once gets no answer, and then to the worker."""
@@ -45,25 +97,44 @@ class Fanout:
         return await self._routes.ask(worker, self._request, self._seconds)
 
     async def _gather(self, host: str, workers: list[str]) -> dict[str, Reply]:
-        request = Gather(self._leads[host], workers, self._request, self._seconds)
-        reply = await self._routes.ask(keeper_name(host), request, self._seconds + timing.PING)
+        if host in self._leads:
+            return await self._through_keeper(host, workers)
+        # A keeper that leads no shard may be dead or frozen, and nothing else would wait for it.
+        with beside(self._through_keeper(host, workers)) as asking:
+            await asyncio.wait([asking], timeout=timing.LEADER_SILENCE)
+            return asking.result() if asking.done() else {}
+
+    async def _through_keeper(self, host: str, workers: list[str]) -> dict[str, Reply]:
+        for request in (self._abridged, self._request):
+            asked = Gather(self._leads.get(host), workers, request, self._seconds)
+            reply = await self._routes.ask(keeper_name(host), asked, self._seconds + timing.PING)
+            if not isinstance(reply, Outdated):
+                break
         return dict(zip(workers, reply.replies, strict=True)) if isinstance(reply, Gathered) else {}
 
 
-def gather(process: Process, request: Gather, share: Share) -> Deferred[Reply]:
+def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[Reply]:
     """It needs no task. Each would add a turn of a busy keeper's loop to every round of a checkpoint."""
-    network = process.network
-    if not isinstance(request.request, Ping):
-        process.view.learn(run := request.request.run)  # The asker's next question is for the shards here.
-        for shard, placement in enumerate(process.view.placements):
-            if placement.leader == process.host and not share.has(shard):
-                process.crew.spawn(ask(network, keeper_name(process.host), Learn(shard, run), timing.PEER))
+    network, view, whole = process.network, process.view, request.request
+    if not isinstance(whole, Ping):
+        if not (found := completed(view, whole)):
+            return Outdated()
+        view.learn((whole := found).run)  # The asker's next question is for the shards here.
+        _tell_other_keepers(process, whole, share)
     gathered: Deferred[Reply] = Deferred()
     replies: dict[str, Any] = {}
+    expected: dict[str, Expected] = {}
+
+    def post(worker: str, message: Broadcast) -> None:
+        expected[worker] = Expected(process.crew, partial(hear, worker))
+        network.post(worker, message, expected[worker])
 
     def hear(worker: str, reply: object) -> None:
+        if type(reply) is Outdated:
+            post(worker, whole)
+            return
         replies[worker] = reply or Unanswered()
-        if len(replies) == len(expected):
+        if len(replies) == len(request.workers):
             timer.cancel()
             gathered.give(Gathered([replies[each] for each in request.workers]))
 
@@ -71,8 +142,17 @@ def gather(process: Process, request: Gather, share: Share) -> Deferred[Reply]:
         for each in expected.values():
             each.set_exception(Unreachable("no answer in time"))
 
-    expected = {worker: Expected(process.crew, partial(hear, worker)) for worker in request.workers}
-    timer = running_loop().call_later(request.seconds, give_up)
-    for worker, each in expected.items():
-        network.post(worker, request.request, each)
+    timer, short = running_loop().call_later(request.seconds, give_up), abridged(view, whole)
+    for worker in request.workers:
+        post(worker, short)
     return gathered
+
+
+def _tell_other_keepers(process: Process, request: Observe | Poll | Reopen, share: Share) -> None:
+    led = (
+        shard for shard, placement in enumerate(process.view.placements) if placement.leader == process.host
+    )
+    for keeper, shard in {share.keeper_of(shard): shard for shard in led}.items():
+        if keeper != share.keeper:
+            learn = Learn(shard, *process.view.abridger.abridge(request.run))
+            process.crew.spawn(ask(process.network, keeper_name(process.host), learn, timing.PEER))

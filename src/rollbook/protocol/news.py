@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+from itertools import compress, count
+from operator import attrgetter, gt
 
-from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.placement import Placement, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Listen, News
 from rollbook.protocol.ports import ControlUnavailable
@@ -15,11 +17,22 @@ from rollbook.protocol.waiting import ask, now
 logger = logging.getLogger(__name__)
 
 _MISSES_BEFORE_READING = 3
+_SERIAL = attrgetter("serial")
 
 
-def _placed(view: View) -> int:
-    """Rises whenever the view learns of a change to a shard."""
-    return sum(placement.serial for placement in view.placements)
+def _question(view: View) -> Listen:
+    return Listen(view.run.serial, view.run.epoch, _serials(view), view.abridger.digest(view.run))
+
+
+def _serials(view: View) -> list[int]:
+    return list(map(_SERIAL, view.placements))
+
+
+def _later_than(view: View, serials: list[int]) -> dict[int, Placement]:
+    if not serials:
+        return dict(enumerate(view.placements))
+    later = compress(count(), map(gt, _serials(view), serials))
+    return {shard: view.placements[shard] for shard in later}
 
 
 async def tell(view: View, asked: Listen) -> News:
@@ -29,18 +42,25 @@ async def tell(view: View, asked: Listen) -> News:
     """
     crowded = view.run.crowded
     await view.changed.until(
-        lambda: view.run.epoch > asked.epoch or _placed(view) != asked.placed or view.run.crowded != crowded,
+        lambda: (
+            view.run.epoch > asked.epoch or view.run.crowded != crowded or _later_than(view, asked.placed)
+        ),
         timing.PING,
     )
-    run, placed = view.run, _placed(view)
-    placements = view.placements if placed != asked.placed else []
-    problem = view.problem or view.doubt
-    return News(run.cluster, run if run.serial > asked.serial else None, placements, placed, problem)
+    news = News(view.run.cluster, None, _later_than(view, asked.placed), view.problem or view.doubt)
+    if view.run.serial > asked.serial:
+        has_lists = asked.members == view.abridger.digest(view.run)
+        news.run, news.members = view.abridger.abridge(view.run) if has_lists else (view.run, b"")
+    return news
+
+
+def _hear(view: View, news: News) -> None:
+    view.hear(news.run and view.complete(news.run, news.members), news.placements)
 
 
 def tell_of_wait(view: View) -> News:
     """A keeper that has not met the control store names no cluster, so only a new worker stays with it."""
-    return News("", None, [], -1, view.problem, view.refusal)
+    return News("", None, {}, view.problem, view.refusal)
 
 
 async def listen(process: Process) -> None:
@@ -48,18 +68,17 @@ async def listen(process: Process) -> None:
 
     Watching the control store instead would add handshakes and reads just when the keepers are busiest.
     """
-    view, placed, misses, missed_at = process.view, -1, 0, 0.0
+    view, misses, missed_at = process.view, 0, 0.0
     host = process.host
     started = asked_around = now()
     trouble = Trouble(logger, "Reading the control store, while no keeper answers,")
     while True:
-        asked = Listen(view.run.serial, view.run.epoch, placed)
-        news = await ask(process.network, keeper_name(host), asked, 2 * timing.PING)
+        news = await ask(process.network, keeper_name(host), _question(view), 2 * timing.PING)
         if isinstance(news, News) and host == process.host and (news.refusal or news.cluster):
             view.refusal = news.refusal
         if isinstance(news, News) and view.run.cluster in ("", news.cluster):
-            placed, misses, view.problem = news.placed, 0, news.problem
-            view.hear(news.run, news.placements)
+            misses, view.problem = 0, news.problem
+            _hear(view, news)
             host = host if now() < missed_at + timing.DETOUR else process.host
             if not news.cluster:
                 await asyncio.sleep(timing.HEARTBEAT)
@@ -72,7 +91,7 @@ async def listen(process: Process) -> None:
             continue
         hosts = view.run.hosts or (process.host,)
         host = hosts[(hosts.index(host) + 1 if host in hosts else 0) % len(hosts)]
-        placed, misses, missed_at = -1, misses + 1, now()
+        misses, missed_at = misses + 1, now()
         if misses % _MISSES_BEFORE_READING == 0:
             await _read(view, trouble)
 
@@ -81,11 +100,9 @@ async def _ask_another(process: Process) -> None:
     """Its own keeper may be the only one that cannot read the control store, and shards move meanwhile."""
     view = process.view
     keeper = keeper_name(process.random.choice(view.run.hosts))
-    news = await ask(
-        process.network, keeper, Listen(view.run.serial, view.run.epoch, _placed(view)), timing.PEER
-    )
+    news = await ask(process.network, keeper, _question(view), timing.PEER)
     if isinstance(news, News) and news.cluster == view.run.cluster and not news.problem:
-        view.hear(news.run, news.placements)
+        _hear(view, news)
 
 
 async def _read(view: View, trouble: Trouble) -> None:

@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from rollbook.core.cluster import hosts
-from rollbook.core.cluster.placement import Placement, host_of, keeper_name
+from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
@@ -124,7 +124,7 @@ class Reach:
         run, here = self._view.run, host_of(self._name)
         since = self._refused_since
         alone = since and not any(n > since and self._is_abroad(each) for each, n in run.roster.items())
-        alone = alone or bool(run.racks and any(map(self._serves, self._view.placements)))
+        alone = alone or bool(run.racks and self._serves_a_shard())
         if (among := (run.hosts, run.racks, run.draining, bool(alone))) != self._chosen_among:
             self._chosen_among = among
             racks = Racks(run.hosts, run.racks)
@@ -134,9 +134,12 @@ class Reach:
             self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
 
-    def _serves(self, placement: Placement) -> bool:
+    def _serves_a_shard(self) -> bool:
         """Whether this rack could by itself."""
-        return sum(not self._is_abroad(host) for host in placement.voters) > 1
+        run = self._view.run
+        own = run.racks.get(host_of(self._name))
+        mates = {host for host, rack in run.racks.items() if rack == own}
+        return any(len(mates.intersection(placement.voters)) > 1 for placement in self._view.placements)
 
     def _is_abroad(self, process: str) -> bool:
         racks = self._view.run.racks

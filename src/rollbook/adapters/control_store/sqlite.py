@@ -43,6 +43,14 @@ class _Launch(threading.Thread):
             self.failure = done.stderr.decode(errors="replace").strip()
 
 
+def _unwrapped(snapshot: Snapshot) -> Snapshot:
+    items = {
+        key: item._replace(value=checksums.unwrap(key, item.value, COPIES))
+        for key, item in snapshot.items.items()
+    }
+    return Snapshot(snapshot.revision, items)
+
+
 class SqliteStore:
     def __init__(self, path: Path, *, limit_s: float = REQUEST_LIMIT_S) -> None:
         self._path = path.resolve()
@@ -68,11 +76,7 @@ class SqliteStore:
     async def _read(self, request: broker.Read) -> Snapshot:
         snapshot = (await self._ask(request)).snapshot
         assert snapshot is not None
-        items = {
-            key: item._replace(value=checksums.unwrap(key, item.value, COPIES))
-            for key, item in snapshot.items.items()
-        }
-        return Snapshot(snapshot.revision, items)
+        return _unwrapped(snapshot)
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
         wrapped = {
@@ -86,13 +90,15 @@ class SqliteStore:
     def get_ready(self) -> None:
         pass
 
-    async def wait(self, prefix: str, after: int) -> None:
+    async def wait(self, prefix: str, after: int) -> Snapshot | None:
         with suppress(TimeoutError):
             async with asyncio.timeout(min(WAIT_LIMIT_S, self._limit_s / 2)):
                 try:
-                    await self._ask(broker.Wait(prefix, after))
+                    written = (await self._ask(broker.Wait(prefix, after))).snapshot
+                    return written and _unwrapped(written)
                 except ControlUnavailable:
                     await asyncio.sleep(RECONNECT_PAUSE_S)
+        return None
 
     async def _ask(self, request: broker.Request) -> broker.Answer:
         """Sends the request once at most."""

@@ -20,7 +20,7 @@ import msgspec
 from msgspec import Struct
 
 from rollbook.adapters.control_store.sqlite_table import Table
-from rollbook.protocol.ports import Snapshot
+from rollbook.protocol.ports import Snapshot, Versioned
 
 GREETING = b"rollbook control 2\n"
 FIRST_CLIENT_WAIT_S = 5
@@ -112,17 +112,21 @@ class Broker:
                 revision = self._table.swap(expect, put)
                 send(writer, Answer(revision=revision))
                 if revision is not None:
-                    self._wake(list(put), revision)
-            case Wait(prefix, after) if self._table.may_have_changed(prefix, after):
-                send(writer, Answer())
-            case Wait():
-                self._waiting[writer] = request
+                    self._wake(put, revision)
+            case Wait(prefix, after):
+                if (written := self._table.written_since(prefix, after)) and not written.items:
+                    self._waiting[writer] = request
+                else:
+                    send(writer, Answer(snapshot=written))
 
-    def _wake(self, keys: list[str], revision: int) -> None:
+    def _wake(self, put: dict[str, bytes | None], revision: int) -> None:
+        """Whoever still waits has missed nothing, so this one write is all that it lacks."""
         for writer, wait in list(self._waiting.items()):
-            if revision > wait.after and any(key.startswith(wait.prefix) for key in keys):
+            keys = [key for key in put if key.startswith(wait.prefix)]
+            if revision > wait.after and keys:
                 del self._waiting[writer]
-                send(writer, Answer())
+                items = {key: Versioned(value, revision) for key in keys if (value := put[key]) is not None}
+                send(writer, Answer(snapshot=Snapshot(revision, items) if len(items) == len(keys) else None))
 
 
 def main(store: Path) -> None:

@@ -63,10 +63,15 @@ class Table:
             self._db.execute("UPDATE store SET revision = ?", (revision,))
             return revision
 
-    def may_have_changed(self, prefix: str, after: int) -> bool:
-        """A deleted key leaves no trace of its name, so a deletion counts under every prefix."""
-        written = self._one(f"SELECT 1 FROM item WHERE {_UNDER} AND version > ?2", prefix, after)
-        return bool(written) or self._one("SELECT last_deletion FROM store") > after
+    def written_since(self, prefix: str, after: int) -> Snapshot | None:
+        """None if a key was deleted. That leaves no trace of its name, so it counts under every prefix."""
+        query = f"SELECT key, value, version FROM item WHERE {_UNDER} AND version > ?2"
+        with self._transaction("DEFERRED"):
+            if self._one("SELECT last_deletion FROM store") > after:
+                return None
+            rows = self._db.execute(query, (prefix, after))
+            items = {key: Versioned(value, version) for key, value, version in rows}
+            return Snapshot(self._one("SELECT revision FROM store"), items)
 
     def _one(self, query: str, *parameters: str | int) -> int:
         """The query's one number, or 0 if it has no row."""

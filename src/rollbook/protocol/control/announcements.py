@@ -8,7 +8,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Observe, WorkerState
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import every, now
+from rollbook.protocol.waiting import now
 
 _NAMES_SHOWN = 8
 
@@ -42,8 +42,8 @@ async def tell_everyone(process: Process, done: str) -> None:
 async def announce(process: Process) -> list[str]:
     """Pass the run's record to every worker. Returns those that did not answer."""
     run = process.view.run
-    replies = await every(map(Fanout(process, run.roster, Observe(run), timing.SURVEY).ask, run.roster))
-    return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
+    replies = await Fanout(process, run.roster, Observe(run), timing.SURVEY).replies()
+    return [worker for worker, reply in replies.items() if not isinstance(reply, WorkerState)]
 
 
 def some_of(names: list[str]) -> str:

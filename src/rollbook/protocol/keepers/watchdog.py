@@ -43,6 +43,7 @@ class Watchdog:
         self._answered: set[Incarnation] = set()
         """Those that have answered a ping since they were last judged. That voids an unwritten verdict."""
         self._serial = 0
+        self._members: object = None
         self._lost: dict[Incarnation, Callable[[Run], Change | None]] = {}
         self._writing = asyncio.Lock()
         self._trouble = Trouble(logger, "Evicting a lost worker")
@@ -53,6 +54,9 @@ class Watchdog:
             return
         self._serial = run.serial
         self._warden.observe()
+        if (members := (run.hosts, run.racks, run.roster)) == self._members:
+            return
+        self._members = members
         hosts = [self._process.host, *self._neighbours()]
         due = [Incarnation(*entry) for entry in run.roster.items() if host_of(entry[0]) in hosts]
         self._watched = set(due)

@@ -16,10 +16,12 @@ from rollbook.protocol.waiting import ask
 MOST_CONNECTIONS = 4096
 """If all workers' would be more than this, only the first worker makes them. Clients try that one first."""
 LOOK_S = 3.0
+_ALL_S = 8.0
+"""The pauses between connections take no longer than this in all."""
 
 
 async def rehearse(process: Process) -> NoReturn:
-    view, done = process.view, dict[int, object]()
+    view, done = process.view, dict[object, object]()
     while True:
         seen = view.run.roster, list(view.placements)
         await asyncio.sleep(LOOK_S)
@@ -27,13 +29,14 @@ async def rehearse(process: Process) -> NoReturn:
         spared = len(run.roster) * run.shards > MOST_CONNECTIONS and process.name != run.first_worker
         if spared or process.name not in run.roster or seen != (run.roster, view.placements):
             continue  # A start or a failover has handshakes enough.
-        hosts: dict[str | None, dict[str, int]] = {}
+        hosts: dict[str, dict[str, int]] = {}
         for name, number in run.roster.items():
             hosts.setdefault(host_of(name), {})[name] = number
-        for shard, placement in enumerate(seen[1]):
-            workers = hosts.get(placement.leader, {})
-            if placement.leader and done.get(shard) != (placement.term, workers):
-                done[shard] = placement.term, workers
+        ways = [(each.leader, shard, each.term) for shard, each in enumerate(seen[1]) if each.leader]
+        leaders = {host for host, _, _ in ways}
+        for host, shard, term in (*ways, *((host, None, 0) for host in hosts if host not in leaders)):
+            if done.get((host, shard)) != (term, workers := hosts.get(host, {})):
+                done[host, shard] = term, workers
                 request = Gather(shard, list(workers), Ping(), timing.PING_REPLY)
-                await ask(process.network, keeper_name(placement.leader), request, timing.PEER)
-                await asyncio.sleep(timing.PING)
+                await ask(process.network, keeper_name(host), request, timing.PEER)
+                await asyncio.sleep(min(timing.PING, _ALL_S / len(ways)))
