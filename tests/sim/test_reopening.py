@@ -79,7 +79,7 @@ async def a_rollout_is_rewound_while_a_commit_waits_for_another(stage):
     committing = stage.world.spawn(commit(stage, prepared))
     base = stage.world.history.pauses[first.epoch]
     [rewound] = await rewind(stage.world, stage.requests, base, {rollout: 1})
-    assert rewound.acted and not committing.done(), "The rewind waited."
+    assert rewound.acted and stage.cluster.store.run.pause, "The rewind waited."
     await committing
 
 
