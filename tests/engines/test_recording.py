@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import nullcontext
 
 import numpy
 import pytest
@@ -12,11 +13,13 @@ from rollbook.client.export import read
 from rollbook.client.samples import Sample
 from rollbook.core.worker.kept import Candidates, Kept
 from rollbook.doctor.engine import tokens
-from rollbook.engines.upstream import Upstreams
+from rollbook.engines.upstream import Rejected, Upstreams
 from rollbook.stub import LogNormal, Model
 from rollbook.stub.answers import Engine
+from rollbook.stub.model import CONTEXT_TOKENS
 from rollbook.stub.server import make_app
 from rollbook.wire import engine_kept
+from rollbook.wire.engine_answer import with_prompt
 from rollbook.wire.parsing.jsontext import dumps, loads
 from tests.engines.saves import Saves
 from tests.engines.support import ENGINES, lists_of, running_engine, running_scene, send_and_abort
@@ -243,6 +246,34 @@ async def test_an_agents_own_meta_info_covers_its_whole_reply_after_an_abort():
 def test_a_mask_that_does_not_fit_its_tokens_counts_as_absent(masks):
     assert engine_kept.from_vllm([[2, 1], [3], [4]], [1, 3]) == Kept(Candidates.of([[2, 1], [3]]))
     assert engine_kept.from_vllm(masks, [1, 3]) is None
+    assert engine_kept.from_vllms_text(dumps(masks), [1, 3]) is None
+
+
+@pytest.mark.parametrize("text", [b"[[21,1],[3]]", b"[[21, 1], [3]]", b"[[21,1],[3],[4]]"])
+def test_a_masks_text_is_read_however_it_is_spelled(text):
+    assert engine_kept.from_vllms_text(text, [1, 3]) == Kept(Candidates.of([[21, 1], [3]]))
+    assert engine_kept.from_vllms_text(text, [2, 3]) is None
+
+
+@pytest.mark.parametrize(("limit", "rendered"), [(9, [0]), (CONTEXT_TOKENS - 2, [5, 6, 7])])
+async def test_a_prompt_is_not_sent_back_nor_rendered_unless_it_leaves_too_little_room(limit, rendered):
+    asked = {}
+
+    async def noting(request, handler):
+        asked[request.path] = await request.read()
+        return await handler(request)
+
+    app = make_app(Model(latency_s=LogNormal(0, 0)), engine=Engine(sampling_masks=True))
+    app.middlewares.append(web.middleware(noting))
+    settings = dumps({"top_k": 5, "logprobs": 0, "return_token_ids": True, "max_tokens": limit})
+    with serving(app) as root:
+        async with Upstreams([f"{root}/v1"], config.Engine(save_every_s=0)) as upstreams:
+            with nullcontext() if limit == 9 else pytest.raises(Rejected):
+                made = await upstreams.complete("r", with_prompt(settings, b"5,6,7,"))
+                assert made.prompt == b"5,6,7," and len(masks_of(made)) == len(made.token_ids)
+    sent = loads(asked["/inference/v1/generate"])
+    assert (sent["token_ids"], sent["return_token_ids"]) == ([5, 6, 7], False)
+    assert loads(asked["/v1/completions/render"])["prompt"] == rendered
 
 
 def test_a_reply_has_a_kind_only_if_each_of_its_pieces_does():

@@ -63,9 +63,9 @@ class Untrained(Upstreams):
             return super()._send(url, path, body, more, name, rollout, rank, reader)
         return self.pool.generate(url, path, body, bare=True)
 
-    def _read(self, answer: bytes, *, chat: bool, experts_from: int | None) -> Generation:
+    def _read(self, answer: bytes, *, chat: bool, experts_from: int | None, prompt: bytes) -> Generation:
         try:
-            return super()._read(answer, chat=chat, experts_from=experts_from)
+            return super()._read(answer, chat=chat, experts_from=experts_from, prompt=prompt)
         except ApiError as error:
             if error.code != "no_token_ids" or not chat:
                 raise

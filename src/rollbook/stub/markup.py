@@ -4,6 +4,7 @@ import json
 import re
 import secrets
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -18,6 +19,9 @@ _CALL = re.compile(
     re.DOTALL,
 )
 """In the toy template, and in that of Qwen and Hermes models."""
+
+
+_compact = partial(json.dumps, separators=(",", ":"))
 
 
 def parse(text: str) -> Json:
@@ -100,7 +104,7 @@ def add_routes(
 def _handler(answer: Callable[[Json], object]) -> Callable[[web.Request], Awaitable[web.Response]]:
     async def handle(http: web.Request) -> web.Response:
         try:
-            return web.json_response(answer(json.loads(await http.read())))
+            return web.json_response(answer(json.loads(await http.read())), dumps=_compact)
         except (ValueError, LookupError, TypeError, AttributeError) as error:
             raise web.HTTPBadRequest(text=f"The stub cannot read this request: {error!r}") from None
 

@@ -20,8 +20,7 @@ _TEXT_LIMIT = 16
 _IDS = b'{"token_ids":'
 
 
-def rendered(request: Json) -> Json:
-    """A chat completion's `token_ids` only stand in for its prompt."""
+def rendered(request: Json, of_messages: list[int] | None = None) -> Json:
     chat = "messages" in request
     sampling = {
         "max_tokens": request.get("max_completion_tokens")
@@ -36,7 +35,7 @@ def rendered(request: Json) -> Json:
         key: value for key, value in request.items() if not prompt or key not in ("messages", "prompt")
     }
     return {
-        "token_ids": prompt or [0],
+        "token_ids": prompt or of_messages,
         "sampling_params": NO_PENALTIES | sampling,
         "stream": request.get("stream"),
         "stub_request": carried,

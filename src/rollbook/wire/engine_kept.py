@@ -7,12 +7,15 @@ from array import array
 from collections.abc import Iterable
 from contextlib import suppress
 from itertools import accumulate, pairwise
+from operator import contains
 from typing import Any
 
+import _rollbook_native as native
 import pybase64
 
 from rollbook.core.worker.kept import Candidates, Kept
 from rollbook.wire.parsing.fields import Json
+from rollbook.wire.parsing.jsontext import loads
 
 _FLAT_MASKS = (
     (
@@ -37,6 +40,19 @@ def from_vllm(masks: Any, tokens: list[int]) -> Kept | None:
     with suppress(*_MALFORMED):
         return Kept(_as_mask(Candidates.of(masks), tokens))
     return None
+
+
+def from_vllms_text(masks: bytes, tokens: list[int]) -> Kept | None:
+    """As `from_vllm`, of the JSON. The usual spelling is read without an object for each id."""
+    inside = masks[2:-2]
+    lists = (b",%b," % inside.replace(b"],[", b",|,")).split(b"|")
+    if masks[:2] + masks[-2:] == b"[[]]" and len(lists) == len(tokens):
+        with suppress(ValueError):
+            ids = native.packed(inside.replace(b"],[", b",") + b",", 0)
+            if all(map(contains, lists, map(b",%d,".__mod__, tokens))):
+                counts = array("I", [each.count(b",") - 1 for each in lists])
+                return Kept(Candidates(counts.tobytes(), ids))
+    return from_vllm(loads(masks), tokens)
 
 
 def sglangs_mask(meta: Json, tokens: list[int]) -> Candidates | None:

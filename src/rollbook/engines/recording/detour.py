@@ -30,8 +30,8 @@ class Detour(Protocol):
     async def request(self, ask: Ask, path: bytes, body: bytes) -> tuple[bytes, bytes]:
         """The path and the body to send in place of these."""
 
-    async def answer(self, ask: Ask, answer: bytes) -> bytes:
-        """An answer that was not streamed, as the usual route gives it."""
+    async def answer(self, ask: Ask, answer: bytes) -> tuple[bytes, bytes]:
+        """An answer that was not streamed, as the usual route gives it, and any prompt that it leaves out."""
 
     def completed(self, made: Generation) -> Generation:
         """What was read from that answer, with what the sampler kept."""

@@ -55,12 +55,15 @@ class Recorder:
             gives = await self._setup.recall(
                 (server, "gives"), partial(_vllm_gives, server), within_s=_FIRST_LOOK_S
             )
+            context = (await self._setup.shortest_model(server) or {}).get("max_model_len", 0)
         except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
             if self.is_demanding:
                 raise
             return None
         has_masks = gives == "masks"
-        return VllmDetour(has_masks=has_masks, top=self._top) if has_masks or (self._top and gives) else None
+        if has_masks or (self._top and gives):
+            return VllmDetour(has_masks=has_masks, top=self._top, context=context)
+        return None
 
     def judged(self, made: Generation) -> Generation:
         """A whole reply, which is marked if it lacks what had to be recorded."""

@@ -68,9 +68,9 @@ class SglangDetour:
             return False
         return True
 
-    async def answer(self, ask: Ask, answer: bytes) -> bytes:
+    async def answer(self, ask: Ask, answer: bytes) -> tuple[bytes, bytes]:
         if not self._rerouted:
-            return answer
+            return answer, b""
         prompt = dumps(self._request["prompt"]).translate(None, b"[] \n") + b","
         try:
             self._meta = meta = (whole := loads(answer))["meta_info"]
@@ -80,7 +80,7 @@ class SglangDetour:
         status, _, body = SglangStream(prompt, incremental=False).as_whole(whole, envelope)
         if status != 200:
             raise failure(status, body) if status >= 500 else Failed(f"answered {status}")
-        return body
+        return body, b""
 
     def completed(self, made: Generation) -> Generation:
         if not (self._masks or self._top):

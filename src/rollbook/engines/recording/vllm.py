@@ -3,11 +3,14 @@
 So a completion is first rendered, which settles its prompt and its sampling, and then sent there. That route
 lists either the tokens' ids or their text. For top logprobs it is asked for ids, and a third request, to
 `derender`, gives the text. A stream would need that for each chunk, so such a reply is not streamed.
+
+A prompt's ids may take a megabyte, so they are never parsed, and cross the network as seldom as they can.
 """
 
 import asyncio
 from typing import Any
 
+import _rollbook_native as native
 import msgspec
 from msgspec import Raw, Struct
 
@@ -18,7 +21,7 @@ from rollbook.engines.recording.detour import Ask, fields_of
 from rollbook.engines.resume import split_chat
 from rollbook.engines.resume.continuation import CHAT, TEXT
 from rollbook.wire import engine_kept
-from rollbook.wire.engine_answer import Generation
+from rollbook.wire.engine_answer import SETTINGS_END, Generation
 from rollbook.wire.engine_failures import unusable
 from rollbook.wire.parsing.fields import Json, invalid
 from rollbook.wire.parsing.jsontext import dumps, loads
@@ -30,6 +33,9 @@ _OF_THE_TEXT = (
 )
 _ENVELOPE = "created", "model", "usage", "prompt_logprobs", "prompt_token_ids", "kv_transfer_params"
 _NOT_OF_A_COMPLETION = "aux_objects", "output_mode"
+_OWN_PROMPT = SETTINGS_END + b'"prompt":['
+_IDS = b'"token_ids":['
+_STAND_IN = 7_305_196_482_113_907
 
 
 class _Entry(Struct, gc=False):
@@ -44,18 +50,24 @@ class _Listed(Struct):
 
 
 class VllmDetour:
-    def __init__(self, *, has_masks: bool, top: int) -> None:
-        """A server that `has_masks` was started with `--return-sampling-mask`."""
+    def __init__(self, *, has_masks: bool, top: int, context: int) -> None:
+        """A server that `has_masks` was started with `--return-sampling-mask`. `context` is 0 if unknown."""
+        self._context = context
         self._has_masks, self._top, self.may_stream = has_masks, top, not top
         self._path = self._body = b""
         self._sampling: Json = {}
+        self._unechoed: tuple[bytes, int, int] | None = None
+        """The body that was sent, and where its ids are, if the answer is not to repeat them."""
+        self._masks = b""
         self._likeliest: Candidates | None = None
 
     async def request(self, ask: Ask, path: bytes, body: bytes) -> tuple[bytes, bytes]:
         self._path, self._body, self._likeliest = path, body, None
-        rendered = body if path == split_chat.GENERATE else await ask(path + b"/render", body)
+        self._unechoed, self._masks = None, b""
+        short, ids = self._without_prompt(body) if path == TEXT else (body, None)
+        rendered = body if path == split_chat.GENERATE else await ask(path + b"/render", short)
         try:
-            settled = fields_of(_only(rendered) if path == TEXT else rendered)
+            settled, its_ids = _apart(rendered, listed=path == TEXT)
             if path != split_chat.GENERATE:
                 settled = split_chat.for_generate(settled, settled["token_ids"])
             self._sampling = sampling = settled["sampling_params"]
@@ -70,31 +82,59 @@ class VllmDetour:
         except _MALFORMED:
             raise unusable("its rendering of the request is malformed") from None
         mode = "tokens" if self._top else "derender" if path == CHAT else "text"
-        return split_chat.GENERATE, dumps(settled | {"sampling_params": sampling, "output_mode": mode})
+        settled |= {"sampling_params": sampling, "output_mode": mode}
+        if not (ids := ids or its_ids):
+            return split_chat.GENERATE, dumps(settled)
+        # A stream is read as it comes, and the server expands the placeholders of media.
+        echoed = any(_is_given(settled.get(key)) for key in ("stream", "content_parts"))
+        del settled["token_ids"]
+        settings = dumps(settled | {"return_token_ids": echoed})
+        sent = b"".join((settings[:-1], b",", _IDS, ids, b"]}"))
+        self._unechoed = None if echoed else (sent, len(settings) + len(_IDS), len(sent) - 2)
+        return split_chat.GENERATE, sent
+
+    def _without_prompt(self, body: bytes) -> tuple[bytes, memoryview | None]:
+        """A text completion with one token for its prompt, and that prompt, if it would be rendered alike.
+
+        The prompt counts only if it is truncated, or leaves less room than the request's limit.
+        """
+        start = body.find(_OWN_PROMPT) + len(_OWN_PROMPT)
+        if start < len(_OWN_PROMPT) or (end := body.find(b"]", start)) < 0:
+            return body, None
+        short = b"%b0%b" % (body[:start], body[end:])
+        limit = (settings := loads(short)).get("max_tokens")
+        if type(limit) is not int or settings.get("truncate_prompt_tokens") is not None:
+            return body, None
+        fits = body.count(b",", start, end) + 1 + limit <= self._context
+        return (short, memoryview(body)[start:end]) if fits else (body, None)
 
     def asks_for_less(self, status: int, reason: str) -> bool:
         return False
 
-    async def answer(self, ask: Ask, answer: bytes) -> bytes:
-        chat = self._path == CHAT
+    async def answer(self, ask: Ask, answer: bytes) -> tuple[bytes, bytes]:
+        chat, prompt = self._path == CHAT, b""
+        if self._unechoed:
+            prompt, spaced = native.listed(*self._unechoed)
+            prompt, self._unechoed = prompt.translate(None, b" \n\r\t") if spaced else prompt, None
         try:
             given = fields_of(answer)
             choice = await _unless_small(len(answer), self._read_choice, given["choices"])
             if self._top:
-                choice |= await self._with_text(ask, given, choice)
+                ids = Raw(b"[%b]" % prompt[:-1]) if prompt else given["prompt_token_ids"]
+                choice |= await self._with_text(ask, ids, choice)
             elif not chat:
-                choice["logprobs"] = text_logprobs(choice["logprobs"]["content"] or [])
+                choice["logprobs"] = text_logprobs(loads(dumps(choice["logprobs"]))["content"] or [])
         except _MALFORMED:
             raise unusable("it is not an answer of the route for ids") from None
         envelope = {key: given[key] for key in _ENVELOPE if key in given} | {"id": given.get("request_id")}
-        return dumps(
-            envelope | {"object": "chat.completion" if chat else "text_completion", "choices": [choice]}
-        )
+        envelope |= {"object": "chat.completion" if chat else "text_completion", "choices": [choice]}
+        return dumps(envelope | {"prompt_token_ids": []} if prompt else envelope), prompt
 
     def _read_choice(self, choices: Any) -> Json:
         """With only as many top logprobs as the request asked for. The rest are kept here."""
-        choice = fields_of(_only(dumps(choices)), unparsed=("logprobs",) if self._top else ())
+        choice = fields_of(_only(dumps(choices)), unparsed=("logprobs",))
         choice = {key: value for key, value in choice.items() if key not in _NOT_OF_A_COMPLETION}
+        self._masks = dumps(choice.pop("sampling_mask", None))
         choice["token_ids"] = tokens = loads(dumps(choice["token_ids"]))
         if self._top:
             listed = msgspec.json.decode(dumps(choice["logprobs"]), type=_Listed | None)
@@ -109,14 +149,14 @@ class VllmDetour:
             choice["logprobs"] = {"content": entries}
         return choice
 
-    async def _with_text(self, ask: Ask, given: Json, choice: Json) -> Json:
+    async def _with_text(self, ask: Ask, prompt: Raw, choice: Json) -> Json:
         """The fields of the choice that the usual route would have spelled out."""
         if not choice["token_ids"]:  # That route refuses it.
             return {"logprobs": None, "message": {}} if self._path == CHAT else {"logprobs": None, "text": ""}
         made = {
             key: choice.get(key) for key in ("index", "token_ids", "logprobs", "finish_reason", "stop_reason")
         }
-        generated = {"prompt_token_ids": given["prompt_token_ids"], "choices": [made]}
+        generated = {"prompt_token_ids": prompt, "choices": [made]}
         if self._path == CHAT:
             route, body = CHAT, {"chat_request": Raw(self._body), "generate_response": generated}
         else:
@@ -130,9 +170,26 @@ class VllmDetour:
         }
 
     def completed(self, made: Generation) -> Generation:
+        if self._masks:
+            made = made._replace(kept=engine_kept.from_vllms_text(self._masks, made.token_ids))
         if not self._likeliest:
             return made
         return made._replace(kept=(made.kept or Kept())._replace(top_logprobs=self._likeliest))
+
+
+def _apart(rendered: bytes, *, listed: bool) -> tuple[Json, memoryview | None]:
+    """A rendering's fields and, if they could be cut out before it was parsed, its ids."""
+    start = rendered.find(_IDS) + len(_IDS)
+    if start >= len(_IDS) and (end := rendered.find(b"]", start)) > start:
+        short = b"%b%d%b" % (rendered[:start], _STAND_IN, rendered[end:])
+        fields = fields_of(_only(short) if listed else short)
+        if dumps(fields.get("token_ids")) == b"[%d]" % _STAND_IN:
+            return fields, memoryview(rendered)[start:end]
+    return fields_of(_only(rendered) if listed else rendered), None
+
+
+def _is_given(value: Any) -> bool:
+    return dumps(value) not in (b"null", b"false", b"[]")
 
 
 def _only(listed: bytes) -> Raw:

@@ -24,12 +24,13 @@ class Setup(Memory):
         found = await self.recall(server, partial(questions.look_up, server, b"/server_info", root=True))
         return found if isinstance(found, dict) else None
 
+    async def shortest_model(self, server: Server) -> Json | None:
+        listing = await self.recall((server, "models"), partial(questions.look_up, server, b"/models"))
+        return questions.model_card(listing, None)
+
     async def is_sglang(self, server: Server) -> bool:
         """vLLM may have that route too, but there it takes seconds, or crashes."""
-        card = questions.model_card(
-            await self.recall((server, "models"), partial(questions.look_up, server, b"/models")), None
-        )
-        if questions.is_vllm(card):
+        if questions.is_vllm(await self.shortest_model(server)):
             return False
         return "tool_call_parser" in (await self.sglangs_options(server) or {})
 
