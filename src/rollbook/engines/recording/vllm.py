@@ -31,7 +31,10 @@ _OF_THE_TEXT = (
     *("stop", "stop_token_ids", "ignore_eos", "min_tokens", "include_stop_str_in_output"),
     *("skip_special_tokens", "spaces_between_special_tokens"),
 )
-_ENVELOPE = "created", "model", "usage", "prompt_logprobs", "prompt_token_ids", "kv_transfer_params"
+_ENVELOPE = (
+    *("created", "model", "usage", "system_fingerprint"),
+    *("prompt_logprobs", "prompt_token_ids", "kv_transfer_params"),
+)
 _NOT_OF_A_COMPLETION = "aux_objects", "output_mode"
 _OWN_PROMPT = SETTINGS_END + b'"prompt":['
 _IDS = b'"token_ids":['
