@@ -97,6 +97,47 @@ __attribute__((target("avx2"))) static const Byte *sift(const Sieve *s, const By
 }
 #endif
 
+/* Returns false with an exception set. */
+static int append_bytes(PyObject *list, const Byte *from, const Byte *to) {
+    PyObject *part = PyBytes_FromStringAndSize((const char *)from, to - from);
+    int added = part && PyList_Append(list, part) == 0;
+    Py_DecRef(part);
+    return added;
+}
+
+static PyObject *split(PyObject *module, PyObject *arguments) {
+    const Byte *in, *pair;
+    Py_ssize_t size, pair_size, most;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#y#n", &in, &size, &pair, &pair_size, &most)) return NULL;
+    if (pair_size != 2 || most < 0) return refuse("an argument is out of range");
+    const Byte *from = in, *end = in + size;
+    const int8_t first = (int8_t)pair[0], second = (int8_t)pair[1];
+    PyObject *list = PyList_New(0);
+    int sound = list != NULL;
+    while (sound && most && end - in >= 2) {
+        if (end - in > BLOCK) {
+            Lanes here[4], next[4], any = {0};
+            copy(here, in, BLOCK), copy(next, in + 1, BLOCK);
+            for (int i = 0; i < 4; i++) any |= here[i] = (Lanes)((here[i] == first) & (next[i] == second));
+            if (!bits_of(any)) {
+                in += BLOCK;
+                continue;
+            }
+            uint64_t hits = 0;
+            for (int i = 0; i < 4; i++) hits |= bits_of(here[i]) << 16 * i;
+            in += __builtin_ctzll(hits);
+        } else if (in[0] != pair[0] || in[1] != pair[1]) {
+            in++;
+            continue;
+        }
+        sound = append_bytes(list, from, in);
+        from = in += 2, most--;
+    }
+    if (sound && append_bytes(list, from, end)) return list;
+    Py_DecRef(list);
+    return NULL;
+}
+
 static PyObject *find_any(PyObject *module, PyObject *arguments) {
     const Byte *in, *words;
     Py_ssize_t size, start, words_size;

@@ -126,6 +126,16 @@ def node(checkout, folder, host, out, first=()):
     return running([python_of(checkout), "-m", "rollbook", *words], env=environment(checkout, out))
 
 
+def kill(node):
+    """With all its processes, as a crash of its host would."""
+    family = [each.pid for each in processes.family(node.pid)]
+    for pid in family:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    node.wait()
+    time.sleep(0.5)  # Until their ports and locks are free.
+
+
 @contextmanager
 def model(config, folder, traffic, last=math.inf):
     def serve():

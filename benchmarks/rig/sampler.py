@@ -14,15 +14,16 @@ _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 _CPU = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
 
 
-def record(path, ancestor, since, until):
+def record(path, ancestor, since, restore, until):
     """Writes a column of running totals for each counter. A loop is the main thread of a process."""
     time.sleep(max(0, since - time.time()))
-    family = processes.family(ancestor)
-    loops = [(each.kind, each.pid) for each in family if each.pid not in (ancestor, os.getpid())]
     rows = []
-    while (now := time.time()) < until:
-        rows.append({"at": now, **_machine(), **_loops(loops)})
-        time.sleep(EVERY_S - now % EVERY_S)
+    for end in min(restore, until), until:  # The hosts may have been started again for the restore.
+        family = processes.family(ancestor)
+        loops = [(each.kind, each.pid) for each in family if each.pid not in (ancestor, os.getpid())]
+        while (now := time.time()) < end:
+            rows.append({"at": now, **_machine(), **_loops(loops)})
+            time.sleep(EVERY_S - now % EVERY_S)
     path.write_text(json.dumps({name: [round(row.get(name, 0), 4) for row in rows] for name in rows[0]}))
 
 

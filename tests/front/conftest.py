@@ -84,6 +84,9 @@ class Worker:
             raise self.late_error
         await asyncio.create_task(self.send(caller))
 
+    async def latest_rows(self, rollout, most_bytes):
+        return [draft.row for draft in self.drafts]
+
     async def replies(self, rollout):
         return Replies([])
 

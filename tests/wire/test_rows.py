@@ -46,6 +46,8 @@ def test_a_child_stores_only_what_differs(kept):
     assert rows.tokens_of(child, rows.tokens_of(root, None)).prompt_token_ids == prompt
     assert json.loads(rows.request_of(child))["messages"] == [user("More")]
     assert json.loads(rows.request_of(root))["messages"] == first
+    for row in root, child:
+        assert rows.texts_of(row) == (rows.request_of(row), rows.completion_of(row))
     with pytest.raises(BrokenInvariant):
         rows.tokens_of(child, None)
 

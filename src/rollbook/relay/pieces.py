@@ -1,6 +1,7 @@
-"""Sending only what is new of a request. The HTTP client shares this."""
+"""Sending only what is new of a request. The HTTP client shares this, and workers its cuts."""
 
 import json
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from zlib import crc32
@@ -13,16 +14,19 @@ MISSED_CALLS, WHOLE_CALLS = 4, 64
 SPARE_DIGESTS = 1024
 
 
-def cut(body: bytes) -> "list[memoryview]":
+def cut(body: bytes, split: "Callable[[bytes, bytes, int], list[bytes]]" = bytes.split) -> "list[memoryview]":
     """Any cuts would be right. These go by nearby bytes alone, so that an edit changes few pieces.
 
-    They come after keys of JSON: on both sides of a long value, and after a short one by its checksum.
+    They come after keys of JSON: on both sides of a long value, and after a short one by its checksum. A long
+    string's pieces have nothing of what surrounds it, so a worker finds the same ones in the ledger's rows.
     """
     edges, at = {0, len(body)}, 0
-    for value in body.split(b'":', 4 * MOST_PIECES):
+    for value in split(body, b'":', 4 * MOST_PIECES):
         start, at = at, min(at + len(value) + 2, len(body))
         if len(value) >= LONG_VALUE_BYTES:
-            edges.update((start, at))
+            next_key = value.rfind(b'"') if at < len(body) else len(value)
+            end = value.rfind(b'"', 0, max(0, next_key)) + 1 or len(value)
+            edges.update((start + value.startswith(b" "), start + end))
         elif crc32(value) % (2 * LONG_VALUE_BYTES) < len(value):
             edges.add(at)
     ends, view = sorted(edges), memoryview(body)
@@ -31,6 +35,10 @@ def cut(body: bytes) -> "list[memoryview]":
         for before, end in enumerate(ends[1:])
         for at in range(ends[before], end, PIECE_BYTES)
     ]
+
+
+def digest_of(piece: "bytes | memoryview") -> bytes:
+    return sha256(piece).digest()[:16]
 
 
 class Sent:
@@ -56,7 +64,7 @@ class Upload:
             self._sent.whole_calls -= 1
         elif sent and FEWEST_CUT_BYTES <= len(whole) <= MOST_CUT_BYTES:
             self._pieces = cut(whole)
-            self._digests = [sha256(piece).digest()[:16] for piece in self._pieces]
+            self._digests = list(map(digest_of, self._pieces))
             self._new = set(self._digests) - sent.digests if sent.digests else set()
             if len(self._pieces) <= MOST_PIECES:
                 self.body, self.in_pieces = self._spelled(), True

@@ -9,7 +9,13 @@ from rollbook.core import commands
 from rollbook.core.commands import Answer, Command
 from rollbook.core.shard.state.lookup import Lookup
 
-_ANSWERED = commands.Arrive, commands.Settle, commands.ReadAncestry, commands.ListReplies
+_ANSWERED = (
+    commands.Arrive,
+    commands.Settle,
+    commands.ReadAncestry,
+    commands.ReadLatestRows,
+    commands.ListReplies,
+)
 
 
 def answer(book: Lookup, command: Command, otherwise: Callable[[Command], Answer]) -> Answer:

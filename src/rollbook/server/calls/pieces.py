@@ -7,11 +7,12 @@ it, so whatever has been kept or forgotten, the result is the client's own bytes
 import re
 import time
 from collections import OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from hashlib import sha256
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.relay.pieces import digest_of
 from rollbook.server.http.intake import Intake, Seat
 from rollbook.wire.parsing.bounds import too_large
 
@@ -25,9 +26,9 @@ _REQUESTS_WORTH = 4
 
 
 class Missing(ApiError):
-    def __init__(self, positions: list[int]) -> None:
+    def __init__(self, positions: list[int], digests: set[bytes]) -> None:
         super().__init__(412, "missing_pieces", "Send the request again, with the pieces in `missing` too.")
-        self.positions = positions
+        self.positions, self.digests = positions, digests
 
 
 @dataclass(slots=True)
@@ -47,6 +48,14 @@ class Pieces:
         self._rollouts: OrderedDict[str, _Kept] = OrderedDict()
         room.make_way = self._trim
 
+    def __contains__(self, rollout: str) -> bool:
+        return rollout in self._rollouts
+
+    @property
+    def are_few(self) -> bool:
+        """More can be kept, and none be forgotten for that."""
+        return 4 * self._room.kept < 3 * min(self._most, self._room.most.bytes - self._room.used.bytes)
+
     def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> bytes:
         """A refusal leaves nothing behind."""
         digests, new = _parse(sent)
@@ -55,24 +64,41 @@ class Pieces:
         try:
             pieces = [old.get(digest) or new[digest] for digest in digests]
         except KeyError:
-            raise Missing([at for at, it in enumerate(digests) if it not in old and it not in new]) from None
+            lacking = set(digests).difference(old, new)
+            raise Missing([at for at, digest in enumerate(digests) if digest in lacking], lacking) from None
         if (size := sum(map(len, pieces))) > self._body_bytes:
             raise too_large("The request's body, once rebuilt,", self._body_bytes)
         seat.grow(size)
+        self._file(rollout, kept, new, size, zip(digests, pieces, strict=True))
+        return b"".join(pieces)
+
+    def keep(self, rollout: str, found: dict[bytes, bytes]) -> None:
+        """Pieces of a request that has yet to come whole, under digests that this worker took."""
+        kept = self._rollouts.get(rollout) or _Kept()
+        self._file(rollout, kept, found, sum(map(len, found.values())), found.items())
+
+    def _file(
+        self,
+        rollout: str,
+        kept: _Kept,
+        new: dict[bytes, bytes],
+        request_bytes: int,
+        needed: Iterable[tuple[bytes, bytes]],
+    ) -> None:
+        """If the rollout then has too many, only the `needed` ones stay."""
         self._forget(rollout)
-        kept.largest_request = max(kept.largest_request, size)
-        new = {digest: piece for digest, piece in new.items() if digest not in old}
-        old.update(new)
+        kept.largest_request = max(kept.largest_request, request_bytes)
+        new = {digest: piece for digest, piece in new.items() if digest not in kept.pieces}
+        kept.pieces.update(new)
         kept.size += _memory(new)
         share = self._most // limits.ROLLOUT_SHARE
         if kept.size > min(_REQUESTS_WORTH * kept.largest_request, share):
-            kept.pieces = dict(zip(digests, pieces, strict=True))
+            kept.pieces = dict(needed)
             kept.size = _memory(kept.pieces)
         if kept.size <= share:
             kept.used_at, self._rollouts[rollout] = time.monotonic(), kept
             self._room.kept += kept.size + _ROLLOUT_OVERHEAD_BYTES
             self._trim()
-        return b"".join(pieces)
 
     def _trim(self) -> None:
         room, stale = self._room, time.monotonic() - _KEPT_S
@@ -104,7 +130,7 @@ def _parse(sent: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:
             break
         at += _NUMBER_BYTES + size
         piece = sent[at - size : at]
-        new[sha256(piece).digest()[:_DIGEST_BYTES]] = piece
+        new[digest_of(piece)] = piece
     if at != len(sent):
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.")
     return digests, new

@@ -1,0 +1,58 @@
+"""Recovering pieces after a restore, while the sandboxes start and before their agents call.
+
+A worker does this for the rollouts that `base_url` would give it. Any other request finds its own pieces.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+from zlib import crc32
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import every
+from rollbook.protocol.workers.worker import Worker
+from rollbook.server.calls.pieces import Pieces
+from rollbook.server.calls.recovery import pieces_in
+
+_AT_ONCE = 3
+"""Enough to keep an idle worker busy. A busy one takes no more than these in a turn of its loop."""
+
+
+def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
+    """The worker is number `index` of its host's `workers`."""
+    process, timeline = worker.process, 0
+    reading: asyncio.Task[None] | None = None
+
+    def observe() -> None:
+        nonlocal timeline, reading
+        if not worker.session:
+            return
+        before, timeline = timeline, process.view.run.timeline
+        if 0 < before < timeline:
+            if reading:
+                reading.cancel()
+            reading = process.crew.spawn(read())
+
+    async def read() -> None:
+        with suppress(ApiError):
+            live = await worker.live_at_home(limits.WORKER_REQUESTS * workers)
+            own = (rollout for rollout in live if crc32(rollout.encode()) % workers == index)
+            await every(read_each(own) for _ in range(_AT_ONCE))
+
+    async def read_each(rollouts: Iterator[str]) -> None:
+        for rollout in rollouts:
+            if not pieces.are_few:
+                return
+            if rollout in pieces:
+                continue
+            try:
+                stored = await worker.latest_rows(rollout, limits.BODY_BYTES, ahead=True)
+            except ApiError as error:
+                if error.status == 503:  # The rest would fail too.
+                    return
+                continue
+            if stored and rollout not in pieces:
+                pieces.keep(rollout, {digest: bytes(piece) for digest, piece in pieces_in(stored)})
+
+    process.view.listeners.append(observe)

@@ -1,0 +1,77 @@
+"""Finding in the ledger the pieces that a request lacks, as after a restore. See journal/restore-wave.md.
+
+Rows keep long texts as they were written, so cutting a row as clients cut a request gives many of the same
+pieces. One is used only if its digest is the one that the client named. So a row can save an upload, and
+can never change a request.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+
+import _rollbook_native as native
+
+from rollbook.adapters.time_limit import TimeLimit
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.protocol.workers.scheduler import Parsing
+from rollbook.relay.pieces import LONG_VALUE_BYTES, PIECE_BYTES, cut, digest_of
+from rollbook.server.http.intake import Seat
+from rollbook.wire import rows
+from rollbook.wire.long_logprobs import set_aside
+from rollbook.wire.parsing.jsontext import loads
+
+FEWEST_PIECES = 8
+"""Fewer cost less to upload. They are probably the request's new turn, which no row has."""
+PATIENCE_S = 5.0
+"""From the request's arrival. After that, its client is asked for the bytes."""
+_AT_ONCE = 8
+"""This bounds the rows in memory, and what they take of a turn of the loop."""
+_ROW_BYTES_A_PIECE = 2 * PIECE_BYTES
+"""A row has its text's tokens too."""
+
+
+class Recovery:
+    def __init__(self, latest_rows: Callable[[str, int], Awaitable[list[bytes]]]) -> None:
+        self._latest_rows = latest_rows
+        self._turns = asyncio.Semaphore(_AT_ONCE)
+
+    async def find(
+        self, rollout: str, wanted: set[bytes], seat: Seat, parsing: Parsing, reached: float
+    ) -> dict[bytes, bytes]:
+        """The pieces with these digests, as far as the rollout's latest rows have them."""
+        found: dict[bytes, bytes] = {}
+        if len(wanted) < FEWEST_PIECES:
+            return found
+        with suppress(ApiError, TimeoutError), TimeLimit(reached + PATIENCE_S):
+            async with self._turns:
+                stored = await self._latest_rows(rollout, _ROW_BYTES_A_PIECE * len(wanted))
+                seat.grow(sum(map(len, stored)))
+                async with parsing:
+                    found = {digest: bytes(piece) for digest, piece in pieces_in(stored) if digest in wanted}
+        return found
+
+
+def pieces_in(stored: list[bytes]) -> Iterator[tuple[bytes, memoryview]]:
+    """Of these rows, each with its digest."""
+    room = limits.BODY_BYTES  # A small row may hold a huge text.
+    for row in stored:
+        if (room := room - rows.opened_size(row)) < 0:
+            return
+        request, reply = rows.texts_of(row)
+        for text in request, *_parts_of(reply):
+            yield from ((digest_of(piece), piece) for piece in cut(text, native.split))
+
+
+def _parts_of(reply: bytes) -> Iterator[bytes]:
+    """Anthropic's dialect sends a tool call's arguments back as an object, and not in a string."""
+    with suppress(RecursionError):  # An engine may nest as it likes.
+        if len(reply := set_aside(reply)[0]) < LONG_VALUE_BYTES:
+            return
+        yield reply
+        match b'"arguments"' in reply and loads(reply):
+            case {"choices": [{"message": {"tool_calls": list(calls)}}]}:
+                for call in calls:
+                    match call:
+                        case {"function": {"arguments": str(text)}} if len(text) > LONG_VALUE_BYTES:
+                            yield text.encode(errors="replace")

@@ -1,0 +1,92 @@
+"""A worker that has never seen a history finds its pieces in the ledger."""
+
+import json
+import random
+
+import pytest
+
+from rollbook.relay.pieces import IN_PIECES, Sent, Upload
+from tests.support.dialects import DIALECTS, Chat, Speaker
+from tests.support.http import bearer, fetch
+from tests.support.waiting import until
+
+SPELLINGS = {"python": {}, "node": {"separators": (",", ":"), "ensure_ascii": False}}
+
+
+def output(seed):
+    rng = random.Random(seed)
+    lines = [f"{n} {rng.random()}" + ' é {"a": "\\b"}' * (n % 200 == 100) for n in range(900)]
+    return "\n".join(lines)
+
+
+class Agent(Speaker):
+    """It sends each request as one of our clients would that had just started from a disk."""
+
+    spelling = SPELLINGS["node"]
+
+    def upload(self, at):
+        """Adds a turn, and returns its call with the share of the request that had to be sent."""
+        whole = json.dumps(self.fields | self.dialect.body(self.messages), **self.spelling).encode()
+        upload, key = Upload(whole, Sent()), random.randbytes(8).hex()
+        while True:
+            headers = bearer(self.cluster.token) | {"Idempotency-Key": key}
+            headers |= {"Content-Encoding": IN_PIECES} if upload.in_pieces else {}
+            answer = fetch("POST", f"{at}/r/{self.rollout}/v1/{self.dialect.path}", upload.body, headers)
+            if not upload.again_after(answer.status, answer.body):
+                break
+        assert answer.status == 200, answer
+        seen = self.upstream.requests[self.rollout][-1]["messages"]
+        assert [each["content"] for each in seen] == [each["content"] for each in self.messages]
+        call, said = self.dialect.heard(answer.body, streamed=False)
+        self.wait_for_fate(call, "delivered")
+        self.messages = [*self.messages, said, {"role": "user", "content": output(len(self.messages))}]
+        return call, len(upload.body) / len(whole)
+
+    def with_history(self, at, turns=8):
+        self.fields["stub"] = {"tokens": 600, "tool_calls": 0, "reasoning": False}
+        self.messages = [{"role": "user", "content": output(0)}]
+        return [self.upload(at)[0] for _ in range(turns)][-1]
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("dialect", DIALECTS, ids=lambda dialect: dialect.name)
+def test_another_worker_asks_for_little_more_than_the_new_turn(scene, dialect, spelling):
+    agent, (first, second, *_) = Agent(scene, dialect), scene.cluster.workers
+    agent.spelling = SPELLINGS[spelling]
+    parent = agent.with_history(first)
+    call, share = agent.upload(second)
+    assert share < 0.2 and agent.link(call) == ("verified", parent)
+
+
+def test_an_edited_history_is_not_mended_from_the_ledger(scene):
+    agent, (first, second, *_) = Agent(scene, Chat), scene.cluster.workers
+    agent.with_history(first)
+    agent.messages[4] = {"role": "user", "content": agent.messages[4]["content"].replace("500 ", "501 ")}
+    call, share = agent.upload(second)
+    assert share < 0.3 and agent.link(call) == ("unresolved", "no_match")
+
+
+def test_the_rows_of_another_rollout_are_not_searched(scene):
+    agent, other, worker = Agent(scene, Chat), Agent(scene, Chat), scene.cluster.workers[0]
+    agent.with_history(worker, turns=4)
+    other.messages = agent.messages
+    assert other.upload(worker)[1] > 0.9
+
+
+def test_after_a_restore_a_rollouts_own_worker_has_its_pieces_before_it_calls(scene, book):
+    agent = Agent(scene, Chat)
+    own = book.base_url(agent.rollout).partition("/r/")[0]
+
+    def kept():
+        lines = scene.cluster.get("/metrics", at=own).body.splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith(b"rollbook_kept_piece_bytes"))
+
+    other = next(each for each in scene.cluster.workers if each != own)
+    parent, before = agent.with_history(other), kept()
+    name, saved = scene.checkpoint().take().name, agent.messages
+    agent.upload(other)
+    book.restore(name)
+    until(lambda: kept() > before + len(json.dumps(saved[:-1])), "its pieces")
+    agent.messages = saved
+    call, share = agent.upload(own)
+    assert share < 0.2 and agent.link(call) == ("verified", parent)
