@@ -5,36 +5,21 @@ python -m tests.sim.congested    # Prints how much of that it stores, for each r
 
 import asyncio
 import dataclasses
-from contextlib import ExitStack
 from functools import partial
 from itertools import product
 from multiprocessing import Pool
 from unittest.mock import patch
 
-from msgspec.structs import replace
-
-from rollbook.sim import disk, uplink, world
-from rollbook.sim.connection import Connection
-from rollbook.sim.history import Generated
-from rollbook.sim.loop import Scheduler
+from rollbook.sim import uplink
 from rollbook.sim.network import Network
-from rollbook.sim.oracle import live
-from tests.sim.stage import perform
+from tests.sim.loaded import perform_with_rows
 
 ROWS_PER_S = 100
-SHAPE = {"shards": 1, "latency_s": 0.0002, "sync_s": 0.0005, "clock_skew": 0, "generate_s": 0.01}
-SHAPE |= {"small_buffers": False, "churns": False}
 
 
 def share_of_capacity(round_s, senders, row_bytes, plant=None):
     """Late in a crowd of 12 s, less any rows that were sent twice. Each sync takes `round_s`."""
-    generate, deliver, readers, read_at = Connection.generate, Network._deliver, {}, []
-
-    async def generate_large(self, call, *more):
-        draft = await generate(self, call, *more)
-        draft = replace(draft, row=draft.row + bytes(row_bytes))
-        self._world.history.calls[call] = Generated(self.exchange, draft.mark, draft.row)
-        return draft
+    deliver, readers, read_at = Network._deliver, {}, []
 
     def read_slowly(self, source, peer, data, answer):
         then = partial(deliver, self, source, peer, data, answer)
@@ -59,16 +44,8 @@ def share_of_capacity(round_s, senders, row_bytes, plant=None):
             await call.over
             assert call.exchange.read, f"A call got {call.exchange.error}."
 
-    with ExitStack() as stack:
-        for owner, name, value in (
-            (live, "check_write", lambda *_: None),  # At these sizes it takes minutes.
-            (disk, "_LOG_BYTES_PER_REQUEST", 2 * row_bytes),
-            (world, "Scheduler", lambda _: Scheduler(0)),
-            (Connection, "generate", generate_large),
-            (Network, "_deliver", read_slowly),
-        ):
-            stack.enter_context(patch.object(owner, name, value))
-        failure = perform(script, 1, plant, workers=max(12, -(-senders // 3)), **SHAPE)
+    with patch.object(Network, "_deliver", read_slowly):
+        failure = perform_with_rows(script, row_bytes, plant=plant, workers=max(12, -(-senders // 3)))
     assert not failure, failure
     first, last = 5 * ROWS_PER_S, 11 * ROWS_PER_S
     return (last - first) / (read_at[last] - read_at[first]) / ROWS_PER_S * 12 * ROWS_PER_S / len(read_at)
