@@ -110,7 +110,7 @@ The worker decides that by itself, since only it sees its load. Judging it under
 | All at once | 1.2 s, and 10.7 just after its return | 13 s | 180 |
 | In steps | **0.12 s** | **0.52 s** | **None** |
 
-**The first jam remains:** a p99 of 10 s and about 250 503s in both. With the other hosts 90% busy, the slow one was left in for 47 s. Shedding in this way whenever a worker is behind would cover both, but was not built: if all are behind, redirects only add uploads.
+**The first jam remains:** a p99 of 10 s and about 250 503s in both. With the other hosts 90% busy, the slow one was left in for 47 s. A worker [now sheds whenever it is behind](load-goes-where-there-is-room.md) and others have room, which covers both.
 
 ## Not covered
 

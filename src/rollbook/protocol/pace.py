@@ -1,6 +1,7 @@
 """Limits on how hard copies are moved, so that calls do not feel it."""
 
 import asyncio
+import math
 from typing import NamedTuple
 
 from rollbook.protocol import timing
@@ -20,16 +21,26 @@ class Pacer:
     def __init__(self, bytes_per_s: float, end: int) -> None:
         self._rate = bytes_per_s
         self._credit, self._end, self._at = 0.0, end, now()
+        self._least_gap, self._rests_until = math.inf, -math.inf
 
     async def allows(self, end: int) -> bool:
         """Whether more may be sent. It waits no longer than a heartbeat. `end` is the log's."""
-        if self._credit_now(end) < 0:
-            await asyncio.sleep(min(timing.HEARTBEAT, -self._credit / self._rate))
-            return self._credit_now(end) >= -1
+        if (wait_s := max(-self._credit_now(end) / self._rate, self._rests_until - now())) > 0:
+            await asyncio.sleep(min(timing.HEARTBEAT, wait_s))
+            return self._credit_now(end) >= -1 and wait_s <= timing.HEARTBEAT
         return True
 
     def sent(self, size: int) -> None:
         self._credit -= size
+
+    def closed(self, size: int, gap: int) -> int:
+        """How much of a piece was more than keeping up with the log. `gap` is what is left after it."""
+        least, self._least_gap = self._least_gap, min(self._least_gap, gap)
+        return int(min(size, least - self._least_gap))
+
+    def rest(self, seconds: float) -> None:
+        """As the budget for background work asks, at either end."""
+        self._rests_until = max(self._rests_until, now() + seconds)
 
     def _credit_now(self, end: int) -> float:
         earned = (now() - self._at) * self._rate

@@ -103,6 +103,8 @@ class Loop:
         self.alive = True
         self.step_s = 0.0
         """How long each callback takes, if the process is short of CPU."""
+        self.busy_s = 0.0
+        """How long they have taken in all."""
         scheduler.loops.append(self)
 
     def time(self) -> float:
@@ -162,6 +164,7 @@ class Loop:
                 self._burn_fuse()
         self._scheduler.steps += steps
         if self.step_s and steps:
+            self.busy_s += steps * self.step_s
             self._scheduler.after(steps * self.step_s, self._end_turn)
         else:
             self._asleep = True

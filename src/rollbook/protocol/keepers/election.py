@@ -87,10 +87,13 @@ class Candidate:
                 await replica.bridge()
 
     def _due_home(self) -> bool:
-        """Not in a pause, whose every step would wait for the takeover."""
-        since = None if self._process.view.run.pause else self._replica.following_since
-        at_home = self._home == self._process.host and not is_burdened(self._process, self._replica)
-        return at_home and since is not None and now() - since > timing.RETURN_HOME
+        """Or it was asked to take over. Not in a pause, whose every step would wait for the takeover."""
+        process, replica = self._process, self._replica
+        if (since := None if process.view.run.pause else replica.following_since) is None:
+            return False
+        at_home = self._home == process.host and replica.shard not in process.handed_over
+        due = replica.is_invited or (at_home and now() - since > timing.RETURN_HOME)
+        return due and not is_burdened(process, replica)
 
     async def _should_stand(self, placement: Placement) -> bool:
         standings = await self._survey(placement, term=0)
@@ -107,7 +110,7 @@ class Candidate:
         near = [
             host for host, each in standings.items() if each.willing and best.end - each.end <= CHUNK_BYTES
         ]
-        favoured = self._home == self._process.host or self._home not in near
+        favoured = self._home == self._process.host or self._home not in near or self._replica.is_invited
         if not (favoured and self._process.host in near) and self._replica.silence <= timing.YIELD_TO_BETTER:
             return False
         if placement.floor:
@@ -127,13 +130,14 @@ class Candidate:
     async def _take_over(self, old: Placement) -> None:
         replica, process = self._replica, self._process
         reached = self._known(old)
+        awaited = old.leader if replica.is_invited else None
         declined = None if old.declined == process.host else old.declined
         new = replace(old, term=old.term + 1, leader=process.host, declined=declined)
         won = await process.view.place(replica.shard, old, new)
         if not won or replica.term != won.term:
             return
         replica.taking_over = True
-        standings = await self._survey(won, won.term, reached)
+        standings = await self._survey(won, won.term, reached, awaited)
         source = choose_log(won, standings, reached)
         if not await replica.agree(won.term, standings[source].terms, standings[source].first):
             return
@@ -164,9 +168,12 @@ class Candidate:
             Janitor(process, replica.leader, replica.log).start()
 
     async def _survey(
-        self, placement: Placement, term: int, reached: Reached = UNNOTED
+        self, placement: Placement, term: int, reached: Reached = UNNOTED, awaited: str | None = None
     ) -> dict[str, Standing]:
-        """The voters' standings. When fencing, it returns as soon as they are enough to choose from."""
+        """The voters' standings. When fencing, it returns as soon as they are enough to choose from.
+
+        A leader that hands over is `awaited` for longer. It is slow, and has the longest copy.
+        """
         process = self._process
         own = await self._replica.standing()
         standings = {process.host: replace(own, willing=not is_burdened(process, self._replica))}
@@ -188,6 +195,7 @@ class Candidate:
             process.crew.spawn(query(host))
         # A copy that is longer than the chosen one has to fold its book afresh, so hear them all if we can.
         if not await progress.until(lambda: not pending, timing.HEARTBEAT / 2):
+            await progress.until(lambda: awaited not in pending, timing.SURVEY)
             await progress.until(lambda: not pending or (term and _suffice(placement, standings, reached)))
         return dict(standings)
 

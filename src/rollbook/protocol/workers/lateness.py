@@ -33,9 +33,5 @@ class Lateness:
         self._total_s += waited_s
         self._count += 1
 
-    def latest_s(self, moment: float) -> float:
-        """The mean wait in the last whole second, or in this one if that is longer."""
-        return max(self._waits[-1], self._total_s / max(1, self._count)) if moment < self._ends + 1 else 0
-
     def is_behind(self, moment: float) -> bool:
         return bool(self.share) and moment < self._ends + _SECONDS

@@ -31,7 +31,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
 
     async def say_if_behind(http: web.Request, response: web.StreamResponse) -> None:
         """On every answer but a call's, so that no client moves here."""
-        if worker.lateness.is_behind(now()) or worker.process.view.run.keeps_out(worker.process.name):
+        is_behind = worker.lateness.is_behind(now()) or worker.shedding.under_way
+        if is_behind or worker.process.view.run.keeps_out(worker.process.name):
             response.headers[lateness.HEADER] = "1"
 
     app.on_response_prepare.append(say_if_behind)

@@ -1,4 +1,4 @@
-"""What a quarantined or draining worker tells an agent that may know no other: a redirect to a sound one.
+"""What a quarantined, draining or slow worker tells an agent that may know no other: a redirect.
 
 The agent then has its own connection to a worker of the roster, so its call is like any other there.
 journal/quarantine.md has the alternatives, and what real clients do with a redirect.
@@ -14,12 +14,10 @@ from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of, worker_name
 from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError, WorkerBehind
-from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.session import Quarantined
 from rollbook.protocol.workers.worker import Worker, stopping
 from rollbook.server import auth
 from rollbook.server.calls import receipts, relay
-from rollbook.server.calls.comeback import Comeback
 
 _LONGEST_RETRY_AFTER_S = 59
 """Some SDKs ignore a longer one."""
@@ -54,14 +52,8 @@ class Signpost:
     def __init__(self, config: Config, worker: Worker, own_url: str) -> None:
         self._config, self._worker, self._own_url = config, worker, own_url.lower()
         self._process = worker.process
-        self._listed: Run | None = None
+        self._listed: tuple[object, object] = None, None
         self._sound: dict[str, list[str]] = {}
-        self._comeback = Comeback(worker.lateness)
-        self._process.view.listeners.append(self._observe)
-
-    def _observe(self) -> None:
-        if (case := self._process.view.run.keeps_out(self._process.name)) and case.reason == "slow":
-            self._comeback.begin()
 
     def answer(self, headers: Mapping[str, str], target: str, rollout: str) -> ApiError | None:
         """For a request that has shown its key. None leaves it to the worker, which serves or refuses it.
@@ -71,7 +63,7 @@ class Signpost:
         """
         run, draining = self._process.view.run, self._worker.draining
         case = run.keeps_out(self._process.name) if run.quarantined else None
-        if not (case or draining or self._comeback.under_way):
+        if not (case or draining or self._worker.shedding.under_way):
             return None
         if not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
             return None
@@ -86,7 +78,7 @@ class Signpost:
             return refusal
         if not draining:  # It can serve, so only a first try that no other worker sent here goes away.
             stays = not redirects or retry not in ("", "0") or auth.has_pass(target)
-            if stays or self._comeback.keeps(rollout, now()):
+            if stays or self._worker.shedding.keeps(rollout):
                 return None
             return self._redirect(WorkerBehind(), headers, target, rollout)
         if receipts.HEADER in headers:  # It knows the other workers.
@@ -120,13 +112,17 @@ class Signpost:
         return headers.get("x-stainless-retry-count", "0") != "0" and _may_be_proxied(headers)
 
     def sound_workers(self) -> list[list[str]]:
-        """Their URLs, by host. A host's workers drain together."""
-        if (run := self._process.view.run) is not self._listed:
-            self._listed, self._sound, serving = run, {}, set(quarantine.serving(run))
+        """Their URLs, by host. A host's workers drain together. A slow worker names only those with room."""
+        run, worker = self._process.view.run, self._worker
+        sheds = worker.shedding.under_way and not worker.draining and not run.keeps_out(self._process.name)
+        takers = worker.shedding.takers if sheds else None
+        if run is not self._listed[0] or takers is not self._listed[1]:
+            self._listed, self._sound, serving = (run, takers), {}, set(quarantine.serving(run))
+            serving.intersection_update(takers or serving.copy())
             for name, url in worker_urls(self._config, run).items():
                 if name in serving:
                     self._sound.setdefault(host_of(name), []).append(url)
-        left_out = self._process.host if self._worker.draining or self._comeback.under_way else None
+        left_out = self._process.host if worker.draining or sheds else None
         return [urls for host, urls in self._sound.items() if host != left_out]
 
 

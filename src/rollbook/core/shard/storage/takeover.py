@@ -53,6 +53,8 @@ class Standing(Message):
     """If its file has sound frames beyond a gap, the most that its `rank` would be without the gap."""
     late_s: float = 0.0
     """How late its keeper's timers have lately been."""
+    load: float = 0.0
+    """The share of the time for which its keeper would be busy if it led this shard too."""
 
     @property
     def rank(self) -> tuple[int, int]:

@@ -1,0 +1,160 @@
+"""A keeper with too much to do hands leads, one at a time, to voters whose keepers would have less.
+
+Equal numbers of leads are not equal loads: hosts differ in speed, shards in traffic, and a lost rack's leads
+go to whoever notices first. A follower does less for a call than a leader, so this also helps a shard that
+has only two copies. The shard keeps its home, which takes the lead back once it has room again.
+See journal/load-goes-where-there-is-room.md.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.commands import Done
+from rollbook.core.shard.storage.takeover import Standing
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.election import is_burdened
+from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.messages import Declined, Reply, Survey, TakeLead
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, every, now, until_tick
+
+logger = logging.getLogger(__name__)
+
+SAMPLE_S = 1.0
+LEAST_CALLS_PER_S = 20
+"""A keeper whose shards have fewer is loaded by something else."""
+_HIGH = 0.6
+_MARGIN = 0.15
+"""A hand-over stops its shard for a moment, so the taker must end up this far below the giver's load."""
+_FOLLOWING = 0.4
+"""What a follower spends on a call, as a share of what its leader does."""
+_HALF_LOADED_S = 0.02
+"""Timers that run this late count as half a load. The kernel may not see a virtual machine's stolen time."""
+_AFTER_PAUSE_S = 2.0
+_LONGEST_RESTS = 32
+
+
+class _Rest(NamedTuple):
+    """A keeper does not take back a lead that it gave until then, and for twice as long each time."""
+
+    until: float = -math.inf
+    lasts_s: float = 0.0
+
+
+class Levelling:
+    def __init__(
+        self, process: Process, replicas: Mapping[int, Replica], late_s: Callable[[], float]
+    ) -> None:
+        self._process, self._replicas, self._late_s = process, replicas, late_s
+        self._load = 0.0
+        """The share of the time for which its loop runs or waits for a core, with the latest hand-overs."""
+        self._calls_per_s: dict[int, float] = {}
+        self._rests: dict[int, _Rest] = {}
+
+    async def run(self) -> None:
+        process, calm_from = self._process, -math.inf
+        while process.quarantine_s:
+            began, taken_s, arrivals = now(), self._taken_s(), self._arrivals()
+            await asyncio.sleep(until_tick(SAMPLE_S))
+            if process.view.run.pause:  # It has no load then, and a wave of it afterwards.
+                calm_from = now() + _AFTER_PAUSE_S
+            if began < calm_from:
+                continue
+            took_s, late_s = now() - began, self._late_s()
+            load = max(min(1, (self._taken_s() - taken_s) / took_s), late_s / (late_s + _HALF_LOADED_S))
+            self._load += (load - self._load) / 2
+            self._calls_per_s = {
+                shard: (self._calls_per_s.get(shard, 0) + (count - arrivals.get(shard, count)) / took_s) / 2
+                for shard, count in self._arrivals().items()
+                if count >= arrivals.get(shard, 0)
+            }
+            if min(load, self._load) > _HIGH:
+                await self._give_one()
+            else:
+                self._take_one_back()
+
+    def _taken_s(self) -> float:
+        return self._process.cpu_s() + self._process.queued_s()
+
+    def _arrivals(self) -> dict[int, int]:
+        """A copy that is catching up folds old calls, so it has no count."""
+        replicas = self._replicas.items()
+        return {shard: each.log.book.summary.arrivals for shard, each in replicas if not each.unreadiness}
+
+    def _leads(self, shard: int) -> bool:
+        replica = self._replicas.get(shard)
+        return bool(replica and (replica.leading or replica.is_invited))
+
+    def _cost(self, shard: int) -> float:
+        """The load that leading this shard adds to following it."""
+        rates = self._calls_per_s
+        work = sum(rate * (1 if self._leads(each) else _FOLLOWING) for each, rate in rates.items())
+        return work and self._load * (1 - _FOLLOWING) * rates.get(shard, 0) / work
+
+    def load_with(self, shard: int) -> float:
+        """What its load would be if it took this lead too, or 1 if it would not."""
+        resting = now() < self._rests.get(shard, _Rest()).until
+        return 1 if resting else self._load + self._cost(shard)
+
+    async def _give_one(self) -> None:
+        process, led = self._process, [shard for shard in self._calls_per_s if self._leads(shard)]
+        if sum(self._calls_per_s.values()) < LEAST_CALLS_PER_S:
+            return
+        asked = [(shard, host) for shard in led for host in self._successors(shard)]
+        replies = await every(
+            ask(process.network, keeper_name(host), Survey(shard), timing.SURVEY) for shard, host in asked
+        )
+        options = [
+            (max(reply.load, self._load - self._cost(shard)), reply.load, shard, host, reply.term)
+            for (shard, host), reply in zip(asked, replies, strict=True)
+            if isinstance(reply, Standing) and reply.willing and reply.load < self._load - _MARGIN
+        ]
+        if not options:
+            return
+        *_, shard, host, term = min(options)
+        load, cost = self._load, self._cost(shard)
+        was_handed_over = shard in process.handed_over
+        process.handed_over.add(shard)
+        reply = await ask(process.network, keeper_name(host), TakeLead(shard, term, load), timing.SURVEY)
+        if isinstance(reply, Declined) and not was_handed_over:
+            process.handed_over.discard(shard)
+            return
+        logger.info("This keeper is %.0f%% loaded, so %s will lead shard %d.", 100 * load, host, shard)
+        self._load -= cost
+        last, usual_s = self._rests.get(shard, _Rest()), process.quarantine_s
+        again = now() < last.until + _LONGEST_RESTS * usual_s
+        rest_s = min(2 * last.lasts_s, _LONGEST_RESTS * usual_s) if again else usual_s
+        self._rests[shard] = _Rest(now() + rest_s, rest_s)
+
+    def _successors(self, shard: int) -> list[str]:
+        """None while a copy is being filled, which a new leader would have to begin again."""
+        leader = self._replicas[shard].leading
+        if not leader or not self._calls_per_s[shard]:
+            return []
+        placement, own = leader.placement, self._process.host
+        if placement.learner and leader.silence(placement.learner) < timing.PEER:
+            return []
+        return [host for host in placement.voters if host != own and leader.silence(host) < timing.SURVEY]
+
+    def take_lead(self, request: TakeLead, replica: Replica) -> Reply:
+        """Several keepers may ask at once. Each lead that it accepts counts toward its load from then on."""
+        process, load = self._process, self.load_with(request.shard)
+        able = request.term == replica.term and not self._leads(request.shard) and not replica.unreadiness
+        if not able or is_burdened(process, replica) or load >= request.load - _MARGIN:
+            return Declined(replica.term)
+        self._load = load
+        process.handed_over.discard(request.shard)
+        replica.invite()
+        return Done()
+
+    def _take_one_back(self) -> None:
+        """It only stops standing aside. A shard's home then takes over as it always does."""
+        for shard in sorted(self._process.handed_over):
+            if (load := self.load_with(shard)) < _HIGH - _MARGIN:
+                self._process.handed_over.remove(shard)
+                self._load = load
+                return

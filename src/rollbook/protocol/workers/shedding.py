@@ -1,0 +1,109 @@
+"""A worker that falls behind while others have room keeps only a share of its rollouts.
+
+An agent's URL names one worker, so load does not leave a slow host by itself. While requests wait to start,
+the share falls quickly, and the other rollouts' calls are sent to workers that have said that theirs do not.
+Once requests hardly wait, it grows slowly. If no other worker has room, all calls stay, since sending them on
+would only add uploads. journal/load-goes-where-there-is-room.md has the measurements.
+"""
+
+import asyncio
+import math
+from hashlib import blake2b
+
+from rollbook.core.cluster import quarantine
+from rollbook.core.cluster.placement import host_of
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Effort, Feel
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, every, now
+
+_LEAST, _GROWTH_PER_S, _FALL = 0.05, 0.05, 0.7
+_STEP_S, _STEP_REQUESTS, _LONGEST_STEP_S = 0.2, 4, 2.0
+"""A step has at least the first two. If that takes longer than the third, its calls are not the trouble."""
+_LATE_S = 0.04
+"""The mean wait of a step's requests before they start."""
+_AFTER_PAUSE_S = 2.0
+"""Every worker is late for a moment when a pause ends."""
+_ASKED, _ASK_EVERY_S = 8, 0.5
+
+
+def _draw(name: str) -> float:
+    """From 0 to 1, and always the same for one name."""
+    return int.from_bytes(blake2b(name.encode(), digest_size=2, person=b"shedding").digest()) / 2**16
+
+
+class Shedding:
+    def __init__(self, process: Process) -> None:
+        self._process = process
+        self.share = 1.0
+        """Of its rollouts, how many it keeps."""
+        self.takers: list[str] | None = None
+        """The workers that have room, or None if none has been asked."""
+        self._began, self._total_s, self._count = -math.inf, 0.0, 0
+        self._late_s = 0.0
+        """The mean wait in the last step."""
+        self._epoch, self._calm_from = 0, -math.inf
+        self._asking = False
+        process.view.listeners.append(self._observe)
+
+    @property
+    def has_room(self) -> bool:
+        self._step()
+        return self.share == 1 and self._late_s < _LATE_S
+
+    @property
+    def under_way(self) -> bool:
+        if self.share < 1:
+            self._step()
+        return self.share < 1 and self.takers != []
+
+    def keeps(self, rollout: str) -> bool:
+        """A rollout that it has taken back stays until the share falls."""
+        return not self.under_way or _draw(rollout) < self.share
+
+    def note(self, waited_s: float) -> None:
+        """A request waited this long between reaching the host and starting."""
+        self._total_s += waited_s
+        self._count += 1
+        if self._count >= _STEP_REQUESTS:
+            self._step()
+
+    def _observe(self) -> None:
+        """With no calls a slow host is prompt, so its quarantine ends. Its load must come back in steps."""
+        run = self._process.view.run
+        if run.quarantined and (case := run.keeps_out(self._process.name)) and case.reason == "slow":
+            self.share, self._calm_from = _LEAST, math.inf
+        elif run.pause:
+            self._calm_from = math.inf
+        elif run.epoch != self._epoch or self._calm_from == math.inf:
+            self._calm_from = now() + _AFTER_PAUSE_S
+        self._epoch = run.epoch
+
+    def _step(self) -> None:
+        took_s = now() - self._began
+        if took_s < (_STEP_S if self._count >= _STEP_REQUESTS else _LONGEST_STEP_S):
+            return
+        judged, before_s = self._began >= self._calm_from, self._late_s
+        self._late_s = self._total_s / self._count if judged and took_s < _LONGEST_STEP_S else 0
+        self._began, self._total_s, self._count = now(), 0.0, 0
+        if self._late_s < _LATE_S:
+            self.share = min(1, self.share + _GROWTH_PER_S * min(took_s, _LONGEST_STEP_S) * judged)
+        elif self.takers and before_s >= _LATE_S and self._late_s > _FALL * before_s:
+            # A queue that is already draining quickly needs no further fall.
+            self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * _LATE_S)))
+        if not self._asking and self._process.quarantine_s and (self.share < 1 or self._late_s >= _LATE_S):
+            self._asking = True
+            self._process.crew.spawn(self._ask_for_room())
+
+    async def _ask_for_room(self) -> None:
+        """It always asks the same few workers, so that a rollout keeps to one of them."""
+        process = self._process
+        others = [each for each in quarantine.serving(process.view.run) if host_of(each) != process.host]
+        others = sorted(others, key=lambda each: _draw(process.name + each))[:_ASKED]
+        replies = await every(ask(process.network, each, Feel(), timing.PING_REPLY / 2) for each in others)
+        answers = zip(others, replies, strict=True)
+        self.takers = [each for each, reply in answers if isinstance(reply, Effort) and reply.has_room]
+        await asyncio.sleep(_ASK_EVERY_S)
+        self._asking = False
+        if self.has_room and not self._asking:
+            self.takers = None

@@ -1,0 +1,99 @@
+"""A worker that is behind sends rollouts to workers that have room, and takes them back in steps."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from rollbook.config import Config, Host
+from rollbook.core.cluster.run import Quarantine, Run
+from rollbook.protocol.messages import Effort
+from rollbook.protocol.waiting import Crew, now
+from rollbook.protocol.workers.shedding import Shedding
+from rollbook.server.calls.signpost import Redirect, Signpost
+from tests.sim.lookouts import in_virtual_time
+
+ROLLOUTS = [f"r{number}" for number in range(200)]
+SOUND = Run("c", ("h0", "h1", "h2"), 1, roster={"h0/w0": 1, "h1/w0": 2, "h2/w0": 3})
+
+
+def worker_beside(*with_room):
+    def call(peer, request):
+        answer = asyncio.get_running_loop().create_future()
+        answer.set_result(Effort(0, 0, 0, has_room=peer in with_room))
+        return answer
+
+    view, network = SimpleNamespace(run=SOUND, listeners=[]), SimpleNamespace(call=call)
+    process = SimpleNamespace(
+        name="h0/w0", host="h0", view=view, network=network, crew=Crew(), quarantine_s=30
+    )
+    return SimpleNamespace(process=process, draining=False, shedding=Shedding(process))
+
+
+def tell(worker, run):
+    worker.process.view.run = run
+    worker.process.view.listeners[0]()
+
+
+async def serve(worker, capacity, seconds):
+    """100 calls a second come, and it starts `capacity`. Gives the waits, and the share that it kept."""
+    random, waits, offered, free_at, until = Random(0), [], 0, now(), now() + seconds
+    while now() < until:
+        await asyncio.sleep(random.expovariate(100))
+        offered += 1
+        if worker.shedding.keeps(random.choice(ROLLOUTS)):
+            free_at = max(free_at, now()) + 1 / capacity
+            waits.append(wait_s := free_at - now())
+            asyncio.get_running_loop().call_later(wait_s, worker.shedding.note, wait_s)
+    return waits, len(waits) / offered
+
+
+@in_virtual_time
+async def test_one_that_slows_down_keeps_about_what_it_can_serve_until_it_recovers():
+    worker = worker_beside("h1/w0")
+    assert (await serve(worker, 180, 30))[1] == 1
+    waits, kept = await serve(worker, 60, 60)
+    assert max(waits) < 0.7 and 0.3 < kept < 0.6
+    await serve(worker, 180, 20)
+    assert (await serve(worker, 180, 5))[1] == 1 and worker.shedding.has_room
+
+
+@in_virtual_time
+async def test_it_keeps_all_and_falls_far_behind_if_no_other_has_room():
+    waits, kept = await serve(worker_beside(), 60, 20)
+    assert kept == 1 and max(waits) > 10
+
+
+@in_virtual_time
+async def test_the_wave_after_a_checkpoint_sends_nobody_away():
+    tell(worker := worker_beside("h1/w0"), replace(SOUND, epoch=SOUND.epoch + 1))
+    assert (await serve(worker, 60, 2))[1] == 1
+
+
+@in_virtual_time
+async def test_after_a_quarantine_for_slowness_its_load_comes_back_in_steps():
+    tell(worker := worker_beside("h1/w0"), replace(SOUND, quarantined={"h0/w0": Quarantine("slow", "", 0)}))
+    tell(worker, SOUND)
+    kept = [(await serve(worker, 1000, 5))[1] for _ in range(6)]
+    assert kept == sorted(kept) and kept[0] < 0.2 and kept[-1] == 1
+
+
+@in_virtual_time
+async def test_only_first_tries_are_sent_on_and_only_to_workers_with_room():
+    hosts = [Host(name=f"h{at}", address="127.0.0.1", port=8000 + 100 * at, dir=f"/h{at}") for at in range(3)]
+    config = Config(token="a-token-for-tests", upstreams=["http://127.0.0.1:1/v1"], hosts=hosts, workers=1)
+    signpost = Signpost(config, worker := worker_beside("h1/w0"), "http://127.0.0.1:8000")
+
+    def sent_on(retry):
+        headers = {"host": "127.0.0.1:8000", "x-api-key": config.token, "x-stainless-lang": "python"}
+        headers["x-stainless-retry-count"] = retry
+        answers = [signpost.answer(headers, f"/r/{each}/v1/messages", each) for each in ROLLOUTS]
+        assert all(isinstance(each, Redirect) and ":8100/" in each.location for each in answers if each)
+        return sum(map(bool, answers))
+
+    tell(worker, replace(SOUND, quarantined={"h0/w0": Quarantine("flapping", "", 0)}))
+    tell(worker, SOUND)
+    assert sent_on("0") == 0
+    await serve(worker, 20, 6)
+    assert sent_on("1") == 0 and 150 < sent_on("0") < len(ROLLOUTS)

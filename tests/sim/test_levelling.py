@@ -1,0 +1,80 @@
+"""Leads go to the keepers that have room for them, and come home once there is room there."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from rollbook.protocol.keepers.levelling import Levelling
+from rollbook.sim.plants import Plant
+from tests.sim.loaded import offer, p99_s, perform_with_rows
+
+SHAPE = {"shards": 12, "quarantine_s": 5}
+STEP_S = 0.00015
+
+
+def leads(stage):
+    return Counter(each.leader for each in stage.cluster.store.placements.values())
+
+
+def terms(stage):
+    return [each.term for each in stage.cluster.store.placements.values()]
+
+
+def slow_down(stage, **times):
+    """Each host's keeper takes so many times as long for each step."""
+    for host in stage.cluster.hosts:
+        stage.faults.short_cpu(f"{host}/k", STEP_S * times.get(host, 1))
+        process = stage.program(f"{host}/k")._process
+        process.all_cpu_s = process.cpu_s  # It is busy, and not starved.
+
+
+def calls_for(stage, seconds):
+    return offer(stage, 100, seconds, lambda: stage.world.random.choice(stage.workers[:2]))
+
+
+async def a_slow_keeper_is_one_of_two(stage):
+    await asyncio.sleep(8)
+    slow_down(stage, h1=4)
+    mend = stage.faults.crash("h2/k")
+    await p99_s(await calls_for(stage, 6))
+    assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
+    mend()
+    slow_down(stage)
+    await stage.until(lambda: set(leads(stage).values()) == {4})
+    await stage.health()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_slow_keeper_hands_leads_over_even_with_two_copies_and_later_takes_them_back(seed):
+    assert perform_with_rows(a_slow_keeper_is_one_of_two, 0, seed, **SHAPE) is None
+
+
+def test_calls_wait_without_that():
+    undone = Plant(Levelling.run, "await self._give_one()", "pass")
+    assert "Calls wait" in perform_with_rows(a_slow_keeper_is_one_of_two, 0, 1, undone, **SHAPE).message
+
+
+def test_no_lead_moves_if_all_keepers_are_as_loaded():
+    async def script(stage):
+        await asyncio.sleep(8)
+        before = terms(stage)
+        slow_down(stage, h0=4, h1=4, h2=4)
+        await p99_s(await calls_for(stage, 6))
+        assert terms(stage) == before
+        slow_down(stage)
+
+    assert perform_with_rows(script, 0, **SHAPE) is None
+
+
+def test_two_slow_keepers_do_not_swamp_the_third():
+    async def script(stage):
+        await asyncio.sleep(8)
+        slow_down(stage, h0=2, h1=4, h2=4)
+        await p99_s(await calls_for(stage, 6))
+        settled = terms(stage)
+        await p99_s(await calls_for(stage, 3))
+        assert 4 < leads(stage)["h0"] < 10 and terms(stage) == settled
+        slow_down(stage)
+
+    assert perform_with_rows(script, 0, **SHAPE) is None
