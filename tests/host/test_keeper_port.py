@@ -66,6 +66,16 @@ async def test_the_others_can_be_dialled_while_the_first_is_dead_and_it_fails_at
     assert await who_has(config, 0) == 0
 
 
+async def test_shards_of_one_keeper_come_to_share_a_connection(config, start):
+    for keeper in range(3):
+        start(keeper)
+    network = TcpNetwork(config, Crew())
+    for shards in range(12), range(24):
+        answers = await asyncio.gather(*(network.call("h0/k", Inspect(shard)) for shard in shards))
+        assert [each.term for each in answers] == [SHARE.keeper_of(shard) for shard in shards]
+    assert len(set(network._connections.values())) == 3
+
+
 async def test_callers_that_stop_short_hold_up_nobody(config, start):
     start(0)
     streams = [await asyncio.open_connection(*config.peer_endpoint("h0/k")) for _ in range(3)]
