@@ -106,17 +106,34 @@ def slow_host(open_fleet, scale):
 
 
 @strain
+def uneven(open_fleet, scale):
+    """Half of the hosts have half the quota, and together they are 70% busy. A first save then runs."""
+    with open_fleet(hosts=6, racks=3, cores=0.8, kb=250) as fleet:
+        fleet.play(int(2400 * scale))
+        fleet.cores = sum(fleet.busy(fleet.now() - 5, fleet.now() - 1)) / 4.5 / 0.7
+        for host in fleet.hosts:
+            host.limit(fleet.cores / (1 + host.number % 2))
+        spans = {"at first": span(fleet, 10), "steady": span(fleet, 25)}
+        unsaved, began = fleet.checkpoint(hold_s=2, after_s=4), fleet.now()
+        fleet.save(unsaved)
+        report(fleet, spans | {"the save": (began, span(fleet, 1)[1])})
+
+
+@strain
 def lost_rack(open_fleet, scale):
-    """Two hosts of six are slower. A rack is cut off, so every shard has two copies, and then it returns."""
+    """Two hosts of six are slower. A rack is cut off beside a first save, and then it returns."""
     with open_fleet(hosts=6, racks=3, cores=0.7, kb=250) as fleet:
         fleet.play(int(2400 * scale))
         fleet.cores = min(0.9, sum(fleet.busy(fleet.now() - 5, fleet.now() - 1)) / 6 / 0.55)
         for host in fleet.hosts:
             host.limit(fleet.cores * {2: 0.7, 4: 0.8}.get(host.number, 1))
+        unsaved = fleet.checkpoint(hold_s=2, after_s=4)
         spans = {"calm": span(fleet, 5)}
         fleet.cut_off(fleet.rack(0))
-        spans["its loss"] = span(fleet, 15)
-        spans["without it"] = span(fleet, 25)
+        loss = span(fleet, 6)
+        saving = fleet.beside(fleet.save, unsaved)
+        spans["the minute after"] = loss[0], span(fleet, 54)[1]
+        saving.join()
         fleet.layout()
         fleet.checkpoint(hold_s=4, after_s=4)
         fleet.mend()
