@@ -1,6 +1,7 @@
 """A long rollout leaves its shard in pages, and may change between them."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -35,8 +36,8 @@ async def test_its_pages_add_up_to_the_whole(monkeypatch, between):
             BETWEEN[between](shard, base)
         return page
 
-    whole = await parts._read_block(SimpleNamespace(ask=ask), job)
+    whole = await parts._read_block(SimpleNamespace(ask=ask, give_way=AsyncMock()), job)
     assert [len(each.calls) for each in whole[0]] == [2, 9, 4]
     monkeypatch.setattr(labour, "LONG_CALLS", 3)
-    assert await parts._read_block(SimpleNamespace(ask=ask), job) == whole
+    assert await parts._read_block(SimpleNamespace(ask=ask, give_way=AsyncMock()), job) == whole
     assert [len(each.ahead) for each in pages[1:]] == [3, 3, 3, 0]

@@ -67,6 +67,9 @@ class Ledger(Shard):
             async def ask(_, shard, query, timeline):
                 return self.read(query)
 
+            async def give_way(_, shard, size):
+                pass
+
         moved = await parts.save_part(Client(), parts.SavePart(location, (), scope, 0, 0, None))
         checkpoint = Checkpoint("step", "committed", scope.epoch, scope.timeline)
         archive, manifest = Archive(location), Manifest(checkpoint, "c", 0.0, moved.parts)
