@@ -12,7 +12,6 @@ from tests.support.waiting import until
 from tests.trainers.agents import Chatter, run, saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A runner does not name its run.")
 def test_a_second_jobs_resume_leaves_the_first_ones_live_run(tmp_path):
     one, other = tmp_path / "one", tmp_path / "other"
     with running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster:

@@ -11,6 +11,7 @@ from rollbook.client.errors import (
 )
 from rollbook.client.records import (
     Checkpoint,
+    Claimed,
     Restored,
     Resumed,
     Rewinds,
@@ -77,6 +78,23 @@ class RestoreRequests(Requests):
         resumed = parse(Resumed, await self._bring("/v1/resume", body, timeout_s))
         self.enter_timeline(resumed.timeline)
         return resumed
+
+    async def claim(
+        self, run: str, holder: str, *, follows: str | None = None, take_over: bool = False
+    ) -> Claimed:
+        """Name the cluster's run and keep other jobs out, as `Runner` does. `holder` is new for each start.
+
+        A job that `follows` the present one gets in, unless that claims again within 5 s of being `asked`.
+        """
+        body = {"run": run, "holder": holder, "follows": follows, "take_over": take_over}
+        return parse(Claimed, (await self._transport.request("POST", "/v1/claim", await self._own(body)))[1])
+
+    async def claimed(self) -> Claimed:
+        return parse(Claimed, (await self._transport.request("GET", "/v1/claim"))[1])
+
+    async def give_up_claim(self, holder: str) -> Claimed:
+        _, answer = await self._transport.request("POST", "/v1/claim/give-up", {"holder": holder})
+        return parse(Claimed, answer)
 
     async def rewind(
         self,

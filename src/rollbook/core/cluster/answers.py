@@ -18,7 +18,16 @@ from msgspec.structs import replace
 from rollbook.core.errors import ApiError
 
 Kind = Literal[
-    "begin", "commit", "restore", "load", "weights", "engines", "hosts", "delete_checkpoint", "delete_rollout"
+    "begin",
+    "commit",
+    "restore",
+    "load",
+    "weights",
+    "engines",
+    "hosts",
+    "delete_checkpoint",
+    "delete_rollout",
+    "claim",
 ]
 KEPT = 64
 """Of each kind, so that a trainer that polls with one request pushes out no other's id."""

@@ -36,7 +36,8 @@ class Claim(NamedTuple):
 
     def staked(self, run: Run) -> Run:
         self.require_name(run)
-        return replace(run, name=self.name, prefix=self.prefix)
+        holding = run.holding if run.name == self.name else None
+        return replace(run, name=self.name, prefix=self.prefix, holding=holding)
 
 
 def other_prefix(run: Run) -> ApiError:
