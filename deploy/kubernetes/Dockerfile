@@ -5,6 +5,6 @@ COPY pyproject.toml README.md LICENSE /source/
 COPY native /source/native
 COPY src /source/src
 COPY examples/proxies /source/examples/proxies
-RUN pip install --no-cache-dir /source
+RUN pip install --no-cache-dir '/source[tokens]'
 USER 1000:1000
 ENTRYPOINT ["rollbook"]

@@ -48,7 +48,7 @@ spec:
       annotations:
         linkerd.io/inject: disabled
     spec:
-      terminationGracePeriodSeconds: 70  # `drain_s` + 40.
+      terminationGracePeriodSeconds: 100  # `notice_s` + `drain_s` + 40.
       automountServiceAccountToken: false
       enableServiceLinks: false
       affinity:
@@ -70,6 +70,8 @@ spec:
           args: [node, --config, /etc/rollbook/rollbook.toml]
           env:
             - {name: ROLLBOOK_CONFIG, value: /etc/rollbook/rollbook.toml}
+          envFrom:
+            - secretRef: {name: rollbook-archive, optional: true}  # The bucket's AWS_ variables.
           ports:
             - {name: w0, containerPort: 8400}
             - {name: w1, containerPort: 8401}
@@ -88,7 +90,10 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
           resources:
-            requests: {cpu: "5", memory: 12Gi}
+            # A pod that uses more than it requests is evicted first, with no grace. And under cgroup v2, one
+            # process that runs out of memory takes the whole pod, unless the kubelet has `singleProcessOOMKill`.
+            requests: {cpu: "5", memory: 20Gi}
+            limits: {memory: 20Gi}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}

@@ -11,6 +11,8 @@
 #SBATCH --no-kill
 # A preempted job starts again, and its trainer's `resume` finds the last checkpoint in the archive.
 #SBATCH --requeue
+# The time limit gives the same notice as a preemption: SIGTERM to every step, and none to this script.
+#SBATCH --signal=TERM@120
 set -euo pipefail
 
 shared=$(realpath -e "$1") upstream=$2
@@ -21,12 +23,11 @@ job=$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 data=${LOCAL_DISK:-/tmp}/rollbook-$job
 export ROLLBOOK_CONFIG=$shared/$job/rollbook.toml
 rollbook init --config "$ROLLBOOK_CONFIG" --dir "$data" --upstream "$upstream" --port "${PORT:-8400}" \
-    --host "$(scontrol show hostnames | paste -sd,)" >/dev/null
-sed -i '1i archive = "../archive"' "$ROLLBOOK_CONFIG"
+    --archive "$shared/archive" --notice 600 --host "$(scontrol show hostnames | paste -sd,)" >/dev/null
 mkdir -p "$shared/archive"
 
-# Slurm's name for a node need not be its hostname.
-on_each_node=(srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --label --no-kill --kill-on-bad-exit=0 --wait=0
+# Slurm's name for a node need not be its hostname. Without --overlap, the trainer could start no step.
+on_each_node=(srun --overlap --cpus-per-task="$SLURM_CPUS_PER_TASK" --label --no-kill --kill-on-bad-exit=0 --wait=0
     bash -c 'exec rollbook "$@" --config "$ROLLBOOK_CONFIG" --host "$SLURMD_NODENAME"' -)
 
 "${on_each_node[@]}" doctor
@@ -34,9 +35,9 @@ on_each_node=(srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --label --no-kill --ki
 nodes=$!
 
 stop() {
-    scancel --signal=TERM "$SLURM_JOB_ID.1" || true # Step 0 was the doctor.
+    scancel --signal=INT "$SLURM_JOB_ID.1" || true # Step 0 was the doctor. SIGTERM would be a notice.
     wait "$nodes" || true
-    srun --no-kill bash -c 'cp "$0/node.log" "$1/$SLURMD_NODENAME.log"' "$data" "$shared/$job" || true
+    srun --overlap --no-kill bash -c 'cp "$0/node.log" "$1/$SLURMD_NODENAME.log"' "$data" "$shared/$job" || true
 }
 trap stop EXIT
 
@@ -47,4 +48,12 @@ until grep -Eq '^ledger +([1-9][0-9]*) of \1 ' <(rollbook status 2>&1); do
     sleep 1
 done
 
-"$@"
+"$@" &
+trainer=$!
+
+# Only steps get the notice, so a small one passes it on. A trainer that is a step has it already.
+if [[ ${1##*/} != srun ]]; then
+    srun --overlap --quiet --nodes=1 --ntasks=1 --nodelist="$SLURMD_NODENAME" \
+        bash -c 'trap "kill -s $0 $1; exit 0" TERM; while :; do sleep 600 & wait; done' "${NOTICE_SIGNAL:-TERM}" "$trainer" &
+fi
+wait "$trainer"

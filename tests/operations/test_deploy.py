@@ -43,10 +43,10 @@ def test_a_pod_gets_what_its_node_needs(tmp_path):
     assert [each["port"] for each in agents["spec"]["ports"]] == ports
     assert [each["containerPort"] for each in container["ports"]] == ports
     assert config.https and container["readinessProbe"]["httpGet"]["scheme"] == "HTTPS"
-    assert agents["metadata"]["name"] in config.certified_names()
+    assert f"{agents['metadata']['name']}.default.svc" in config.certified_names()
     # A node sets the mode of its directory, which it could not do to the volume's own.
     assert Path(config.dir).parent == Path(container["volumeMounts"][1]["mountPath"])
-    assert pod["terminationGracePeriodSeconds"] > longest_drain_s(config)
+    assert config.archive and pod["terminationGracePeriodSeconds"] > config.notice_s + longest_drain_s(config)
     COMMANDS["node"].make_context("node", container["args"][1:])
 
 
@@ -54,7 +54,8 @@ def test_the_unit_starts_a_node_and_lets_it_drain(tmp_path):
     unit = dict(re.findall(r"^(\w+)=(.*)", (DEPLOY / "systemd/rollbook.service").read_text(), re.MULTILINE))
     _, command, *arguments = shlex.split(unit["ExecStart"])
     COMMANDS[command].make_context(command, arguments)
-    assert float(unit["TimeoutStopSec"]) > longest_drain_s(initialized(tmp_path))
+    config = initialized(tmp_path)
+    assert float(unit["TimeoutStopSec"]) > config.notice_s + longest_drain_s(config)
 
 
 def test_the_slurm_script_is_sound_shell():

@@ -352,3 +352,21 @@ def test_mistakes_in_a_fork_are_named(small_cluster, tmp_path):
         run(runner, "a")
         with pytest.raises(RollbookError, match="has ended"):
             runner.fork("a", ["b"])
+
+
+def test_a_command_that_exits_in_a_preemption_is_rewound_and_not_judged(launch, lab, tmp_path):
+    before = signal.signal(signal.SIGTERM, lambda *_: None)  # The trainer goes on, as one that saves does.
+    try:
+        with launch(lab.agent, tries=1) as runner:
+            runner.restore(tmp_path / "0", 0)
+            started = lab.start(runner, "a")
+            box = lab.box("a")
+            signal.raise_signal(signal.SIGTERM)
+            until((tmp_path / "0" / "rollbook.json").exists, "the last save")
+            snapshots = []
+            restore = lab.boxes.restore
+            lab.boxes.restore = lambda name, *rest: (snapshots.append(rest[0]), restore(name, *rest))
+            [result] = lab.let_end(started)
+            assert result.rollout == rollout_of(box) and len(snapshots) == 1
+    finally:
+        signal.signal(signal.SIGTERM, before)

@@ -52,6 +52,17 @@ def init(
         str | None,
         typer.Option(metavar="NAME", help="A name with an address for each host, for agents' URLs."),
     ] = None,
+    archive: Annotated[
+        str | None, typer.Option(metavar="DIR_OR_URL", help="Save every committed checkpoint there.")
+    ] = None,
+    notice: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SECONDS",
+            help="How long a preempted cluster waits for a last checkpoint.",
+            show_default="30",
+        ),
+    ] = None,
     models: pins.Tables = None,
     model: pins.Model = None,
     sampling: pins.Sampling = None,
@@ -71,7 +82,7 @@ def init(
     """
     from msgspec import to_builtins
 
-    from rollbook.config import ConfigError, load
+    from rollbook.config import ConfigError, archive_location, load
     from rollbook.host.init import initialize
 
     hosts = [_host(entry) for listed in host or () for entry in entries(listed)]
@@ -90,6 +101,8 @@ def init(
         "port": port,
         "https": https,
         "dns_name": dns_name,
+        "archive": archive and archive_location(archive),
+        "notice_s": notice,
         "engine": {name: value for name, value in engine.items() if value} or None,
     }
     try:

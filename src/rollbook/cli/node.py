@@ -35,8 +35,10 @@ def node(
     """Run one host of a cluster: its workers, its keepers and its etcd member.
 
     Processes that die are restarted. SIGINT or SIGTERM stops them all once the open calls have finished,
-    and a second one stops them at once. The same command brings a host back, whether its data directory is
-    whole, old or empty.
+    and a second one stops them at once. If SIGTERM reaches so many hosts that the ledger would stop, they
+    first wait for a last checkpoint, for up to `notice_s`.
+
+    The same command brings a host back, whether its data directory is whole, old or empty.
 
     With --restart, the running node takes up the release and the file that are now on disk. Its agents'
     ports stay open meanwhile.

@@ -96,6 +96,8 @@ def _print_summary(found: "Status") -> None:
     sound, calls = sum(not shard.problem for shard in shards), sum(shard.calls or 0 for shard in shards)
     print(f"cluster  {found.cluster}, timeline {found.timeline}, epoch {found.epoch}")
     print(f"gate     {gate}")
+    if found.notice_s is not None:
+        print(f"notice   it stops after a last checkpoint, or in {found.notice_s:.0f} s")
     if roll := found.roll:
         left = "" if roll.ends_in_s is None else f", refused in {roll.ends_in_s:.0f} s unless committed"
         print(f"rolling  {plain(roll.name)}: {roll.progress or 'a shard does not answer'}{left}")

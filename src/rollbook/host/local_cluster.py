@@ -76,7 +76,7 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         if len(config.hosts) == 1:
             say(ONE_COPY)
         cluster = _Cluster(directory, planned, stub_args, say)
-        run_until_signalled(cluster.run(), cluster.hurry)
+        run_until_signalled(cluster.run(), cluster.hurry, cluster.give_notice)
 
 
 class _Cluster:
@@ -87,7 +87,7 @@ class _Cluster:
         self._config: Config = planned.config
         self._stub_port = planned.stub_port
         self._say = say
-        self._ready = self._hurried = False
+        self._ready = self._hurried = self._noticed = False
         program = _rollbook_program()
         self._hosts = {host.name: self._node(host.name) for host in self._config.hosts}
         self._parts = list(self._hosts.values())
@@ -151,18 +151,30 @@ class _Cluster:
     def hurry(self) -> None:
         self._hurried = True
 
+    def give_notice(self) -> None:
+        self._noticed = True
+
+    async def _is_claimed(self) -> bool:
+        async with readiness(self._config) as ready:
+            return await ready.is_claimed([self._config.worker_urls(host)[0] for host in self._hosts])
+
     async def _drain(self) -> None:
         """Stops the workers while every keeper, and the stub model, still runs."""
         nodes = {name: part.process for name, part in self._hosts.items() if part.process}
         for node in nodes.values():
-            send(node, signal.SIGUSR1)
             send(node, signal.SIGCONT, whole_group=True)
+        # SIGTERM to this process alone is a preemption notice only for a job that has claimed the cluster.
+        notice = self._noticed and await self._is_claimed()
+        for node in nodes.values():
+            if notice:
+                send(node, signal.SIGPWR)
+            send(node, signal.SIGUSR1)
         started, said = time.monotonic(), False
         for name, node in nodes.items():
             for index in range(self._config.workers):
                 while node.returncode is None and await listens(self._config.http_endpoint(name, index)):
                     waited = time.monotonic() - started
-                    if self._hurried or (waited > DRAIN_S and not await self._is_saving(name, index)):
+                    if self._hurried or (waited > DRAIN_S and not await self._has_a_save_due(name, index)):
                         for each in nodes.values():
                             send(each, signal.SIGUSR2)
                         return
@@ -171,11 +183,12 @@ class _Cluster:
                         self._say("Waiting for open calls and saves to finish. Ctrl-C again stops at once.")
                     await asyncio.sleep(POLL_S / 2)
 
-    async def _is_saving(self, host: str, worker: int) -> bool:
-        if not self._config.archive:
-            return False
+    async def _has_a_save_due(self, host: str, worker: int) -> bool:
+        url = self._config.worker_urls(host)[worker]
         async with readiness(self._config) as ready:
-            return await ready.is_saving(self._config.worker_urls(host)[worker])
+            return await ready.is_under_notice(url) or bool(
+                self._config.archive and await ready.is_saving(url)
+            )
 
     async def _run_part(self, part: _Part) -> None:
         """A part that dies stays dead."""

@@ -96,16 +96,32 @@ async def keep_running(name: str, run: Callable[[], Awaitable[int]]) -> NoReturn
         await asyncio.sleep(delay_s)
 
 
-def run_until_signalled(main: Coroutine[Any, Any, T], hurry: Callable[[], None] = lambda: None) -> T | None:
-    """The first SIGINT, SIGTERM or SIGHUP cancels `main`. Later ones only call `hurry`."""
+def run_until_signalled(
+    main: Coroutine[Any, Any, T],
+    hurry: Callable[[], None] = lambda: None,
+    give_notice: Callable[[], None] = lambda: None,
+) -> T | None:
+    """The first SIGINT, SIGTERM or SIGHUP cancels `main`. Later ones only call `hurry`.
+
+    SIGTERM is how a scheduler announces a preemption, so as the first it calls `give_notice` too.
+    """
 
     async def run() -> T | None:
         loop, task = asyncio.get_running_loop(), asyncio.create_task(main)
         numbers = [signal.SIGINT, signal.SIGTERM]
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
             numbers.append(signal.SIGHUP)
+
+        def stop(number: int) -> None:
+            if task.cancelling():
+                hurry()
+                return
+            if number == signal.SIGTERM:
+                give_notice()
+            task.cancel()
+
         for number in numbers:
-            loop.add_signal_handler(number, lambda: hurry() if task.cancelling() else task.cancel())
+            loop.add_signal_handler(number, stop, number)
         with suppress(asyncio.CancelledError):
             return await task
         return None

@@ -1,5 +1,6 @@
 """Whether a host has started, or has stopped, as seen from outside it."""
 
+import asyncio
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -35,6 +36,13 @@ class Readiness:
         """Whether that worker says that a checkpoint is on its way to the archive, and has not failed."""
         archive = (await self._get(f"{url}/v1/status")).get("archive")
         return bool(archive and archive["saving"] and archive["failed"].keys().isdisjoint(archive["saving"]))
+
+    async def is_claimed(self, urls: list[str]) -> bool:
+        answers = await asyncio.gather(*(self._get(f"{url}/readyz") for url in urls))
+        return any(each.get("claimed") for each in answers)
+
+    async def is_under_notice(self, url: str) -> bool:
+        return bool((await self._get(f"{url}/readyz")).get("noticed"))
 
     async def _is_kept_out(self, host: str) -> bool:
         """One that is draining, removed or quarantined is not healthy, however long it runs."""

@@ -3,7 +3,7 @@
 import asyncio
 import atexit
 import os
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from typing import Any
@@ -25,7 +25,11 @@ def job_of(name: str) -> str:
 class Claim:
     """It has a thread of its own, so that it answers the cluster while an agent blocks the agents' loop."""
 
-    def __init__(self, book: AsyncRollbook, name: str, *, take_over: bool) -> None:
+    def __init__(
+        self, book: AsyncRollbook, name: str, on_notice: Callable[[float], object], *, take_over: bool
+    ) -> None:
+        """`on_notice` is told, once, how many seconds the cluster will wait for a last save."""
+        self._on_notice, self._noticed = on_notice, False
         self._book, self.name, self._take_over = book, name, take_over
         self._holder, self._pid = uuid4().hex, os.getpid()
         self._follows: str | None = None
@@ -44,6 +48,16 @@ class Claim:
     async def taken(self, follows: str | None = None) -> None:
         if follows or not self._held:
             await asyncio.wrap_future(self.take(follows))
+
+    def look(self) -> None:
+        """Now, for a job that is ending, perhaps since it has heard of a notice by itself."""
+        with suppress(RollbookError, OSError):
+            if self._held:
+                self._submit(asyncio.wait_for(self._look(), GIVE_UP_S)).result()
+
+    def say_saved(self) -> Future[None]:
+        """Lets a cluster stop that has had a notice."""
+        return self._submit(self._say_saved())
 
     def give_up(self) -> None:
         """Until the next `take`."""
@@ -69,6 +83,12 @@ class Claim:
         await self._book.claim(self.name, self._holder, follows=self._follows, take_over=self._take_over)
         self._held, self._take_over = True, False
 
+    async def _say_saved(self) -> None:
+        with suppress(RollbookError, TimeoutError):
+            async with asyncio.timeout(GIVE_UP_S), self._lock:
+                if self._held:
+                    await self._book.claim(self.name, self._holder, saved=True)
+
     async def _give_up(self) -> None:
         with suppress(RollbookError, TimeoutError):
             async with asyncio.timeout(GIVE_UP_S), self._lock:
@@ -85,6 +105,9 @@ class Claim:
 
     async def _look(self) -> None:
         seen = await self._book.claimed()
+        if seen.notice_s is not None and not self._noticed:
+            self._on_notice(seen.notice_s)
+        self._noticed = seen.notice_s is not None
         async with self._lock:
             if seen.run not in (None, self.name):  # Its next change is then refused.
                 self._held = False

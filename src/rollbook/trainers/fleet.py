@@ -162,6 +162,8 @@ class Fleets:
     def __init__(self, book: AsyncRollbook, prefix: str) -> None:
         self._book, self._prefix = book, prefix
         self.all: list[Fleet] = []
+        self.notices = 0
+        """Of preemption. Its signal may reach the sandboxes too, and a command may then exit with any code."""
 
     def on(self, platform: Sandboxes) -> Fleet:
         for fleet in self.all:

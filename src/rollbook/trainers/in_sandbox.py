@@ -57,7 +57,7 @@ class InSandbox:
         if not (fleets := FLEETS.get(None)):
             raise RuntimeError("Only a Runner can run an InSandbox.")
         fleet, caller = fleets.on(self.sandboxes), fleets.caller(episode.base_url, episode.key)
-        judged, stopped = False, asyncio.Event()
+        judged, stopped, notices = False, asyncio.Event(), fleets.notices
 
         async def snapshot(checkpoint: str) -> str | None:
             if judged:  # A save needs only its outcome, which comes once the sandbox is stopped.
@@ -72,6 +72,8 @@ class InSandbox:
                 episode.snapshot = snapshot
                 if not isinstance(state := await fleet.ending(name), int):
                     raise SandboxLost(f"The sandbox {name} has died.")
+                if fleets.notices != notices:
+                    raise SandboxLost(f"The preemption may have cut the command in {name} short.")
                 episode.at_rest = True
                 outcome = await asyncio.to_thread(
                     self._judge, Exited(self.sandboxes, name, state, episode.task)

@@ -80,13 +80,20 @@ class RestoreRequests(Requests):
         return resumed
 
     async def claim(
-        self, run: str, holder: str, *, follows: str | None = None, take_over: bool = False
+        self,
+        run: str,
+        holder: str,
+        *,
+        follows: str | None = None,
+        take_over: bool = False,
+        saved: bool = False,
     ) -> Claimed:
         """Name the cluster's run and keep other jobs out, as `Runner` does. `holder` is new for each start.
 
         A job that `follows` the present one gets in, unless that claims again within 5 s of being `asked`.
+        With `saved`, a cluster that has had a preemption notice stops.
         """
-        body = {"run": run, "holder": holder, "follows": follows, "take_over": take_over}
+        body = {"run": run, "holder": holder, "follows": follows, "take_over": take_over, "saved": saved}
         return parse(Claimed, (await self._transport.request("POST", "/v1/claim", await self._own(body)))[1])
 
     async def claimed(self) -> Claimed:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rollbook.core.cluster import notice
 from rollbook.core.cluster.run import Change, Holding, Run
 from rollbook.core.errors import ApiError
 
@@ -26,6 +27,8 @@ class Applicant(NamedTuple):
     follows: str | None = None
     """The job whose checkpoint it goes on from."""
     take_over: bool = False
+    saved: bool = False
+    """It has made its last save, so a preemption notice can end."""
 
 
 def claim(run: Run, job: Applicant, unanswered: int = 0) -> Change | None:
@@ -44,7 +47,9 @@ def claim(run: Run, job: Applicant, unanswered: int = 0) -> Change | None:
         if held.asked != unanswered:
             raise ApiError(409, "other_run", f"The job {run.name!r} is at work on this cluster. {_ADVICE}")
     related = (*(each for each in related if each not in own), *dict.fromkeys(own))[-_RELATED_KEPT:]
-    claimed = replace(run, name=job.name, holding=Holding(job.holder, related))
+    claimed = replace(
+        notice.ended(run) if job.saved else run, name=job.name, holding=Holding(job.holder, related)
+    )
     return None if claimed == run else Change(claimed)
 
 
@@ -60,4 +65,4 @@ def ask(run: Run) -> Change | None:
 
 
 def give_up(run: Run, holder: str) -> Change | None:
-    return Change(replace(run, name=None, holding=None)) if has_cluster(run, holder) else None
+    return Change(replace(notice.ended(run), name=None, holding=None)) if has_cluster(run, holder) else None

@@ -3,7 +3,7 @@
 import asyncio
 from typing import Any
 
-from rollbook.core.cluster import claims
+from rollbook.core.cluster import claims, notice
 from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.run import Change, Run, obeying
 from rollbook.server.control_api import forms
@@ -12,12 +12,16 @@ from rollbook.server.control_api.request import Request
 
 async def describe(request: Request) -> dict[str, Any]:
     run = (await request.view.read()).run
-    return {"run": run.name, "timeline": run.timeline, "asked": bool(run.holding and run.holding.asked)}
+    asked, left_s = (
+        bool(run.holding and run.holding.asked),
+        notice.left_s(run, request.worker.process.unix_time()),
+    )
+    return {"run": run.name, "timeline": run.timeline, "asked": asked, "notice_s": left_s}
 
 
 async def claim(request: Request) -> dict[str, Any]:
     body, unanswered = await request.body(forms.Claim), 0
-    job = claims.Applicant(body.run, body.holder, body.follows, body.take_over)
+    job = claims.Applicant(body.run, body.holder, body.follows, body.take_over, body.saved)
 
     def decide(run: Run, _: object) -> Change | None:
         change = claims.claim(run, job, unanswered)

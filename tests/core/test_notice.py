@@ -1,0 +1,56 @@
+"""When workers that are told to stop make a preemption notice."""
+
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from rollbook.core.cluster import claims, notice
+from rollbook.core.cluster.run import Checkpoint, Holding, Pause, Run, join
+
+HOSTS = tuple("abcde")
+SHARDS = [SimpleNamespace(voters=tuple(voters)) for voters in ("abc", "cde")]
+RUN = join(Run("cluster", HOSTS, 2), [f"{host}/w{n}" for host in HOSTS for n in (0, 1)]).run
+
+
+def tell(run, *workers):
+    for worker in workers:
+        change = notice.tell(run, worker, SHARDS, ends_at=30)
+        run = change.run if change else run
+    return run
+
+
+def stop(run, hosts):
+    return tell(run, *(f"{host}/w{n}" for host in hosts for n in (0, 1)))
+
+
+def test_it_begins_once_a_shard_or_etcd_would_lack_its_majority():
+    assert not notice.present(stop(RUN, "ad"))
+    assert not notice.present(tell(stop(RUN, "a"), "b/w0"))
+    assert notice.left_s(stop(RUN, "ab"), at=10) == 20
+    assert notice.present(stop(replace(RUN, seats=tuple("acd")), "ad"))
+
+
+def test_a_host_that_has_left_already_counts():
+    left = replace(RUN, roster={name: number for name, number in RUN.roster.items() if name[0] != "a"})
+    assert notice.present(stop(left, "b"))
+
+
+def test_a_checkpoint_that_is_under_way_is_not_the_last():
+    paused = replace(RUN, pause=Pause(Checkpoint("early", "prepared", RUN.epoch, 1), 28, "refuse"))
+    assert (stop(RUN, HOSTS).notice.epoch, stop(paused, HOSTS).notice.epoch) == (RUN.epoch, RUN.epoch + 1)
+
+
+def test_the_job_is_asked_and_ends_it():
+    run = stop(replace(RUN, name="job", holding=Holding("1", ("job",))), HOSTS)
+    assert run.holding.asked
+    run = claims.claim(run, job := claims.Applicant("job", "1")).run
+    assert not run.holding.asked and not run.notice.over
+    for change in claims.claim(run, job._replace(saved=True)), claims.give_up(run, "1"):
+        assert notice.left_s(change.run, at=10) is None
+
+
+def test_a_cluster_that_starts_again_has_no_notice_and_can_have_another():
+    for before in stop(RUN, HOSTS), notice.ended(stop(RUN, HOSTS)):
+        again = join(before, list(RUN.roster)).run
+        assert not notice.present(again) and not notice.present(stop(again, "a"))
+        assert notice.left_s(stop(again, HOSTS), at=10) == 20
