@@ -68,3 +68,15 @@ The first version's prepare took 0.1 s longer, though it waited for no receipt. 
 - A sandbox that ends with its agent may never send its last receipt. `"latest"` therefore accepts a call that lacks only that. It refuses one that the client reported unread.
 
 In the simulator, a quarter of the seeds have such clients, mostly behind a tunnel that acknowledges everything and passes on no close.
+
+## Which known issues these clients can end
+
+The question for each was whether the relay knows something that the ledger does not. It knows the agent's own order of requests, and which replies were read. It never knows which were used.
+
+| Issue | Outcome |
+| --- | --- |
+| `"latest"` names a request that came late, or passes over one that a worker rejected | Ended for `InSandbox`. `exec` notes the reply to the agent's last request in a file, before it hands that over, since the sandbox may end before any receipt leaves. `"latest:ID"` needs both to agree. The id alone would have lost the ledger's check for parallel draws. The price: a reply that only a rejected request quoted is masked |
+| A lost draw becomes a row, since a longer one was cut to its text | Ended within a life: such a client's ambiguous quote delivers nothing, and its receipt does. After a restore no receipt can come, so the quote still counts |
+| An edit or a window makes a history equal another call's | Not ended. Both replies were read, so a parent that the relay named would be a guess from the same text |
+| A clone shares a key | Not ended. A copy inside the sandbox calls through the same relay |
+| A late packet, two lying disks, a bare mount point, SGLang's token in flight | No client sees them |

@@ -36,3 +36,12 @@ def test_latest_is_no_reply_of_the_new_agent_if_the_old_ones_key_is_named(own_sc
     with pytest.raises(RequestRejected, match="more than one agent"):
         book.finish(agent.rollout, last_call="latest", key=old)
     assert book.finish(agent.rollout, last_call="latest", key=new).unproven == 0
+
+
+def test_latest_with_an_id_is_refused_if_a_request_that_was_given_up_came_after_it(own_scene):
+    agent = own_scene.agent()
+    read = agent.delivered().id
+    agent.messages = [{"role": "user", "content": "Given up, and late."}]
+    late = agent.delivered().id
+    assert agent.tell("finish", last_call=f"latest:{read}").error == (409, "latest_unknown")
+    assert agent.tell("finish", last_call=f"latest:{late}").ok()["unproven"] == 1

@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
-from rollbook.core.request import CallRequest, Sender
+from rollbook.core.request import CallRequest, Receipt, Sender
 from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import rollout, tombstones
 from rollbook.wire import rows
@@ -26,9 +26,9 @@ class TurnedAway(Exception):
 
 
 def serve(
-    run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None, *, held=False, sender=None
+    run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None, *, held=False, **fields
 ):
-    request = CallRequest("r", fingerprint, key, parent=parent, sender=sender)
+    request = CallRequest("r", fingerprint, key, parent=parent, **fields)
     answer = run.ask(commands.Arrive(id, request, run.epoch))
     if isinstance(answer, commands.Refused):
         raise TurnedAway(answer.code)
@@ -388,6 +388,16 @@ def test_a_draw_in_doubt_with_which_a_longer_one_begins_is_a_row_just_if_it_was_
     run.declare(abandon=short == "abandoned")
     assert said(run, kind, "next", ["q", "look", "A table."], "take").reason == "ambiguous"
     assert (run.fates()["short"] == "delivered") == (short == "read")
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("read", [False, True])
+def test_such_a_draw_waits_for_the_receipt_of_a_client_that_gives_them(run, kind, read):
+    said(run, kind, "long", ["q"], "look, and I see a key")
+    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    word = {"by_receipt": True, "receipts": (Receipt(1, "short", 1, read),)[:read]}
+    assert said(run, kind, "next", ["q", "look", "A table."], "take", **word).reason == "ambiguous"
+    assert (run.fates()["short"] == "delivered") == read
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])

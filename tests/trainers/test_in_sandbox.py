@@ -370,3 +370,33 @@ def test_a_command_that_exits_in_a_preemption_is_rewound_and_not_judged(launch, 
             assert result.rollout == rollout_of(box) and len(snapshots) == 1
     finally:
         signal.signal(signal.SIGTERM, before)
+
+
+ASKS = """
+import contextlib, json, os, sys, urllib.error, urllib.request
+headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
+for n in json.load(open("task.json")):
+    body = json.dumps({"model": "stub", "messages": [{"role": "user", "content": "q"}], "n": n}).encode()
+    request = urllib.request.Request(os.environ["OPENAI_BASE_URL"] + "/chat/completions", body, headers)
+    with contextlib.suppress(urllib.error.HTTPError):
+        urllib.request.urlopen(request).read()
+"""
+
+
+@pytest.mark.parametrize(("choices", "trained"), [([1], 1), ([2, 1], 1), ([1, 2], 0)])
+def test_a_reply_is_not_the_last_call_if_the_next_request_was_rejected(launch, lab, choices, trained):
+    runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS]), tries=1)
+    assert len(runner.start("a", choices).result(PATIENCE_S).samples) == trained
+
+
+def test_a_request_that_came_late_is_not_the_last_call(launch, lab):
+    def judge(read):
+        """The ledger gets a request after the last reply that the agent read."""
+        asyncio.run(ask(episodes[0], [{"role": "user", "content": "Given up, and late."}]))
+
+    async def agent(episode):
+        episodes.append(episode)
+        return await InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS], judge)(episode)
+
+    episodes = []
+    assert launch(agent, tries=1).start("a", [1]).result(PATIENCE_S).samples == []

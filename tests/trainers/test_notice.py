@@ -66,22 +66,28 @@ def test_sigterm_ends_the_job_after_a_last_save(small_cluster, book, tmp_path, h
 def test_a_new_cluster_goes_on_from_where_sigterm_reached_every_process(tmp_path, handler, code, step):
     options = {"hosts": 1, "workers": 1, "options": ["--archive", tmp_path / "archive"]}
     directory = tmp_path / "job"
-    with running_cluster(tmp_path / "first", **options) as cluster:
-        with job(cluster, directory, handler) as (process, call):
-            os.killpg(cluster.hosts[0].pid, signal.SIGTERM)
-            process.terminate()
-            cluster.stop()
-            assert process.wait(PATIENCE_S) == code
-    with running_cluster(tmp_path / "second", **options) as cluster:
-        with Runner(cluster.dir, Chatter(), directory) as runner:
-            assert runner.restore(directory / str(step), step) == {"a"}
-            assert calls_of(run(runner, "a"))[0] == call
+    with (
+        running_cluster(tmp_path / "first", **options) as cluster,
+        job(cluster, directory, handler) as (process, call),
+    ):
+        os.killpg(cluster.hosts[0].pid, signal.SIGTERM)
+        process.terminate()
+        cluster.stop()
+        assert process.wait(PATIENCE_S) == code
+    with (
+        running_cluster(tmp_path / "second", **options) as cluster,
+        Runner(cluster.dir, Chatter(), directory) as runner,
+    ):
+        assert runner.restore(directory / str(step), step) == {"a"}
+        assert calls_of(run(runner, "a"))[0] == call
 
 
 def test_a_runner_that_gets_no_signal_hears_of_it_from_the_cluster(tmp_path):
-    with running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster:
-        with Runner(cluster.dir, agent := Chatter(stuck=["a"]), tmp_path) as runner:
-            runner.restore(tmp_path / "0", 0)
-            get_stuck(runner, agent, "a")
-            cluster.stop()
-            assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"]["calls"] == agent.calls["a"]
+    with (
+        running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster,
+        Runner(cluster.dir, agent := Chatter(stuck=["a"]), tmp_path) as runner,
+    ):
+        runner.restore(tmp_path / "0", 0)
+        get_stuck(runner, agent, "a")
+        cluster.stop()
+        assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"]["calls"] == agent.calls["a"]

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from rollbook.relay.caller import LOOK_S, Caller, CallerFile, caller_of
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
+from rollbook.relay.last_reply import LAST_REPLY_VARIABLE
 
 SECRETS = {"ROLLBOOK_TOKEN", "ROLLBOOK_UPSTREAM_KEY", "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
 """The launcher may have these. With the first, an agent could give itself a reward."""
@@ -52,6 +53,7 @@ def environment(caller: Caller, port: int) -> "dict[str, str]":
     as_given = url + "/v1" * os.environ.get("ROLLOUT_URL", "").strip().rstrip("/").endswith("/v1")
     own = dict(without_secrets(), ROLLOUT_URL=as_given, ROLLOUT_KEY=key, ANTHROPIC_BASE_URL=url)
     own.pop("ROLLOUT_FILE", None)
+    own.pop(LAST_REPLY_VARIABLE, None)
     own.update(OPENAI_BASE_URL=f"{url}/v1", OPENAI_API_BASE=f"{url}/v1")
     own.update(OPENAI_API_KEY=key, ANTHROPIC_API_KEY=key, ANTHROPIC_AUTH_TOKEN=key)
     direct = own.get("no_proxy") or own.get("NO_PROXY")

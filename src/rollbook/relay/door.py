@@ -9,6 +9,7 @@ from contextlib import suppress
 from rollbook.relay.exchange import Exchange
 from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
+from rollbook.relay.last_reply import LastReply
 from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
 from rollbook.relay.receipts import Outbox, wait_for_reading
 from rollbook.relay.retrying import FLUSH_S, unread
@@ -18,6 +19,7 @@ from rollbook.relay.workers import TICK_S
 class Relay:
     def __init__(self, following: Following) -> None:
         self._following, self._calls, self._outbox = following, Calls(), Outbox(following)
+        self._last = LastReply()
 
     def serve(self, door: socket.socket, wanted: "Callable[[], bool]") -> None:
         cluster = self._following.present()
@@ -49,9 +51,12 @@ class Relay:
         request.body = b"".join(reader.body(request))
         exchange = Exchange(self._following, self._outbox, agent, reader, request)
         call, sent = self._calls.begin(request, agent), False
+        number = self._last.ask() if exchange.is_call else 0
         try:
             rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
             self._calls.answer(call, agent, replied=replied)
+            if replied and exchange.call:
+                self._last.answer(number, exchange.call)
             agent.sendall(rest)
             sent, rest, request.body = True, b"", b""
             if request.closes:

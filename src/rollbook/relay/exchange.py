@@ -46,12 +46,14 @@ class Exchange:
         self._following, self._outbox = following, outbox
         self._agent, self._reader, self._request = agent, reader, request
         self._framing = {b"connection": b"close"} if request.closes else {}
-        self._is_call = bool(MODEL_CALL.search(request.line.decode("latin-1").rpartition(" ")[0]))
-        self.vouches = self._is_call and RECEIPTS.encode() not in request.headers
+        self.is_call = bool(MODEL_CALL.search(request.line.decode("latin-1").rpartition(" ")[0]))
+        self.vouches = self.is_call and RECEIPTS.encode() not in request.headers
         """An agent that has rollbook's HTTP client gives its own receipts, and wants no keep-alives."""
         self._keep_alives = KeepAlives(request, self._framing)
         self.receipt: tuple[Cluster, str] | None = None
         """To give once the agent has read the reply, or has left it."""
+        self.call = ""
+        """The id of the call whose reply it got."""
 
     def run(self, next_try: "Callable[[], dict[bytes, bytes]]") -> "tuple[bytes, bool]":
         """Returns what is left to send to the agent, and whether that is a reply."""
@@ -78,6 +80,7 @@ class Exchange:
                 continue
             except NoCaller as error:
                 return refusal(503, "no_caller", str(error))
+            self.call = answer.headers.get(RECEIPT.encode(), b"").decode("latin-1").partition(":")[2]
             if self.vouches and RECEIPT.encode() in answer.headers:
                 self.receipt = cluster, answer.headers.pop(RECEIPT.encode()).decode("latin-1")
             return answer
@@ -112,7 +115,7 @@ class Exchange:
 
     def _try(self, cluster: Cluster, worker: Worker, this_try: "Callable[[], dict[bytes, bytes]]") -> Message:
         given = self._following.addressed(self._request, cluster)
-        sent = cluster.sent if self._is_call and b"content-encoding" not in given.headers else None
+        sent = cluster.sent if self.is_call and b"content-encoding" not in given.headers else None
         upload, headers = Upload(given.body, sent), dict(given.headers)
         carried = self._outbox.take(cluster) if self.vouches else []
         if self.vouches:

@@ -163,7 +163,7 @@ class Fleets:
         self._book, self._prefix = book, prefix
         self.all: list[Fleet] = []
         self.notices = 0
-        """Of preemption. Its signal may reach the sandboxes too, and a command may then exit with any code."""
+        """Of preemption. Its signal may reach the sandboxes too, whose commands then exit with any code."""
 
     def on(self, platform: Sandboxes) -> Fleet:
         for fleet in self.all:

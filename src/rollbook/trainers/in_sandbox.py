@@ -1,10 +1,12 @@
 """An agent for `Runner` that is a command in a sandbox. The runner snapshots, restores and rewinds it."""
 
 import asyncio
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from rollbook.relay.last_reply import LAST_REPLY_BYTES, LAST_REPLY_VARIABLE
 from rollbook.trainers import saved
 from rollbook.trainers.episode import Episode, Outcome
 from rollbook.trainers.fleet import FLEETS
@@ -13,6 +15,7 @@ from rollbook.trainers.sandboxes import Caller, Sandboxes, SandboxLost, under_ex
 T = TypeVar("T")
 Files = Mapping[str, bytes | str]
 OUTPUT_SHOWN = 2000
+LAST_CALL = ".rollbook/last_call"
 
 
 @dataclass(frozen=True)
@@ -91,7 +94,9 @@ class InSandbox:
         files |= {"task.json": saved.as_json(episode.task), "sampling.json": saved.as_json(episode.sampling)}
         for path, content in _for_task(self.files, episode.task).items():
             files[path] = content.encode() if isinstance(content, str) else content
-        self.sandboxes.start(name, command, caller, env=_for_task(self.env, episode.task), files=files)
+        files[LAST_CALL] = b"latest".ljust(LAST_REPLY_BYTES)
+        env = {**_for_task(self.env, episode.task), LAST_REPLY_VARIABLE: LAST_CALL}
+        self.sandboxes.start(name, command, caller, env=env, files=files)
 
     def _judge(self, exited: Exited) -> Outcome:
         if self.exit_codes is not None and exited.exit_code not in self.exit_codes:
@@ -101,7 +106,16 @@ class InSandbox:
         if isinstance(verdict, Outcome):
             return verdict
         # One that failed may have done so before it read its last reply.
-        return Outcome(verdict, None if exited.exit_code else "latest")
+        return Outcome(verdict, None if exited.exit_code else _last_call(exited))
+
+
+def _last_call(exited: Exited) -> str | None:
+    """As `rollbook exec` has noted it. The agent can write there too, so it can only narrow "latest"."""
+    try:
+        noted = exited(LAST_CALL).decode(errors="replace").strip()
+    except FileNotFoundError:  # Its snapshot is from an earlier release, or it has cleared its directory.
+        return "latest"
+    return noted if re.fullmatch(r"latest(:[\w-]{1,150})?", noted, re.ASCII) else None
 
 
 def _for_task(given: T | Callable[[Any], T], task: Any) -> T:

@@ -49,6 +49,8 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
     if link.candidates and not matched:
         fitted = (branch.calls[id] for id in _fitted(branch, request, link.candidates))
         doubtful = (call for call in fitted if call.sending or is_set(call.unconfirmed, None))
+        if request.by_receipt:  # It may have cut a longer reply, and gives a receipt for one that it read.
+            doubtful = (call for call in doubtful if call.as_restored)
         returned = [c.id for c in doubtful if c.as_restored or _may_have_read(book, request, c, sole)]
     if not (request.marks or request.echoes):
         return Shown(quoted, matched=matched, returned=tuple(returned))

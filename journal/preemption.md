@@ -1,0 +1,34 @@
+# A preemption notice
+
+**The problem.** The manual said to take a checkpoint, and then to stop the nodes. But a scheduler sends SIGTERM itself, to everything at once. The workers left within 2 to 5 s.
+Slurm signals every process of every step, and not the batch script. So the example's trainer heard only as its 40 s of grace ended, and saved nothing.
+
+## Telling a notice from a stop
+
+One host's SIGTERM must still be a quick stop, or every rolling update would wait.
+
+| Option | Why not |
+| --- | --- |
+| Every node waits `notice_s` after SIGTERM | It delays each host of a rolling update, and so could not be on by default |
+| The examples shield the nodes, with a `preStop` or a trap | Each scheduler needs its own, and Slurm signals the nodes' children too |
+| The node asks its peers | Two that ask at once can each see the other as staying |
+| **A worker notes its signal in the run's record, and stays if the rest have no majority** | Chosen. The record orders the notes, so the host that the ledger cannot spare always sees it. Only this was built |
+
+A note names an incarnation, so none outlives a restart. A cluster with no archive and no `Runner` notes nothing, and stops as before.
+A keeper that gets the signal ignores it if its host's workers have had it too. etcd cannot be made to, so its node starts it again, and calls flow meanwhile.
+
+## When it ends
+
+For a plain trainer, at the first saved checkpoint that began after the notice. That is too early for `Runner`, which still reads the checkpoint and tidies after its commit,
+and whose trainer may save a step of its own. So a job that has [the claim](claims.md) says when. One that does not answer within 5 s is not waited for.
+
+## In the trainer's process
+
+`Runner` sets a handler, since SIGTERM would end the process before any save. It waits for nothing, because it may have interrupted the holder of a lock. A thread sends the signal again after the save.
+A main thread that is stuck in a collective runs no handler, and a Ray actor cannot set one, so the runner also hears from the cluster.
+
+Surviving the signal made a new way to be wrong. The same signal reaches sandboxes, whose commands may then exit with any code, and the last save would keep their rewards. So such a sandbox counts as lost.
+
+## What is left
+
+A save that is already waiting for safe points keeps the last one waiting. SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.
