@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import msgspec
 import pytest
@@ -46,7 +47,8 @@ def test_it_serves_until_a_checkpoint_is_saved(start, tmp_path, send):
     for node in nodes:
         send(node.pid, signal.SIGTERM)
     until(lambda: book.status().notice_s)
-    assert "notice " in rollbook("status", "--config", tmp_path / "rollbook.toml")
+    status = [ROLLBOOK, "status", "--config", tmp_path / "rollbook.toml"]
+    assert "\nnotice " in subprocess.run(status, capture_output=True, text=True, check=False).stdout
     with book.checkpoint("last"):
         assert ledger_processes(nodes) == before
     assert [node.wait(PATIENCE_S) for node in nodes] == [0, 0, 0]

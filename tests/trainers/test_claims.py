@@ -43,9 +43,9 @@ def test_another_job_changes_nothing_beside_a_live_one_even_as_its_branch(job, b
             lambda: second.set_weights(7),
             lambda: second.set_engines(["http://127.0.0.1:1/v1"]),
             lambda: second.publish(7, lambda: pytest.fail("The weights were loaded.")),
-            lambda: run(second, "b"),
             second.sweep,
             lambda: second.restore(tmp_path / "one/1", 1),
+            lambda: run(second, "b"),
             lambda: book().resume(fresh=True),
         ):
             with pytest.raises(RequestRejected, match="other_run"):

@@ -6,6 +6,7 @@ import pytest
 
 from rollbook.trainers.sandboxes import Bridge, Caller, Docker, Qemu, SandboxError, SandboxLost, check_driver
 from tests.sandboxes.real.drivers import LIMITS
+from tests.sandboxes.real.fleet import Fleet
 from tests.sandboxes.real.tour import PATIENCE_S, Tour
 from tests.support.upstream import running_upstream
 from tests.support.waiting import until
@@ -55,3 +56,9 @@ def test_a_bridge_can_be_used_again_and_takes_no_network_that_is_in_use():
     assert Bridge("10.90.0.1/16", "first").address == Bridge("10.90.0.1/16", "first").address
     with pytest.raises(SandboxError, match="another network"):
         Bridge("10.90.0.2/16", "second")
+
+
+@pytest.mark.xdist_group("criu")
+@pytest.mark.parametrize("platform", ["criu"], indirect=True)
+def test_a_fleet_is_exact_through_pauses_that_end_for_each_rollout(driver, tmp_path):
+    Fleet(driver, tmp_path, 6).run()
