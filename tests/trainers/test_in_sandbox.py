@@ -399,4 +399,5 @@ def test_a_request_that_came_late_is_not_the_last_call(launch, lab):
         return await InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS], judge)(episode)
 
     episodes = []
-    assert launch(agent, tries=1).start("a", [1]).result(PATIENCE_S).samples == []
+    with pytest.raises(AgentFailed, match="Nothing proves that the agent used 2 of its 2"):
+        launch(agent, tries=1).start("a", [1]).result(PATIENCE_S)
