@@ -80,6 +80,8 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     other.turn()
     ask = Tour(scene.cluster, checkpoint="step-1", rollout=agent.rollout, call=call, host="h3")
 
+    ask("POST /v1/claim", {"run": "job", "holder": "1"})
+    ask("POST /v1/claim/give-up", {"holder": "1"})
     ask("POST /v1/weights", {"version": 7})
     ask("PUT /v1/engines", {"upstreams": scene.cluster.get("/v1/engines").ok()["upstreams"]})
     ask(f"POST {checkpoint}/prepare", {"drain_s": 0.1, "on_doubt": "cancel", "name_sending": True})
