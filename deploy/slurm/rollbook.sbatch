@@ -38,6 +38,10 @@ stop() {
     scancel --signal=INT "$SLURM_JOB_ID.1" || true # Step 0 was the doctor. SIGTERM would be a notice.
     wait "$nodes" || true
     srun --overlap --no-kill bash -c 'cp "$0/node.log" "$1/$SLURMD_NODENAME.log"' "$data" "$shared/$job" || true
+    # Slurm requeues a preempted job only if it is still running when its grace ends.
+    if [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; then
+        scontrol requeue "$SLURM_JOB_ID"
+    fi
 }
 trap stop EXIT
 
