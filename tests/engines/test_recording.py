@@ -246,13 +246,17 @@ async def test_an_agents_own_meta_info_covers_its_whole_reply_after_an_abort():
 def test_a_mask_that_does_not_fit_its_tokens_counts_as_absent(masks):
     assert engine_kept.from_vllm([[2, 1], [3], [4]], [1, 3]) == Kept(Candidates.of([[2, 1], [3]]))
     assert engine_kept.from_vllm(masks, [1, 3]) is None
-    assert engine_kept.from_vllms_text(dumps(masks), [1, 3]) is None
+    _, cut = engine_kept.cut_from_vllms(dumps({"sampling_mask": masks}))
+    assert engine_kept.from_vllm(cut, [1, 3]) is None
 
 
-@pytest.mark.parametrize("text", [b"[[21,1],[3]]", b"[[21, 1], [3]]", b"[[21,1],[3],[4]]"])
-def test_a_masks_text_is_read_however_it_is_spelled(text):
-    assert engine_kept.from_vllms_text(text, [1, 3]) == Kept(Candidates.of([[21, 1], [3]]))
-    assert engine_kept.from_vllms_text(text, [2, 3]) is None
+def test_masks_are_cut_from_an_answer_only_if_they_are_spelled_as_usual():
+    answer, spaced = b'{"sampling_mask":[[21,1],[3]],"a":[]}', b'{"sampling_mask":[[21, 1]]}'
+    assert engine_kept.cut_from_vllms(answer) == (
+        b'{"sampling_mask":[],"a":[]}',
+        Candidates.of([[21, 1], [3]]),
+    )
+    assert engine_kept.cut_from_vllms(spaced) == (spaced, None)
 
 
 @pytest.mark.parametrize(("limit", "rendered"), [(9, [0]), (CONTEXT_TOKENS - 2, [5, 6, 7])])

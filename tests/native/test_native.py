@@ -73,6 +73,7 @@ def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
         lambda text: native.items(text, 0, 3, 20, reference.PLACES, 9, lambda *both: both, float),
         lambda text: native.column(b'{"a":[%b}]' % text, 0, 9, b"a"),
         lambda text: native.packed(text, 0),
+        lambda text: native.lists(b"[%b]]" % text[:-1], 0),
         native.spelled,
     ]
 

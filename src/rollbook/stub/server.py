@@ -106,9 +106,11 @@ def make_app(
             body = await _read(http)
             if pieces := split.rendered_outline(body):
                 return await _send(http, pieces)
-            short = msgspec.structs.replace(_request_decoder.decode(body), max_completion_tokens=1)
-            prompt = _sample(model, engine, rests, short).sampled.prompt_ids()
-            return _json(split.rendered(msgspec.json.decode(body), prompt))
+            request, prompt = msgspec.json.decode(body), None
+            if not split.given_prompt(request):
+                short = msgspec.structs.replace(_request_decoder.decode(body), max_completion_tokens=1)
+                prompt = _sample(model, engine, rests, short).sampled.prompt_ids()
+            return _json(split.rendered(request, prompt))
         except (ValueError, LookupError, TypeError, AttributeError) as error:
             raise web.HTTPBadRequest(text=f"The stub cannot read this request: {error!r}") from None
 

@@ -20,6 +20,10 @@ _TEXT_LIMIT = 16
 _IDS = b'{"token_ids":'
 
 
+def given_prompt(request: Json) -> Any:
+    return (request.get("kv_transfer_params") or {}).get("prompt_token_ids") or request.get("prompt")
+
+
 def rendered(request: Json, of_messages: list[int] | None = None) -> Json:
     chat = "messages" in request
     sampling = {
@@ -29,8 +33,7 @@ def rendered(request: Json, of_messages: list[int] | None = None) -> Json:
         "logprobs": request.get("top_logprobs" if chat else "logprobs") or 0,
         "top_k": top_k if (top_k := request.get("top_k") or 0) > 0 else kept.TOP_K,
     }
-    given = (request.get("kv_transfer_params") or {}).get("prompt_token_ids")
-    prompt = given or request.get("prompt")
+    prompt = given_prompt(request)
     carried = {
         key: value for key, value in request.items() if not prompt or key not in ("messages", "prompt")
     }
@@ -45,7 +48,7 @@ def rendered(request: Json, of_messages: list[int] | None = None) -> Json:
 def rendered_outline(body: bytes) -> list[bytes | memoryview] | None:
     """`rendered`, in pieces and with all of the prompt's ids, if the chat completion has an outline."""
     request = msgspec.json.decode(body, type=Json)
-    if not (text := (request.get("stub") or {}).get("outline")) or "kv_transfer_params" in request:
+    if not (text := (request.get("stub") or {}).get("outline")) or given_prompt(request):
         return None
     rest = {key: value for key, value in rendered(request).items() if key != "token_ids"}
     return [_IDS, *Outline(text).ids_as_json(), b",", msgspec.json.encode(rest)[1:]]

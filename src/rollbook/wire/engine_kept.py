@@ -6,8 +6,6 @@ A kind that does not fit the reply's tokens counts as absent, since a trainer co
 from array import array
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import accumulate, pairwise
-from operator import contains
 from typing import Any
 
 import _rollbook_native as native
@@ -15,7 +13,6 @@ import pybase64
 
 from rollbook.core.worker.kept import Candidates, Kept
 from rollbook.wire.parsing.fields import Json
-from rollbook.wire.parsing.jsontext import loads
 
 _FLAT_MASKS = (
     (
@@ -30,29 +27,26 @@ _FLAT_MASKS = (
     ),
 )
 """The fields of `Candidates`, in SGLang 1.0.1 and in 1.0.2."""
+_VLLMS_KEY = b'"sampling_mask":['
 _MALFORMED = ValueError, TypeError, LookupError, OverflowError
 _IMPOSSIBLE = -9999.0
 """vLLM writes this for minus infinity."""
 
 
 def from_vllm(masks: Any, tokens: list[int]) -> Kept | None:
-    """`masks` is the `sampling_mask` of an answer at its route for ids."""
+    """`masks` is the `sampling_mask` of an answer at its route for ids, or what was cut from that."""
     with suppress(*_MALFORMED):
-        return Kept(_as_mask(Candidates.of(masks), tokens))
+        return Kept(_as_mask(masks if isinstance(masks, Candidates) else Candidates.of(masks), tokens))
     return None
 
 
-def from_vllms_text(masks: bytes, tokens: list[int]) -> Kept | None:
-    """As `from_vllm`, of the JSON. The usual spelling is read without an object for each id."""
-    inside = masks[2:-2]
-    lists = (b",%b," % inside.replace(b"],[", b",|,")).split(b"|")
-    if masks[:2] + masks[-2:] == b"[[]]" and len(lists) == len(tokens):
+def cut_from_vllms(answer: bytes) -> tuple[bytes, Candidates | None]:
+    """An answer without its masks, and those, unless they are spelled in an unusual way."""
+    if (start := answer.find(_VLLMS_KEY)) >= 0:
         with suppress(ValueError):
-            ids = native.packed(inside.replace(b"],[", b",") + b",", 0)
-            if all(map(contains, lists, map(b",%d,".__mod__, tokens))):
-                counts = array("I", [each.count(b",") - 1 for each in lists])
-                return Kept(Candidates(counts.tobytes(), ids))
-    return from_vllm(loads(masks), tokens)
+            counts, ids, end = native.lists(answer, (start := start + len(_VLLMS_KEY)))
+            return answer[:start] + answer[end - 1 :], Candidates(counts, ids)
+    return answer, None
 
 
 def sglangs_mask(meta: Json, tokens: list[int]) -> Candidates | None:
@@ -100,8 +94,6 @@ def _as_mask(listed: Candidates, tokens: list[int]) -> Candidates:
     """Raises `ValueError` unless each token is in its own list. A last step may have left more lists."""
     if 4 * sum(listed.lengths) != len(listed.ids) or len(listed.logprobs) not in (0, len(listed.ids)):
         raise ValueError
-    mask = listed.first(len(tokens))
-    ids = array("I", mask.ids)
-    for token, (start, end) in zip(tokens, pairwise(accumulate(mask.lengths, initial=0)), strict=True):
-        ids.index(token, start, end)
-    return mask
+    if native.leading_hits(listed.counts, listed.ids, array("I", tokens).tobytes()) < len(tokens):
+        raise ValueError
+    return listed.first(len(tokens))

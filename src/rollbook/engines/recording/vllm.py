@@ -8,7 +8,8 @@ A prompt's ids may take a megabyte, so they are never parsed, and cross the netw
 """
 
 import asyncio
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NotRequired, TypedDict
 
 import _rollbook_native as native
 import msgspec
@@ -52,6 +53,21 @@ class _Listed(Struct):
     content: list[_Entry] | None = None
 
 
+class _Spelled(TypedDict):
+    """Without its list of bytes, which would take half of the time to parse."""
+
+    token: str
+    logprob: float
+    top_logprobs: NotRequired[list["_Spelled"]]
+
+
+class _SpelledList(TypedDict):
+    content: list[_Spelled] | None
+
+
+_decode_spelled: Callable[[bytes], Any] = msgspec.json.Decoder(_SpelledList).decode
+
+
 class VllmDetour:
     def __init__(self, *, has_masks: bool, top: int, context: int) -> None:
         """A server that `has_masks` was started with `--return-sampling-mask`. `context` is 0 if unknown."""
@@ -61,12 +77,12 @@ class VllmDetour:
         self._sampling: Json = {}
         self._unechoed: tuple[bytes, int, int] | None = None
         """The body that was sent, and where its ids are, if the answer is not to repeat them."""
-        self._masks = b""
+        self._masks: Candidates | None = None
         self._likeliest: Candidates | None = None
 
     async def request(self, ask: Ask, path: bytes, body: bytes) -> tuple[bytes, bytes]:
         self._path, self._body, self._likeliest = path, body, None
-        self._unechoed, self._masks = None, b""
+        self._unechoed, self._masks = None, None
         short, ids = self._without_prompt(body) if path == TEXT else (body, None)
         rendered = body if path == split_chat.GENERATE else await ask(path + b"/render", short)
         try:
@@ -108,7 +124,7 @@ class VllmDetour:
         limit = (settings := loads(short)).get("max_tokens")
         if type(limit) is not int or settings.get("truncate_prompt_tokens") is not None:
             return body, None
-        fits = body.count(b",", start, end) + 1 + limit <= self._context
+        fits = native.count_commas(body, start, end) + 1 + limit <= self._context
         return (short, memoryview(body)[start:end]) if fits else (body, None)
 
     def asks_for_less(self, status: int, reason: str) -> bool:
@@ -119,6 +135,7 @@ class VllmDetour:
         if self._unechoed:
             prompt, spaced = native.listed(*self._unechoed)
             prompt, self._unechoed = prompt.translate(None, b" \n\r\t") if spaced else prompt, None
+        answer, self._masks = engine_kept.cut_from_vllms(answer)
         try:
             given = fields_of(answer)
             choice = await _unless_small(len(answer), self._read_choice, given["choices"])
@@ -126,7 +143,9 @@ class VllmDetour:
                 ids = Raw(b"[%b]" % prompt[:-1]) if prompt else given["prompt_token_ids"]
                 choice |= await self._with_text(ask, ids, choice)
             elif not chat:
-                choice["logprobs"] = text_logprobs(loads(dumps(choice["logprobs"]))["content"] or [])
+                choice["logprobs"] = text_logprobs(
+                    _decode_spelled(dumps(choice["logprobs"]))["content"] or []
+                )
         except _MALFORMED:
             raise unusable("it is not an answer of the route for ids") from None
         envelope = {key: given[key] for key in _ENVELOPE if key in given} | {"id": given.get("request_id")}
@@ -135,9 +154,8 @@ class VllmDetour:
 
     def _read_choice(self, choices: Any) -> Json:
         """With only as many top logprobs as the request asked for. The rest are kept here."""
-        choice = fields_of(_only(dumps(choices)), unparsed=("logprobs",))
+        choice = fields_of(dumps(choices)[1:-1], unparsed=("logprobs",))
         choice = {key: value for key, value in choice.items() if key not in _NOT_OF_A_COMPLETION}
-        self._masks = dumps(choice.pop("sampling_mask", None))
         choice["token_ids"] = tokens = loads(dumps(choice["token_ids"]))
         if self._top:
             listed = msgspec.json.decode(dumps(choice["logprobs"]), type=_Listed | None)
@@ -174,7 +192,7 @@ class VllmDetour:
 
     def completed(self, made: Generation) -> Generation:
         if self._masks:
-            made = made._replace(kept=engine_kept.from_vllms_text(self._masks, made.token_ids))
+            made = made._replace(kept=engine_kept.from_vllm(self._masks, made.token_ids))
         if not self._likeliest:
             return made
         return made._replace(kept=(made.kept or Kept())._replace(top_logprobs=self._likeliest))

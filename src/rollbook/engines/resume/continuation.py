@@ -38,7 +38,7 @@ from rollbook.engines.servers.questions import Server
 from rollbook.engines.servers.setup import Setup
 from rollbook.protocol.waiting import beside, now
 from rollbook.wire import rows
-from rollbook.wire.engine_answer import Generation, Interrupted, token_limit, with_prompt
+from rollbook.wire.engine_answer import Generation, Interrupted, settings_of, token_limit, with_prompt
 from rollbook.wire.engine_failures import BUSY, Dropped, Failed, Paused
 from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.fields import Json, mapping
@@ -104,7 +104,7 @@ class Continuation:
         self.pieces = pieces
         """All so far. Only the first has its prompt."""
         self._chat, self._experts = chat, experts
-        self._request: Json = loads(body)
+        self._request: Json = loads(body if chat else settings_of(body))  # A prompt takes long to parse.
         self._request.pop("prompt", None)
         match self._request:
             case {"kv_transfer_params": {"prompt_token_ids": _}}:  # It was the first piece's prompt.
