@@ -9,7 +9,10 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from heapq import heappop, heappush
+from itertools import count
 from typing import Any, TypeVar
+
+from rollbook.protocol import waiting
 
 T = TypeVar("T")
 Callback = Callable[..., object]
@@ -22,19 +25,13 @@ class Spinning(Exception):
 
 
 class Timer:
-    __slots__ = ("args", "callback", "loop")
+    """A callback that can be cancelled until the moment that it runs."""
 
-    def __init__(self, loop: "Loop | None", callback: Callback, args: tuple[Any, ...]) -> None:
-        self.loop = loop
-        self.callback: Callback | None = callback
-        self.args = args
+    __slots__ = ("callback",)
+    callback: Callback | None
 
     def cancel(self) -> None:
         self.callback = None
-
-    def fire(self) -> None:
-        if self.callback:
-            self.callback(*self.args)
 
 
 class Scheduler:
@@ -46,36 +43,44 @@ class Scheduler:
         self.runnable: deque[Loop] = deque()
         self._lag_s = lag_s
         """Events this close together reach a loop in one batch, as they do on a busy machine."""
-        self._timers: list[tuple[float, int, Timer]] = []
-        self._count = 0
-
-    def add(self, when: float, timer: Timer) -> Timer:
-        self._count += 1
-        heappush(self._timers, (when, self._count, timer))
-        return timer
+        self.events: list[tuple[float, int, Loop | None, Any, tuple[Any, ...]]] = []
+        """A heap. Each has its time, its place in `order`, the loop that it is for, and its step."""
+        self.order = count()
 
     def after(self, seconds: float, callback: Callback, *args: Any) -> Timer:
         """Something that happens outside every process."""
-        return self.add(self.now + seconds, Timer(None, callback, args))
+        (timer := Timer()).callback = callback
+        heappush(self.events, (self.now + seconds, next(self.order), None, timer, args))
+        return timer
+
+    def arrive(self, seconds: float, loop: "Loop", callback: Callback, args: tuple[Any, ...]) -> None:
+        """Something that reaches a process from outside."""
+        heappush(self.events, (self.now + seconds, next(self.order), loop, callback, args))
 
     def run(self) -> None:
-        timers, runnable = self._timers, self.runnable
+        events, runnable, lag_s = self.events, self.runnable, self._lag_s
         outer = asyncio._get_running_loop()
         try:
             while not self.stopped:
                 while runnable:
                     runnable.popleft().run()
-                while timers and not timers[0][2].callback:
-                    heappop(timers)
-                if not timers or self.stopped:
+                while events and type(step := events[0][3]) is Timer and not step.callback:
+                    heappop(events)
+                if not events or self.stopped:
                     return
-                now = self.now = max(self.now, timers[0][0] + self._lag_s)
-                while timers and timers[0][0] <= now:
-                    timer = heappop(timers)[2]
-                    if timer.loop is None:
-                        timer.fire()
-                    elif timer.callback:
-                        timer.loop.call_soon(timer.fire)
+                if (due := events[0][0] + lag_s) > self.now:
+                    self.now = due
+                now = self.now
+                while events and events[0][0] <= now:
+                    _, _, to, step, args = heappop(events)
+                    if to is None:
+                        if step.callback:
+                            step.callback(*args)
+                    elif to.alive and (type(step) is not Timer or step.callback):
+                        to.ready.append((step, args))  # This is `call_soon`, written out for speed.
+                        if to.asleep:
+                            to.asleep = False
+                            runnable.append(to)
         finally:
             for loop in self.loops:
                 loop.kill()
@@ -91,9 +96,11 @@ class Loop:
         self._scheduler = scheduler
         self.rate = rate
         self._offset = offset
-        self._ready: deque[tuple[Callback, tuple[Any, ...]]] = deque()
+        self.ready: deque[tuple[Any, tuple[Any, ...]]] = deque()
+        """Each is a callback or a `Timer`, with its arguments."""
         self._tasks: list[asyncio.Task[Any]] = []
-        self._asleep = True
+        self._most_tasks = 0
+        self.asleep = True
         self._freezes = 0
         self._frozen_since = 0.0
         self._frozen_s = 0.0
@@ -116,15 +123,18 @@ class Loop:
 
     def call_soon(self, callback: Callback, *args: Any, context: object = None) -> None:
         if self.alive:
-            self._ready.append((callback, args))
-            if self._asleep:
-                self._asleep = False
+            self.ready.append((callback, args))
+            if self.asleep:
+                self.asleep = False
                 self._scheduler.runnable.append(self)
 
     def call_later(self, delay: float, callback: Callback, *args: Any) -> Timer:
-        scheduler = self._scheduler
+        scheduler, timer = self._scheduler, Timer()
+        timer.callback = callback
         # The nanosecond keeps rounding from firing a timer before its own clock says so.
-        return scheduler.add(scheduler.now + delay / self.rate + 1e-9, Timer(self, callback, args))
+        when = scheduler.now + delay / self.rate + 1e-9
+        heappush(scheduler.events, (when, next(scheduler.order), self, timer, args))
+        return timer
 
     def call_at(self, when: float, callback: Callback, *args: Any) -> Timer:
         return self.call_later(when - self.time(), callback, *args)
@@ -135,6 +145,9 @@ class Loop:
     def create_task(self, work: Coroutine[Any, Any, T], name: str | None = None) -> asyncio.Task[T]:
         task = asyncio.Task(work, loop=self._self, name=name)
         self._tasks.append(task)
+        if len(self._tasks) > self._most_tasks:  # Memory that is used again is still in the CPU's cache.
+            self._tasks = [each for each in self._tasks if not each.done()]
+            self._most_tasks = 2 * len(self._tasks) + 16
         return task
 
     def run_in_executor(self, executor: None, work: Callable[[], T]) -> asyncio.Future[T]:
@@ -152,11 +165,13 @@ class Loop:
         """Only the garbage collector calls this. Failures reach the simulator through each process's crew."""
 
     def run(self) -> None:
-        ready, steps = self._ready, 0
+        ready, steps = self.ready, 0
         asyncio._set_running_loop(self._self)
+        waiting._only_loop = self._self
         while ready and not self._freezes:
             callback, args = ready.popleft()
-            callback(*args)
+            if type(callback) is not Timer or (callback := callback.callback):
+                callback(*args)
             steps += 1
             if steps > _MAX_CALLBACKS_AT_ONCE:
                 raise Spinning(callback)
@@ -167,7 +182,7 @@ class Loop:
             self.busy_s += steps * self.step_s
             self._scheduler.after(steps * self.step_s, self._end_turn)
         else:
-            self._asleep = True
+            self.asleep = True
 
     def _end_turn(self) -> None:
         self._scheduler.runnable.append(self)
@@ -195,11 +210,12 @@ class Loop:
 
     def kill(self) -> None:
         self.alive = False
-        self._ready.clear()
+        self.ready.clear()
 
     def close(self) -> None:
         """Unwind what is left now, so that no `finally` block runs in the middle of another simulation."""
         asyncio._set_running_loop(self._self)
+        waiting._only_loop = None
         for task in self._tasks:
             work: Any = task.get_coro()
             while not task.done() and work and work.cr_frame:
