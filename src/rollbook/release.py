@@ -1,20 +1,20 @@
 """The name of the code that is running."""
 
+import os
 from collections.abc import Iterator
 from functools import cache
 from hashlib import sha256
 from importlib.metadata import version
-from pathlib import Path
-
-from rollbook import paths
+from operator import attrgetter
 
 
-def _sources(folder: Path) -> Iterator[Path]:
-    for path in sorted(paths.inside(folder)):
-        if path.suffix == ".py":
-            yield path
-        elif path.name not in ("sim", "__pycache__") and paths.is_directory(path):  # A wheel has neither.
-            yield from _sources(path)
+def _sources(folder: str) -> Iterator[str]:
+    """Every process reads them as it starts, and `pathlib` would take three times as long."""
+    for entry in sorted(os.scandir(folder), key=attrgetter("name")):
+        if entry.name.endswith(".py"):
+            yield entry.path
+        elif entry.name not in ("sim", "__pycache__") and entry.is_dir():  # A wheel has neither.
+            yield from _sources(entry.path)
 
 
 @cache
@@ -24,7 +24,8 @@ def release() -> str:
     Builds from different commits may share a version, and yet refuse to work together. The digest tells them
     apart however they were installed. A process that may outlive an upgrade should ask as it starts.
     """
-    root, digest = Path(__file__).parent, sha256()
+    root, digest = os.path.dirname(__file__), sha256()
     for path in _sources(root):
-        digest.update(b"%b\0%b\0" % (bytes(path.relative_to(root)), path.read_bytes()))
+        with open(path, "rb", buffering=0) as file:
+            digest.update(b"%b\0%b\0" % (os.fsencode(path[len(root) + 1 :]), file.read()))
     return f"{version('rollbook')}+{digest.hexdigest()[:8]}"
