@@ -5,6 +5,7 @@ import re
 import subprocess
 import tarfile
 import tempfile
+import threading
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import PurePosixPath
@@ -28,6 +29,8 @@ from rollbook.trainers.sandboxes.protocol import (
 _CONTAINER = "rollbook-sandbox-"
 _SNAPSHOTS, _RESTORED = "localhost/rollbook-snapshot", "localhost/rollbook-restored"
 """A restored sandbox gives its image a tag of its own, so that deleting the snapshot only removes a tag."""
+_TAGGING = threading.Lock()
+"""podman 4 reads an image's tags and writes them all back, so it would lose one of two changes at once."""
 _CALLER = PurePosixPath(".rollbook/caller")
 _ABSENT = re.compile(
     r"no such (container|image|object|file)|not known|(could )?not (be )?f(ou|i)nd|not a directory", re.I
@@ -121,10 +124,12 @@ class Docker(Sandboxes):
         with suppress(SandboxError):  # podman's `rm` would first wait 10 s for it to stop.
             self._run("kill", _container(name))
         self._run_unless_absent("rm", "--force", "--volumes", _container(name))
-        self._run_unless_absent("rmi", _image(_RESTORED, name))
+        with _TAGGING:
+            self._run_unless_absent("rmi", _image(_RESTORED, name))
 
     def delete(self, snapshot: str) -> None:
-        self._run_unless_absent("rmi", _image(_SNAPSHOTS, snapshot))
+        with _TAGGING:
+            self._run_unless_absent("rmi", _image(_SNAPSHOTS, snapshot))
 
     def sandboxes(self, prefix: str = "") -> dict[str, State]:
         listed = self._run("ps", "--all", f"--filter=name={_CONTAINER}", "--format={{.Names}} {{.State}}")
@@ -173,7 +178,8 @@ class Docker(Sandboxes):
     ) -> None:
         try:
             if keeping:
-                self._run("tag", keeping, _image(_RESTORED, name))
+                with _TAGGING:
+                    self._run("tag", keeping, _image(_RESTORED, name))
             self._run("cp", "--archive", "-", f"{_container(name)}:/", stdin=_packed(folders, files))
             self._run("start", _container(name))
         except BaseException:
