@@ -95,6 +95,7 @@ class Sandbox:
         try:
             yield process
             assert process.wait(PATIENCE_S) == 0
+            self.cluster.wait_for_calls("sending", 0)  # The relay outlives it, to give the last receipt.
         finally:
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
