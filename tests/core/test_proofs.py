@@ -3,7 +3,6 @@
 import copy
 import os
 from contextlib import suppress
-from functools import cache
 from random import Random
 from typing import NamedTuple
 
@@ -88,7 +87,6 @@ def next_life_with_an_ack(old):
     return new, True
 
 
-@cache
 def play(kind, change, seed, *, recur=False, travel="ledger", next_life=next_life):
     world = World(run := Run(travel), rng := Random(f"{kind} {change} {seed}"), recur=recur)
     agent, alone = Agent(world, kind, change, world.key() if seed % 5 else None), True
@@ -126,13 +124,6 @@ def play(kind, change, seed, *, recur=False, travel="ledger", next_life=next_lif
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
-@pytest.mark.parametrize("next_life", [next_life, next_life_with_an_ack])
-def test_nothing_that_the_rewarded_agent_lacked_is_trained_on(kind, change, travel, next_life):
-    for seed in SEEDS:
-        assert not play(kind, change, seed, travel=travel, next_life=next_life).lacked, seed
-
-
-@pytest.mark.parametrize("travel", ["ledger", "archive"])
 def test_where_replies_recur_only_a_twin_of_one_that_it_had_may_take_its_place(kind, change, travel):
     stories = [play(kind, change, seed, recur=True, travel=travel) for seed in SEEDS]
     assert sum(bool(story.trained) for story in stories) > len(SEEDS) / 3
@@ -141,7 +132,8 @@ def test_where_replies_recur_only_a_twin_of_one_that_it_had_may_take_its_place(k
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
 @pytest.mark.parametrize("next_life", [next_life, next_life_with_an_ack])
-def test_every_reply_with_a_proof_is_trained_on(kind, change, travel, next_life):
+def test_every_proven_reply_is_trained_on_and_none_that_the_agent_lacked(kind, change, travel, next_life):
     stories = [play(kind, change, seed, travel=travel, next_life=next_life) for seed in SEEDS]
+    assert [seed for seed in SEEDS if stories[seed].lacked] == []
     assert sum(len(story.proven) for story in stories) > len(SEEDS)
     assert [seed for seed in SEEDS if stories[seed].proven - stories[seed].trained] == []
