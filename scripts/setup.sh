@@ -35,7 +35,7 @@ set_up_python() {
 }
 
 # Makes `set_up_python` use a second environment, here and in the scripts that this one starts.
-# Its Python was compiled with a profile, which those of pyenv and of many images were not, and takes a fifth less CPU.
+# Its Python was compiled with a profile, which those of pyenv and of many images were not, and takes less CPU.
 # Benchmarks and the ruler stay in .venv, so that their figures compare with earlier ones.
 use_optimised_python() {
     local python=$tools/python-3.11/bin/python

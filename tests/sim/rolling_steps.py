@@ -146,3 +146,14 @@ async def an_id_that_a_restore_discarded_is_used_again_in_a_roll(stage):
     if await state_of_hold(roll, late.exchange.prompt.rollout) == "held":
         await roll.release({late.exchange.prompt.rollout: True})
     await committed(stage, roll)
+
+
+async def a_roll_is_committed_before_its_snapshots(stage):
+    first = await stage.call(stage.workers[0])
+    rollout, roll = first.prompt.rollout, await opened(stage)
+    if (await roll.commit([])).state == "committed":
+        await stage.requests.read_checkpoint(roll.seen)
+        return
+    await roll.hold([rollout])
+    await roll.release({rollout: True})
+    assert await committed(stage, roll) == {first.call: "delivered"}
