@@ -5,16 +5,19 @@ from collections.abc import Iterator
 from functools import cache
 from hashlib import sha256
 from importlib.metadata import version
-from operator import attrgetter
+from pathlib import Path
+
+from rollbook import paths
 
 
 def _sources(folder: str) -> Iterator[str]:
-    """Every process reads them as it starts, and `pathlib` would take three times as long."""
-    for entry in sorted(os.scandir(folder), key=attrgetter("name")):
-        if entry.name.endswith(".py"):
-            yield entry.path
-        elif entry.name not in ("sim", "__pycache__") and entry.is_dir():  # A wheel has neither.
-            yield from _sources(entry.path)
+    """Every process reads them as it starts, and `pathlib` would take twice as long."""
+    for name in sorted(os.listdir(folder)):
+        path = f"{folder}/{name}"
+        if name.endswith(".py"):
+            yield path
+        elif name not in ("sim", "__pycache__") and paths.is_directory(Path(path)):  # A wheel has neither.
+            yield from _sources(path)
 
 
 @cache
