@@ -27,8 +27,10 @@ class Agent(Speaker):
     def upload(self, at):
         """Adds a turn, and returns its call with the share of the request that had to be sent."""
         whole = json.dumps(self.fields | self.dialect.body(self.messages), **self.spelling).encode()
+        self.requests = 0
         upload, key = Upload(whole, Sent()), random.randbytes(8).hex()
         while True:
+            self.requests += 1
             headers = bearer(self.cluster.token) | {"Idempotency-Key": key}
             headers |= {"Content-Encoding": IN_PIECES} if upload.in_pieces else {}
             answer = fetch("POST", f"{at}/r/{self.rollout}/v1/{self.dialect.path}", upload.body, headers)
@@ -55,7 +57,7 @@ def test_another_worker_asks_for_little_more_than_the_new_turn(scene, dialect, s
     agent.spelling = SPELLINGS[spelling]
     parent = agent.with_history(first)
     call, share = agent.upload(second)
-    assert share < 0.2 and agent.link(call) == ("verified", parent)
+    assert share < 0.2 and agent.requests == 1 and agent.link(call) == ("verified", parent)
 
 
 def test_an_edited_history_is_not_mended_from_the_ledger(scene):

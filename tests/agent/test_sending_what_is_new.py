@@ -37,7 +37,7 @@ def misses(scene, book):
 
 @pytest.mark.parametrize("client", ["exec", "HTTP client"])
 @pytest.mark.parametrize("dialect", DIALECTS, ids=lambda dialect: dialect.name)
-async def test_only_a_rollouts_first_call_misses_and_every_link_is_verified(scene, book, dialect, client):
+async def test_no_call_misses_and_every_link_is_verified(scene, book, dialect, client):
     agent, history, calls, before = scene.agent(), [], [], misses(scene, book)
     with through(client, book, agent.rollout, book.urls[0]) as (base, options):
         async with sdk_for(dialect, base, book.key(agent.rollout), **options) as sdk:
@@ -46,7 +46,7 @@ async def test_only_a_rollouts_first_call_misses_and_every_link_is_verified(scen
                 call, _, echo = await sdk.ask(history, streamed)
                 history += echo
                 calls.append(call)
-    assert set(agent.rows()) == set(calls) and misses(scene, book) == before + 1
+    assert set(agent.rows()) == set(calls) and misses(scene, book) == before
     assert [agent.link(call) for call in calls[1:]] == [("verified", call) for call in calls[:-1]]
 
 

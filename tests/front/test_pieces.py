@@ -49,7 +49,10 @@ def words(seed, size):
 
 
 def chat(turns, size=3000, seed=0, edit=lambda messages: None):
-    messages = [{"role": "user", "content": words(seed + n, size)} for n in range(turns)]
+    messages = [
+        {"role": ("user", "assistant")[(seed + n) % 2], "content": words(seed + n, size)}
+        for n in range(turns)
+    ]
     edit(messages)
     tools = [{"name": f"tool{n}", "description": words(-n, 1500)} for n in range(20)]
     return json.dumps({"messages": messages, "model": "m", "tools": tools}).encode()
@@ -81,14 +84,22 @@ def test_a_turn_costs_a_small_part_of_its_history(habit):
         assert size < len(body) / 10
 
 
-def test_a_restored_agent_sends_only_digests_whether_or_not_it_kept_its_memory():
+def test_a_restored_agent_sends_only_digests_or_from_a_disk_its_last_turn_too():
     worker, sent, image = Worker(), Sent(), Sent()
     for turns in range(40, 70):
         deliver(chat(turns), sent, lambda: worker)
         if turns == 45:
             image.digests = set(sent.digests)
-    for restored in image, Sent():
+    for restored in image, Sent():  # With its tools, the last turn is too much to send in vain.
         assert deliver(chat(45), restored, lambda: worker) == [4 + 16 * len(cut(chat(45)))]
+    without_tools = json.dumps(json.loads(chat(45)) | {"tools": []}).encode()
+    [size] = deliver(without_tools, Sent(), lambda: worker)
+    assert 2 * 3000 < size < 3 * 3000
+
+
+def test_a_first_call_of_messages_needs_no_second_request():
+    assert len(deliver(chat(1), Sent(), Worker)) == 1
+    assert deliver(token_ids(9), Sent(), Worker)[0] == 4 + 16 * len(cut(token_ids(9)))
 
 
 def test_another_worker_asks_once_and_for_only_what_it_lacks():
@@ -110,7 +121,7 @@ def test_a_second_miss_sends_the_whole_request_and_the_next_ones_too():
 
 def test_a_client_whose_every_call_finds_a_new_worker_stops_asking():
     sent = Sent()
-    requests = [len(deliver(chat(turns), sent, Worker)) for turns in range(MISSED_CALLS + 5)]
+    requests = [len(deliver(chat(2 + turns), sent, Worker)) for turns in range(MISSED_CALLS + 5)]
     assert requests == [2] * MISSED_CALLS + [1] * 5
 
 

@@ -1,7 +1,8 @@
 """Sending only what is new of a request. The HTTP client shares this, and workers its cuts."""
 
 import json
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from hashlib import sha256
 from zlib import crc32
@@ -12,6 +13,9 @@ LONG_VALUE_BYTES, PIECE_BYTES = 2**10, 2**13
 MISSED_CALLS, WHOLE_CALLS = 4, 64
 """After so many miss in a row, as behind a proxy that takes workers in turn, so many are sent whole."""
 SPARE_DIGESTS = 1024
+MOST_RISKED_BYTES = 2**15
+KEY_END = re.compile(rb'":(?<!\\":)')
+REPLY = re.compile(b'"(?:assistant|function_call)"')
 
 
 def cut(body: bytes, split: "Callable[[bytes, bytes, int], list[bytes]]" = bytes.split) -> "list[memoryview]":
@@ -25,8 +29,9 @@ def cut(body: bytes, split: "Callable[[bytes, bytes, int], list[bytes]]" = bytes
         start, at = at, min(at + len(value) + 2, len(body))
         if len(value) >= LONG_VALUE_BYTES:
             next_key = value.rfind(b'"') if at < len(body) else len(value)
-            end = value.rfind(b'"', 0, max(0, next_key)) + 1 or len(value)
-            edges.update((start + value.startswith(b" "), start + end))
+            end = start + (value.rfind(b'"', 0, max(0, next_key)) + 1 or len(value))
+            in_a_string = value.endswith(b"\\")  # As in JSON that a tool has printed.
+            edges.update((start + value.startswith(b" "), at if in_a_string else end))
         elif crc32(value) % (2 * LONG_VALUE_BYTES) < len(value):
             edges.add(at)
     ends, view = sorted(edges), memoryview(body)
@@ -41,6 +46,20 @@ def digest_of(piece: "bytes | memoryview") -> bytes:
     return sha256(piece).digest()[:16]
 
 
+def probably_lacked(pieces: "Sequence[bytes | memoryview]") -> "list[int]":
+    """The positions of those to send when nothing is known of the worker. Being wrong costs a round trip.
+
+    The ledger has the long strings up to the last reply. It lacks what lies between them, and what follows.
+    """
+    between = [at for at, piece in enumerate(pieces) if KEY_END.search(piece)]
+    replies = [at for at in between if REPLY.search(pieces[at])]
+    if not replies:  # A rollout's first call, or else a prompt of token ids, which may be of any call.
+        return list(range(len(pieces))) if any(b'"role"' in bytes(pieces[at]) for at in between) else []
+    lacked = sorted({*between, *range(replies[-1], len(pieces))})
+    most = max(MOST_RISKED_BYTES, sum(map(len, pieces)) // 8)  # The worker may still have them all.
+    return lacked if sum(len(pieces[at]) for at in lacked) <= most else []
+
+
 class Sent:
     """What a rollout's worker probably has. Being wrong costs a round trip."""
 
@@ -52,7 +71,7 @@ class Sent:
 class Upload:
     """One try's body, in pieces if `sent` is given and that is worth while.
 
-    A client that has sent nothing yet may have been restored from a disk, so it begins with digests alone.
+    A client that has sent nothing yet may have been restored from a disk, so it begins with few pieces.
     """
 
     def __init__(self, whole: bytes, sent: "Sent | None") -> None:
@@ -65,7 +84,10 @@ class Upload:
         elif sent and FEWEST_CUT_BYTES <= len(whole) <= MOST_CUT_BYTES:
             self._pieces = cut(whole)
             self._digests = list(map(digest_of, self._pieces))
-            self._new = set(self._digests) - sent.digests if sent.digests else set()
+            if sent.digests:
+                self._new = set(self._digests) - sent.digests
+            else:
+                self._new = {self._digests[at] for at in probably_lacked(self._pieces)}
             if len(self._pieces) <= MOST_PIECES:
                 self.body, self.in_pieces = self._spelled(), True
 
