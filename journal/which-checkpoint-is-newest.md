@@ -42,7 +42,7 @@ These were argued, and only the last was built.
 | One file that names the latest | A late write undoes a newer one, and a rotten one stops every resume |
 | An empty file for each restore, with both dates in its name (chosen) | They add up, at one for each restore |
 
-## Taking the clock out
+## A first try at taking the clock out
 
 Dates were already a logical clock inside one cluster, and a load moved it past the archive's. But a running cluster never looked again. One that was a day behind another dated its commits and restores before the other's for a day.
 
@@ -57,8 +57,8 @@ The plan was a journal of numbered files, each created only if absent, whose ord
 Each can be mended by having an entry say which number its cluster had read when the event happened. That is a logical clock again, and it needs the same look at the archive before each commit. The numbers would then add only costs:
 an entry's name must be its number alone, so its facts go in its contents, which can rot, need room on a full disk, and must be read one by one. Numbers also mean nothing in another archive, and released archives would need dates all the same.
 
-So the dates stay, as that logical clock. An archive keeps its latest in the name of an empty file, in a folder of its own. A cluster lists that folder before each checkpoint, beside the look for the name that it already took, and before each restore and resume.
-It writes to the control store only if another cluster has been there since. Whatever could have known of an event is now dated after it.
+So the dates stayed, as that logical clock. An archive kept its latest in the name of an empty file, in a folder of its own. A cluster listed that folder before each checkpoint, beside the look for the name that it already took, and before each restore and resume.
+Whatever could have known of an event was then dated after it.
 
 In a directory of 10 and of 3,000 tiny checkpoints, on a busy machine, these were the medians of five:
 
@@ -68,10 +68,44 @@ In a directory of 10 and of 3,000 tiny checkpoints, on a busy machine, these wer
 | What `keep_last` must spare | 6.5 ms | 261 ms |
 | What a resume takes. It still reads every manifest with its prefix, as `keep_last` first did | 5 ms | 2.3 s |
 
+## A journal of clusters, and not of events
+
+That left clocks to order two events of which neither could know of the other, as in the first story. A replaced job whose clock was a day ahead saved `a2` late, and `prune --keep 1` deleted the next job's confirmed checkpoints.
+The mistake on paper had been to number *events* as they arrive. It is enough to number *whose turn it is*, before the events happen. Inside one cluster, the order was never in doubt.
+
+An entry says "what this cluster does after this date of its own comes next". A cluster lists the journal before each commit, restore and resume, and adds an entry unless the last is its own. An event's *place* is its entry's number, and then its date.
+A manifest and a restore's mark store the place. A job that is cut off adds no entry, so whatever it saves later stays before its successor's.
+
+| Option | Against |
+| --- | --- |
+| A counter in place of dates | The cut-off job counts on, so its tenth commit outranks its successor's first |
+| A term in the run's record, as a leader has, and in each checkpoint | Terms mean nothing in another archive. A new cluster's first save by hand would be the oldest, and a prune would delete it |
+| Fence the replaced cluster for good | A cluster that only evaluates, with the same setting, would fence the trainer |
+| One file for each number, created only if absent | Its owner must be in its contents, which can rot, need room, and take a read each |
+| The entry's facts in an empty file's name. Write it, list again, and go on to the next number if another cluster has this one (chosen) | One file stays for each change of hands or restart |
+
+The objections to arrival order are met thus:
+
+| Story | Now |
+| --- | --- |
+| A late save, or a restore that is noted late | Its entry was made before it happened |
+| Two jobs' checkpoints are copied to a new archive, the newer first | A checkpoint names the commits from which its run changed clusters: the first, and the last seven. One with no entry goes before whatever came of it, and otherwise last |
+| A fresh start while the archive is down | It has no entry, so it goes last |
+| A cluster's directories are put back from a copy | An entry has the stamp of the run's record, which differs after any start |
+| Archives of earlier releases | All that they hold has the number 0, and keeps the order of its dates |
+
+The marks of dates went, with the three ways of reading them, the write to the control store that followed, and the reading of every manifest before a fresh start. The source still grew, by about 200 lines.
+Two more clocks left with them. Whether a save came before a restore is now asked of timelines, and whether a resume from another archive is a requeued branch's, of the two checkpoints' pasts.
+
+Two things were not foreseen. Marks know a restore by its date, and the archive's latest date had been what kept those apart: two clusters with slow clocks that restored one checkpoint would both have dated that a millisecond after it. Such a date now has the clock's low digits too.
+And a cluster with no `archive` setting must join the journal of the archive that it has loaded from, or its first save has no entry and a late one wins after all.
+
+A resume that only takes the newest still gives nothing up, so a late `a2` lies between `a1` and `b1` for a resume that has to fall back. Marking that resume at the job's first commit would be exact. It was not built, since a cluster that evaluates and commits would then give up the trainer's later checkpoints.
+
 ## What is left
 
-Clocks still order two events of which neither could know of the other, as in the first story above. If the first job's clock is ahead by more than the gap between the jobs, `a2` is newest until the second job commits again.
-A cluster with no `archive` setting learns an archive's date only as it saves, loads or restores.
+A job that has never reached the archive, and is replaced, looks like a new one when its first save arrives. Its checkpoint is then the newest until the next commit. So is that of a replaced job which reaches the archive and commits again.
+Dates still order checkpoints that were only loaded, among themselves. One that came of another is always the later.
 
 An archive is one run's. A second cluster with the same `archive` setting moves the run by a restore, as it would by a commit.
 A cluster with no such setting [notes a restore only where it has saved](bugs/restore-with-no-archive-setting.md): one that only loads and restores may be an evaluation. If the archive is down from a restore until the cluster is lost, the mark is lost as a save would be.

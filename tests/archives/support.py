@@ -59,8 +59,8 @@ def listing(cluster, path):
 
 
 def files(location, pattern="*/*"):
-    """Without the marks of the latest dates, which are empty and belong to no checkpoint."""
-    return {file for file in Path(location).glob(pattern) if file.parent.name != "dates"}
+    """Without the journal, whose files are empty and belong to no checkpoint."""
+    return {file for file in Path(location).glob(pattern) if file.parent.name != "journal"}
 
 
 def rot(file):

@@ -5,6 +5,7 @@ that has its prefix and is still there. No prune by count may change that answer
 their records and the real rules, and the archive is a real directory.
 """
 
+import asyncio
 import shutil
 from contextlib import suppress
 from itertools import count
@@ -14,12 +15,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from rollbook.archive import marks, stores, upkeep
+from rollbook.archive import journal, marks, stores, upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file
 from rollbook.archive.newest import find_needed, find_newest
 from rollbook.archive.parts import FindNeeded, FindNewest
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.resuming import Archived, choose, note_date
+from rollbook.core.cluster.journal import Event
+from rollbook.core.cluster.resuming import Archived, choose
 from rollbook.core.cluster.retention import begin_load, in_order, is_only_loaded
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
@@ -35,7 +37,7 @@ def unsynced(monkeypatch):
 class Story:
     def __init__(self, random, location):
         self.random, self.archive, self.numbers, self.now = random, Archive(location), count(1), 1.8e9
-        self.parents, self.head, self.told = {}, None, []
+        self.parents, self.head, self.told, self.ticks = {}, None, [], count(1)
         self.begin_cluster()
 
     def begin_cluster(self):
@@ -43,7 +45,7 @@ class Story:
         self.skew, self.down = self.random.choice((-86400, 0, 86400)), False
 
     def clock(self):
-        self.now += 10
+        self.now += 10 + next(self.ticks) / 1031
         return self.now + self.skew
 
     def ancestors(self):
@@ -65,16 +67,19 @@ class Story:
         return replace(found, is_own=True)
 
     async def learn(self):
-        if not self.down and (change := note_date(self.run, await marks.marked_date(self.archive))):
-            self.run = change.run
+        if not self.down:
+            await journal.join(self.archive, self.run)
 
     async def save(self):
         """As the `archive` setting does."""
         await marks.note_history(self.archive, self.run)
         for each in self.unsaved:
-            await marks.note_date(self.archive, each.age[0])
+            way = each.way(self.run.cluster)
+            own = way[-1].cluster == self.run.cluster
+            number = await journal.number_for(self.archive, way, in_step=True, may_add=own)
             manifest = Manifest(each, self.run.cluster, self.now, [], guest=is_only_loaded(self.run, each))
-            await self.archive.store.write(manifest_file(each.name), encode(manifest), replace=False)
+            data = encode(replace(manifest, number=number))
+            await self.archive.store.write(manifest_file(each.name), data, replace=False)
         self.unsaved = []
 
     async def commit(self):
@@ -223,17 +228,56 @@ async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(tmp_path):
     assert await story.archive.store.read(marks.loaded_file(*story.kept.values())) == b""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither cluster could know of the other's.")
-async def test_a_late_save_from_a_clock_that_is_far_ahead_does_not_outrank_the_next_jobs(tmp_path):
+@pytest.mark.parametrize("skew", [-86400, 86400])
+@pytest.mark.parametrize("late", ["commit commit commit", "commit restore", "start_afresh commit"])
+async def test_what_a_replaced_job_saves_late_does_not_outrank_the_next_jobs(tmp_path, late, skew):
     story = Story(Random(1), str(tmp_path))
-    story.skew = 86400
-    for act in story.commit, story.save, story.commit:
+    story.skew = skew
+    for act in story.commit, story.save, story.outage, *(getattr(story, act) for act in late.split()):
         await act()
-    cut_off = story.run, story.unsaved
+    cut_off, story.down = (story.run, story.unsaved), False
     await story.next_job()
     story.skew = 0
     await story.commit()
     await story.save()
     story.run, story.unsaved = cut_off
     await story.save()
+    await upkeep.prune(story.archive, 1, ())
+    assert await story.archive.names() == [story.head]
+    assert (await story.archived("")).newest.name == story.head
+
+
+@pytest.mark.parametrize("skew", [-86400, 86400])
+async def test_a_fresh_start_while_the_archive_is_down_comes_after_all_that_it_has(tmp_path, skew):
+    story = Story(Random(1), str(tmp_path))
+    story.skew = skew
+    for act in story.commit, story.commit, story.save:
+        await act()
+    story.begin_cluster()
+    story.skew = 0
+    for act in story.outage, story.start_afresh, story.commit, story.outage, story.commit, story.save:
+        await act()
+    for _ in range(2):
+        await story.check()
+        await upkeep.prune(story.archive, None, [(await story.archived("")).newest.name])
+    assert not (await story.archived("")).newest
+
+
+async def test_clusters_that_join_at_once_get_numbers_of_their_own(tmp_path):
+    archive, names = Archive(str(tmp_path)), [f"cluster{number}" for number in range(8)]
+    await asyncio.gather(*(journal.join(archive, Run(name, ("h0",), 1)) for name in names))
+    found = await journal.read(archive)
+    assert len({found.covering(Event(name, 1.0)) for name in names}) == len(names)
+
+
+async def test_a_cluster_whose_directories_were_put_back_goes_on_after_its_abandoned_future(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    story.skew = 0
+    await story.commit()
+    copy, story.skew = story.run, 86400
+    for act in story.commit, story.save:
+        await act()
+    story.run, story.skew = barrier.stamped(copy, copy.serial, 7), 0
+    for act in story.commit, story.save:
+        await act()
     assert (await story.archived("")).newest.name == story.head

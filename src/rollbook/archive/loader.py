@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollbook.archive import files, fitting, marks
+from rollbook.archive import files, fitting
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import Load, LoadPart, Moved
@@ -72,7 +72,6 @@ class Loader:
         name, location, timeline = job.name, job.location, job.timeline
         archive = Archive(location)
         manifest = await archive.manifest(name)
-        archived_at = await marks.latest_date(archive)
         reading = await self._view.read(name, timeline=timeline)
         found = _present(manifest, reading.run, reading.stored)
         lost = found if found and not await self._is_sound(found) else None
@@ -81,7 +80,7 @@ class Loader:
             if (latest := _present(manifest, run, stored)) and latest != lost:
                 return None
             job.guard.require(run)
-            return retention.begin_load(run, manifest.loaded, replacing=bool(latest), archived_at=archived_at)
+            return retention.begin_load(run, manifest.loaded, replacing=bool(latest))
 
         if not found or lost:
             await archive.require_files(manifest)

@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.ownership import Claim, other_prefix
-from rollbook.core.cluster.resuming import Archived, choose, note_date
+from rollbook.core.cluster.resuming import Archived, choose
 from rollbook.core.cluster.run import Change, Checkpoint, Origin, Run, Source
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -26,8 +26,6 @@ class Saves(Protocol):
     """The cluster saves to another."""
 
     async def newest(self, prefix: str) -> Archived: ...
-
-    async def latest_date(self, *, thorough: bool) -> float: ...
 
     async def load(self, name: str, timeline: int) -> Checkpoint: ...
 
@@ -54,8 +52,6 @@ async def resume(
     try:
         guard.require((await view.read(timeline=timeline)).run)
         archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
-        if saves and (date := await saves.latest_date(thorough=fresh)):
-            await view.update(lambda run, _: note_date(run, date))
         while view.run.timeline == timeline:
             await _try(process, ledger, timeline, guard, saves, archived, claim)
     except ApiError as error:

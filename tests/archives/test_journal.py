@@ -1,0 +1,55 @@
+"""Real clusters take turns at an archive, and its journal orders them. The latest clock has no say."""
+
+import pytest
+
+from rollbook import NotSaved
+from tests.archives.support import checkpoint, client, files, rollbook
+
+
+def listed(archive):
+    return [line.split()[0] for line in rollbook("archive", "list", archive).splitlines()[1:]]
+
+
+@pytest.mark.parametrize("setting", [True, False])
+def test_a_job_that_was_cut_off_and_replaced_does_not_outrank_the_next(new_scene, tmp_path, setting):
+    (archive := tmp_path / "archive").mkdir()
+    (mount := tmp_path / "mount").symlink_to(archive)
+    old = client(new_scene(options=["--archive", mount] * setting))
+    old.save(checkpoint(old, "first").name, mount)
+    mount.unlink()
+    (new := client(new_scene(options=["--archive", archive] * setting))).resume(archive)
+    new.save(checkpoint(new, "next").name, archive)
+    if setting:
+        with pytest.raises(NotSaved):
+            checkpoint(old, "late", wait_saved=True)
+    else:
+        checkpoint(old, "late")
+    mount.symlink_to(archive)
+    old.save("late", mount)
+    assert listed(archive) == ["first", "late", "next"]
+    assert old.resume(mount).checkpoint.name == "next"
+    old.save(checkpoint(old, "again").name, mount)
+    assert listed(archive)[-1] == "again"
+
+
+def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_path):
+    old = client(new_scene(options=["--archive", archive := tmp_path / "archive"]))
+    new, copies = client(new_scene()), tmp_path / "copies"
+    for name in "first", "second":
+        checkpoint(old, name, wait_saved=True)
+    new.resume(archive)
+    new.save(checkpoint(new, "next").name, copies)
+    for name in "second", "first":
+        old.save(name, copies)
+    assert listed(copies) == ["first", "second", "next"]
+    old.save(checkpoint(old, "later").name, copies)
+    new.save(checkpoint(new, "last").name, copies)
+    old.save(checkpoint(old, "best").name, copies)
+    assert listed(copies)[3:] == ["later", "last", "best"]
+
+
+def test_one_cluster_s_checkpoints_add_no_entries(new_scene, tmp_path):
+    book = client(new_scene(options=["--archive", archive := tmp_path / "archive"]))
+    for number in range(6):
+        checkpoint(book, f"step-{number}", wait_saved=True)
+    assert len(list((archive / "journal").iterdir())) < 3 < len(files(archive, "checkpoints/*"))
