@@ -276,10 +276,35 @@ def test_what_cannot_be_safe_is_refused_with_the_cause(tmp_path):
         assert list(operate(cluster, "list")) == ["h0", "h1", "h2"]
 
 
-def test_one_host_cannot_grow(tmp_path):
-    with running_cluster(tmp_path / "c", hosts=1, workers=1) as cluster:
-        assert "load it into a new" in operate(cluster, "add", "h1", code=1)
-        assert not (cluster.dir / "h1").exists()
+@pytest.mark.timeout(400)
+@pytest.mark.parametrize("control", CONTROL_STORES)
+def test_one_host_grows_to_three_under_load_and_shrinks_to_another(tmp_path, control):
+    options = ["--shards", 4]
+    with running_cluster(tmp_path / "c", control=control, hosts=1, workers=1, options=options) as cluster:
+        [first], book = cluster.hosts, Rollbook.from_dir(cluster.dir)
+        with calling(cluster, cluster.workers):
+            assert column(operate(cluster, "add", "h1"), "copies") == {"h0": 4, "h1": 4}
+            checkpoint(cluster, "two", first.workers[0])
+            hosts = operate(cluster, "add", "h2")
+        assert [(each["copies"], each["etcd"]) for each in hosts.values()] == [(4, control == "etcd")] * 3
+        rows, [last] = cluster.get("/v1/checkpoints/two/calls").body, hosts["h2"]["workers"]
+        first.kill()
+        checkpoint(cluster, "first-lost", last)
+        assert book.get_checkpoint("first-lost").state == "committed"  # It knew only of the first host.
+
+        assert "--fewer-copies" in operate(cluster, "drain", "h0", code=1)
+        with calling(cluster, [last]):
+            operate(cluster, "drain", "h0", "--fewer-copies")
+            hosts = operate(cluster, "drain", "h1", "--fewer-copies")
+            assert column(hosts, "copies") == {"h0": 0, "h1": 0, "h2": 4}
+            assert "is the last" in operate(cluster, "drain", "h2", "--fewer-copies", code=1)
+            for name in ("h0", "h1"):
+                hosts = operate(cluster, "remove", name)
+        assert column(hosts, "etcd") == {"h2": control == "etcd"}
+        cluster.stop()
+        cluster.start()
+        assert cluster.get("/v1/checkpoints/two/calls").body == rows
+        checkpoint(cluster, "alone", last)
 
 
 def settled_health(worker):

@@ -322,7 +322,8 @@ async def the_leader_loses_power(stage):
 
 
 async def both_witnesses_lose_power(stage):
-    restarts = [stage.faults.host_off(name) for name in ("h3/k", "h4/k")]
+    witnesses = stage.program("h0/w0").process.reach._witnesses[:2]
+    restarts = [stage.faults.host_off(name) for name in witnesses]
     await nobody_stands_aside(stage, 8, stage.cluster.on("h0"))
     for restart in restarts:
         restart()

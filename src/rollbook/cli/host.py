@@ -179,7 +179,15 @@ def add(
 
 @app.command()
 @with_target()
-def drain(target: Target, name: Name, wait: Wait = True, as_json: Json = False) -> None:
+def drain(
+    target: Target,
+    name: Name,
+    fewer_copies: Annotated[
+        bool, Option("--fewer-copies", help="Accept that under three hosts stay active.")
+    ] = False,
+    wait: Wait = True,
+    as_json: Json = False,
+) -> None:
     """Move a host's copies and etcd member to the others. It may be dead.
 
     Its workers go on serving calls, and their /readyz answers 503. `rollbook host add NAME` undoes this.
@@ -189,7 +197,7 @@ def drain(target: Target, name: Name, wait: Wait = True, as_json: Json = False) 
       rollbook host drain policy3 --config /etc/rollbook.toml
     """
     with _operating(target, as_json) as operator:
-        operator.book.drain_host(name)
+        operator.book.drain_host(name, fewer_copies=fewer_copies)
         if wait:
             operator.wait(lambda hosts: hosts.until_drained(name))
 
@@ -248,7 +256,7 @@ def replace(
             raise ValueError(f"OLD must be one of the hosts {names}, and NEW must be another host.")
         operator.add(new, address, port, rack)
         operator.wait(lambda hosts: None if (h := hosts.find(new)) and h.running else hosts.until_added(new))
-        operator.book.drain_host(old)
+        operator.book.drain_host(old, fewer_copies=not known.find(new))  # Then as many stay as there were.
         operator.wait(lambda hosts: hosts.until_drained(old))
 
 

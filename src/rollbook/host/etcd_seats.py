@@ -230,7 +230,13 @@ class Seats:
         strays, seats = await self._strays(members, url), self._known.seats
         clients = [client for client, _ in self.members.values()]
         if strays and len(await peers.those_in_quorum(clients)) == len(seats):
-            for member in strays:
+            # The dead go first. Beside a lone seat, one that was left to the last would have half the votes.
+            alive = await peers.those_in_quorum(
+                [url for each in strays for url in each.get("clientURLs", [])]
+            )
+            for member in sorted(
+                strays, key=lambda each: any(url in alive for url in each.get("clientURLs", []))
+            ):
                 await _remove(peers, url, member)
         # Another seat's holder may be dead, as when a rack is.
         if not strays and len(members) == len(seats) and not any(each.get("isLearner") for each in members):

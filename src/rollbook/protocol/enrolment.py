@@ -4,6 +4,7 @@ import asyncio
 import logging
 
 from rollbook.core.call import Incarnation
+from rollbook.core.cluster import hosts
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Change, Run
@@ -12,14 +13,22 @@ from rollbook.protocol.messages import Declined, Enrol, Enrolled, Inspect, Keepe
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import ask
 
 logger = logging.getLogger(__name__)
 
 
+def _registrars(view: View, own: str) -> list[str]:
+    """The other hosts, but for any that have been added and may not run yet."""
+    if hosts.stands_alone(view.run, view.placements, own):
+        return [own]
+    known = hosts.may_run(view.run).union(*(each.voters for each in view.placements))
+    return [host for host in view.run.hosts if host != own and host in known] or [own]
+
+
 async def enrol(process: Process) -> Incarnation | None:
-    others = [host for host in process.view.run.hosts if host != process.host]
-    keeper = keeper_name(process.random.choice(others or [process.host]))
+    keeper = keeper_name(process.random.choice(_registrars(process.view, process.host)))
     # This is soon answered, so a silent keeper costs less than it would in the join itself.
     if not isinstance(await ask(process.network, keeper, Inspect(), timing.PING_REPLY / 2), KeeperState):
         return None

@@ -122,6 +122,9 @@ class Reach:
         while the other racks seem to be down: they refuse connections, and no worker of theirs joins.
         """
         run, here = self._view.run, host_of(self._name)
+        if hosts.stands_alone(run, self._view.placements, here):
+            self._chosen_among, self._witnesses = None, [keeper_name(here)]
+            return self._witnesses
         since = self._refused_since
         alone = since and not any(n > since and self._is_abroad(each) for each, n in run.roster.items())
         alone = alone or bool(run.racks and self._serves_a_shard())
@@ -131,6 +134,9 @@ class Reach:
             ring = racks.mixed(reversed(racks.after(here) or run.hosts))
             if len(hosts.racks(run).groups) >= ENOUGH and not alone:
                 ring = list(filter(self._is_abroad, ring))
+            # Many hosts may have been added that do not run yet, or be about to stop.
+            holders = {host for each in self._view.placements for host in each.voters}
+            ring.sort(key=lambda host: host in run.draining or host not in holders)
             self._witnesses = [keeper_name(host) for host in ring if here in run.hosts]
         return self._witnesses
 

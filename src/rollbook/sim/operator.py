@@ -48,6 +48,8 @@ class Operator:
             with suppress(ApiError, ControlUnavailable):
                 if verb == "add":
                     await hosts.add(view, host, (host, 1), 1, rack=world.shape.rack_names.get(host))
+                elif verb == "drain":
+                    await hosts.drain(view, host, fewer_copies=world.shape.resizes)
                 else:
                     await getattr(hosts, verb)(view, host)
                 world.counts[f"operator.{verb}"] += 1

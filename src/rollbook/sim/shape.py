@@ -81,6 +81,8 @@ class Shape:
     """An operator adds, drains and removes hosts."""
     spares: int = 0
     """The last hosts run from the start, and are not members until they are added."""
+    resizes: bool = False
+    """The operator also drains all hosts but one. No disk may then go bad."""
     moves_at_once: int = 2
     move_bytes_per_s: float = 1e9
     purges: bool = False

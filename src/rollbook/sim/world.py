@@ -40,6 +40,8 @@ class World:
         """Another cluster's checkpoint, from which this run starts."""
         self.racks_apart = False
         """The cluster has promised to keep each shard's voters in different racks."""
+        self.quorums: dict[int, int] = {}
+        """How many copies each shard's record demands."""
         self.tracing = tracing
         self.trace: list[str] = []
         self.failure: Failure | None = None

@@ -95,9 +95,12 @@ class Operations(Requests):
         """Make it a member, end its drain or change its rack. It gets its share once its node runs."""
         return await self._change_host(name, "add", not_none(address=address, port=port, rack=rack))
 
-    async def drain_host(self, name: str) -> Hosts:
-        """Start moving its copies and its etcd member to other hosts. `hosts` shows the progress."""
-        return await self._change_host(name, "drain", {})
+    async def drain_host(self, name: str, *, fewer_copies: bool = False) -> Hosts:
+        """Start moving its copies and its etcd member to other hosts. `hosts` shows the progress.
+
+        `fewer_copies` accepts that under three hosts stay active.
+        """
+        return await self._change_host(name, "drain", {"fewer_copies": True} if fewer_copies else {})
 
     async def quarantine_host(self, name: str) -> Hosts:
         """Keep its workers out and move its leads, until `release_host`. Its open calls get a 503."""

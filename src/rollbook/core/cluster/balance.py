@@ -46,7 +46,7 @@ def next_move(
 ) -> Placement | None:
     """The placement that starts this shard's next move, if it is due one. The `cramped` lack room for it."""
     old, among = placements[shard], takers(run, placements)
-    if (len(old.voters) < COPIES and len(run.hosts) >= COPIES) or old.learner or not among:
+    if len(old.voters) < hosts.copies_wanted(run) or old.learner or not among:
         return None
     busy = sum(bool(each.leaving) or each.learner in among for each in placements)
     if busy >= at_once or not all(each.floor for each in placements):
@@ -68,7 +68,7 @@ def settled(run: Run, placements: Sequence[Placement]) -> bool:
     """Whether no copy and no lead is moving, or due to."""
     among, racks = takers(run, placements), hosts.racks(run)
     return not (
-        any(each.leaving or each.learner in among for each in placements)
+        any(each.leaving or each.learner in among or hosts.surplus_voter(run, each) for each in placements)
         or any(_due_a_learner(each, among, racks) for each in placements)
         or _handing_over(placements, among)
         or any(next_move(run, placements, shard, 1) for shard in range(len(placements)))

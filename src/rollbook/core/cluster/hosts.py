@@ -20,6 +20,25 @@ def active(run: Run) -> list[str]:
     return [host for host in run.hosts if host not in run.draining]
 
 
+def copies_wanted(run: Run) -> int:
+    return min(COPIES, len(run.hosts) - len(run.draining))
+
+
+def surplus_voter(run: Run, placement: Placement) -> str | None:
+    """One that is draining and that no host will replace, since every active host is a voter already."""
+    if copies_wanted(run) == COPIES or not set(active(run)) <= set(placement.voters):
+        return None
+    draining = (host for host in placement.voters if host in run.draining)
+    return min(draining, key=lambda host: host == placement.leader, default=None)
+
+
+def stands_alone(run: Run, placements: Sequence[Placement], host: str) -> bool:
+    """Whether the cluster is, or is to be, this host alone. Then no other's silence may stop it."""
+    if copies_wanted(run) == 1 and host not in run.draining:
+        return host in run.hosts
+    return bool(placements) and all(each.quorum == 1 and host in each.voters for each in placements)
+
+
 def running(run: Run) -> set[str]:
     return {host_of(worker) for worker in run.roster}
 
@@ -69,13 +88,6 @@ def _add(run: Run, host: str, site: Site | None, ports: int) -> Change | None:
             raise ApiError(409, "host_exists", f"{where} Give the new host another name.")
         draining = tuple(each for each in run.draining if each != host)
         return Change(replace(run, draining=draining)) if host in run.draining else None
-    if len(run.hosts) == 1:
-        # Its entries were confirmed on one copy, and no moment is safe for all to start asking for two.
-        raise ApiError(
-            409,
-            "one_host",
-            "A cluster of one host cannot grow. Save a checkpoint, and load it into a new one.",
-        )
     assert site
     for other, (address, port) in run.sites.items():
         if address == site[0] and abs(port - site[1]) < ports:
@@ -84,14 +96,17 @@ def _add(run: Run, host: str, site: Site | None, ports: int) -> Change | None:
     return Change(replace(run, hosts=(*run.hosts, host), sites={**run.sites, host: site}))
 
 
-def drain(run: Run, host: str) -> Change | None:
+def drain(run: Run, host: str, *, fewer_copies: bool = False) -> Change | None:
     if host not in run.hosts:
         raise ApiError(404, "unknown_host", f"No host is named {host}. The hosts are {', '.join(run.hosts)}.")
     if host in run.draining:
         return None
-    if (left := len(active(run)) - 1) < COPIES:
-        why = f"Without {host}, {left} hosts would be left for {COPIES} copies of each shard."
-        raise ApiError(409, "too_few_hosts", f"{why} Add a host first.")
+    if not (left := len(active(run)) - 1):
+        raise ApiError(409, "too_few_hosts", f"Host {host} is the last. Add a host first.")
+    if left < COPIES and not fewer_copies:
+        why = f"Without {host}, each shard would have only {'one copy' if left == 1 else 'two copies'}"
+        advice = "Add a host first, or accept that with --fewer-copies (`fewer_copies`)."
+        raise ApiError(409, "too_few_hosts", f"{why}, and the loss of a host would stop the run. {advice}")
     return Change(replace(run, draining=(*run.draining, host)))
 
 
@@ -131,8 +146,11 @@ def _could_sit(run: Run) -> set[str]:
 
 def seats_wanted(run: Run) -> int:
     layout, able = racks(run), _could_sit(run).union(run.seats)
-    if not run.seats or len(layout.hosts) < FEW_SEATS:
-        return len(run.seats)
+    # Two members would need each other, so a lone one stays alone until two more hosts can run one.
+    if len(layout.hosts) < FEW_SEATS or (len(run.seats) < 2 and len(able & {*layout.hosts}) < FEW_SEATS):
+        return min(1, len(run.seats))
+    if not run.seats:
+        return 0
     return max(FEW_SEATS, len(layout.seats([host for host in layout.hosts if host in able])))
 
 

@@ -5,6 +5,7 @@ from hashlib import blake2b
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollbook.core.cluster.run import Run
 from rollbook.racks import Racks
@@ -69,7 +70,7 @@ class Placement(Struct, frozen=True):
     """A shard's record in the control store."""
 
     voters: tuple[str, ...]
-    """The hosts whose copies count. Every confirmed entry is on two of them."""
+    """The hosts whose copies count. Every confirmed entry is on a `quorum` of them."""
     learner: str | None = None
     """A host whose copy counts again once it has caught up."""
     term: int = 0
@@ -80,14 +81,16 @@ class Placement(Struct, frozen=True):
     leaving: str | None = None
     """In a planned move, the voter that the learner will replace."""
     home: str | None = None
-    format: Literal[1, 2] = 2
-    """Version 2 added `declined`."""
+    format: Literal[1, 2, 3] = 1
+    """Version 2 added `declined`, and version 3 `quorum`. `View.place` writes the latest."""
     compacting: bool = False
     """It has the turn to use what little room its hosts have."""
     unfit: dict[str, Unfitness] = {}
     """The hosts that its leader has found unable to take a copy, though they seem to run."""
     declined: str | None = None
     """A home that has had the time to take the lead, and has left it to others, as a starved keeper does."""
+    quorum: int = 2
+    """It is 1 only from the time that the cluster has one active host until a second has a copy."""
 
     @property
     def members(self) -> tuple[str, ...]:
@@ -127,9 +130,13 @@ def first_placement(run: Run, shard: int) -> Placement:
     lap, home = divmod(shard, len(ring))
     order = (ring[(home + (-step if lap % 2 else step)) % len(ring)] for step in range(len(ring)))
     voters = tuple(racks.pick(order, COPIES))
-    return Placement(voters, home=voters[0])
+    return Placement(voters, home=voters[0], quorum=first_quorum(run))
 
 
-def copies_to_confirm(run: Run) -> int:
-    """It never changes: one host cannot be added to, and no cluster shrinks below three."""
+def first_quorum(run: Run) -> int:
     return min(2, len(run.hosts))
+
+
+def upgraded(placement: Placement, run: Run) -> Placement:
+    """Before version 3, no cluster grew from one host or shrank to one."""
+    return placement if placement.format > 2 else replace(placement, quorum=first_quorum(run))

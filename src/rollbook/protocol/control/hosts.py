@@ -52,7 +52,9 @@ async def _insist(view: View, decide: Callable[[Run], Change | None]) -> None:
 
 def _is_placed(view: View) -> bool:
     """A shard with no record yet has its place from the hosts and their racks."""
-    return bool(view.placements) and all(placement.serial for placement in view.placements)
+    # An earlier release's record has its quorum from the hosts too. A lone host rewrites it as it starts.
+    least = 3 if len(view.run.hosts) == 1 else 1
+    return bool(view.placements) and all(each.serial and each.format >= least for each in view.placements)
 
 
 async def add(
@@ -67,8 +69,10 @@ async def add(
     await _change(view, lambda run: hosts.add(run, host, site, ports, rack), timeline, guard)
 
 
-async def drain(view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED) -> None:
-    await _change(view, lambda run: hosts.drain(run, host), timeline, guard)
+async def drain(
+    view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED, *, fewer_copies: bool = False
+) -> None:
+    await _change(view, lambda run: hosts.drain(run, host, fewer_copies=fewer_copies), timeline, guard)
 
 
 async def remove(view: View, host: str, timeline: int | None = None, guard: Guard = _UNNAMED) -> None:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from rollbook.core.cluster.placement import Placement, keeper_name
+from rollbook.core.cluster.placement import Placement, first_quorum, keeper_name
 from rollbook.core.shard.storage.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Survey
@@ -51,5 +51,7 @@ async def recover(process: Process, stall: Stall) -> bool:
     """
     assert stall.survivor
     old = stall.placement
-    alone = Placement((stall.survivor,), term=old.term + 1, home=old.home)
+    alone = Placement(
+        (stall.survivor,), term=old.term + 1, home=old.home, quorum=first_quorum(process.view.run)
+    )
     return await process.view.place(stall.shard, old, alone) is not None

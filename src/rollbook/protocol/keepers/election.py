@@ -13,7 +13,7 @@ import logging
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster import quarantine, space
+from rollbook.core.cluster import hosts, quarantine, space
 from rollbook.core.cluster.placement import Placement, Reached, keeper_name
 from rollbook.core.shard.storage.takeover import UNNOTED, Stalled, Standing, choose_log
 from rollbook.protocol import timing
@@ -39,9 +39,8 @@ def is_burdened(process: Process, replica: Replica) -> bool:
     if replica.shard in process.starved_for:
         return True
     run, placement = process.view.run, process.view.placements[replica.shard]
-    return space.standing_aside(run, placement) == process.host or quarantine.yields(
-        run, placement, process.host
-    )
+    aside = hosts.surplus_voter(run, placement) or space.standing_aside(run, placement)
+    return aside == process.host or quarantine.yields(run, placement, process.host)
 
 
 class Candidate:

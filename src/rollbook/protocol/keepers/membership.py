@@ -11,6 +11,10 @@ Every step keeps this true: each confirmed entry is on two of the voters that th
 A step that takes a voter away is checked against the new voters, and from that moment the leader does not
 count the one that goes. It confirms only what the two that stay both have, which holds under either record.
 
+A cluster of one host confirms on one copy. Its leader goes to two in the same way: it begins to count the
+learner, waits until that has all that was confirmed before, and only then writes the record. Back to one, it
+counts both until the record is written. With under three active hosts, a draining voter is not replaced.
+
 A host becomes a voter only if its rack has room beside the voters that stay, and a learner never counts. So
 once three voters are in three racks, any two that confirm are in two, even while a copy moves or is rebuilt.
 """
@@ -49,7 +53,7 @@ class _Tending:
     lately: int = 0
     """What was confirmed at the last look. Under load, the third copy is always a little behind."""
     pending: Placement | None = None
-    """The write that `leader.dropping` is for."""
+    """The write that `leader.dropping` or `leader.joining` is for."""
     cramped: dict[str, float] = field(default_factory=dict)
     """The hosts that lately had no room for a copy, and when."""
     ungauged: set[str] = field(default_factory=set)
@@ -71,6 +75,7 @@ async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) 
     while not leader.deposed:
         _note_room(tending)
         _note_home(tending)
+        _note_second_copy(tending)
         due_since = due_since if _is_replaceable(tending) else now()
         leader.retiring = now() - due_since > _HAND_OVER_S and not process.view.run.pause
         if _next(tending):
@@ -102,6 +107,24 @@ def _note_home(tending: _Tending) -> None:
     awaited = home if home != process.host and able and not process.view.run.pause else None
     if awaited != tending.awaited[0]:
         tending.awaited = awaited, now()
+
+
+def _note_second_copy(tending: _Tending) -> None:
+    """Under load, a learner has all that a lone voter has confirmed only once confirming waits for it."""
+    leader, old = tending.leader, tending.leader.placement
+    if old.quorum == 1 and not _is_pending(tending):
+        learner, near = old.learner, max(tending.lately, leader.opening)
+        if learner and tending.lately and _is_fit(tending, learner) and leader.durable(learner) >= near:
+            leader.joining = (learner, old.serial) if leader.is_whole(learner) else None
+        else:
+            leader.joining = None
+        if leader.needed != (2 if leader.joining else 1):
+            leader.count()
+            leader.confirm_by(now())
+
+
+def _is_pending(tending: _Tending) -> bool:
+    return tending.pending is not None and tending.pending.serial == tending.leader.placement.serial
 
 
 def _pass_over(tending: _Tending, host: str, why: Unfitness) -> None:
@@ -172,9 +195,12 @@ async def _step(tending: _Tending) -> None:
             return
     if old.learner and old.learner not in new.members and leader.dying_s(old.learner):
         _pass_over(tending, old.learner, "dying")
-    for gone in (host for host in old.voters if host not in new.voters):
-        # Until we see a later placement, the write below may land at any time.
-        leader.dropping, tending.pending = (gone, old.serial), new
+    if new.quorum > old.quorum:
+        tending.pending = new
+    elif new.quorum > 1:
+        for gone in (host for host in old.voters if host not in new.voters):
+            # Until we see a later placement, the write below may land at any time.
+            leader.dropping, tending.pending = (gone, old.serial), new
     planned = new.home != old.home or bool(new.leaving and not old.leaving) or not ample
     new = replace(new, floor=max(old.floor, leader.confirmed), unfit=dict(tending.unfit))
     placed = await view.place(leader.shard, old, new, alone=planned)
@@ -188,7 +214,7 @@ def _next(tending: _Tending) -> Placement | None:
     old = leader.placement
     if leader.deposed:
         return None
-    if leader.dropping and leader.dropping[1] == old.serial:
+    if _is_pending(tending):
         return tending.pending
     if step := _with_three(tending) if len(old.voters) == COPIES else _with_fewer(tending):
         return step
@@ -272,6 +298,13 @@ def _with_fewer(tending: _Tending) -> Placement | None:
     old = leader.placement
     learner, silent = old.learner, _silent(leader)
     heard = [host for host in old.voters if host not in silent]
+    active, own = hosts.active(tending.process.view.run), tending.process.host
+    if active == [own] and old.quorum > 1:
+        return replace(old, voters=(own,), learner=None, quorum=1) if _all_have(leader, (own,)) else None
+    if old.quorum == 1:
+        return _with_one(tending)
+    if set(active) <= set(old.voters) and len(heard) > 1:
+        return replace(old, learner=None) if learner else None
     if not learner:
         return replace(old, learner=spare) if (spare := _spare(tending, old, heard)) else None
     out = leader.starved(learner) or space.stays_out(tending.process.view.run, old, learner)
@@ -291,6 +324,26 @@ def _with_fewer(tending: _Tending) -> Placement | None:
         if not fits or (gone and len(heard) > 1):  # No spare is needed for its drain to end.
             return replace(old, learner=None)
     return None
+
+
+def _with_one(tending: _Tending) -> Placement | None:
+    """The shard confirms on one copy."""
+    leader, old = tending.leader, tending.leader.placement
+    if old.learner and leader.joining == (old.learner, old.serial):
+        voters = (*old.voters, old.learner)
+        return replace(old, voters=voters, learner=None, quorum=2) if _all_have(leader, voters) else None
+    if not old.learner or _lost(tending, old.learner) or leader.starved(old.learner):
+        spare = _spare(tending, old, list(old.voters))
+        spare = None if spare in tending.process.view.run.draining else spare
+        return replace(old, learner=spare) if spare != old.learner else None
+    return None
+
+
+def _is_fit(tending: _Tending, learner: str) -> bool:
+    """Whether a lone voter may come to depend on it."""
+    leader, run = tending.leader, tending.process.view.run
+    sound = leader.silence(learner) < timing.LEADER_SILENCE and not leader.dying_s(learner)
+    return sound and learner not in run.draining and run.crowded.get(learner) != "full"
 
 
 def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:

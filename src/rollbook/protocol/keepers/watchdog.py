@@ -8,6 +8,7 @@ from typing import Literal
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import quarantine
+from rollbook.core.cluster.hosts import stands_alone
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Run
 from rollbook.protocol import timing
@@ -121,6 +122,8 @@ class Watchdog:
         """Keeps a keeper that is itself cut off from evicting workers that the others can reach."""
         process = self._process
         if host_of(target.worker) == process.host:
+            return True
+        if stands_alone(process.view.run, process.view.placements, process.host):
             return True
         if process.reach.problem and process.reach.lonely:  # Only its own rack would answer.
             return False

@@ -29,8 +29,9 @@ async def add(request: Request) -> dict[str, Any]:
 
 
 async def drain(request: Request) -> dict[str, Any]:
-    body = await request.body(forms.HostChange)
-    await hosts.drain(request.view, request.host, body.timeline, request.guard("hosts", body))
+    body = await request.body(forms.DrainHost)
+    guard = request.guard("hosts", body)
+    await hosts.drain(request.view, request.host, body.timeline, guard, fewer_copies=body.fewer_copies)
     return _answer(request)
 
 

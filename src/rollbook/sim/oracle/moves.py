@@ -23,8 +23,11 @@ class Moves:
 
     def witness(self, shard: int, old: Placement, new: Placement) -> None:
         world = self._world
-        if len(new.voters) < len(old.voters) and world.shape.weather == "calm":
+        if len(new.voters) < len(old.voters) and world.shape.weather == "calm" and not world.shape.resizes:
             world.fail("moves", f"Shard {shard} went down to {new.voters} with no fault.")
+        if new.quorum != old.quorum:
+            world.counts[f"shard.quorum_of_{new.quorum}"] += 1
+            self._require_copies(shard, new, NEVER, new.quorum)
         if new.leaving and not old.leaving:
             self._began[shard] = world.now
             if len(self._began) > world.shape.moves_at_once:
