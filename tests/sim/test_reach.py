@@ -207,7 +207,7 @@ async def cut_from_some(fault, far, stage, most_bytes=NO_ROW_FITS):
             "undialable",
             "h1 h2 h4",
             Plant(Routes._check, "not answer.obstacle", "False"),
-            "No checkpoint committed",
+            "waited too long",
         ),
         (
             "large_in",
