@@ -5,9 +5,13 @@ import random
 from hashlib import sha256
 
 import pytest
+from blake3 import blake3
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.relay.pieces import digest_of
+from rollbook.server.calls.pieces import Pieces
+from rollbook.server.http.intake import Intake
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialects.chat_dialect import Chat
@@ -72,9 +76,16 @@ def test_a_long_text_reaches_the_engine_as_the_client_wrote_it(kind, key):
     assert understood(kind, body.replace(b'"HERE"', written))[1].for_engine.count(written) == 2
 
 
-@pytest.mark.parametrize("seed", range(40))
+def in_pieces(pieces, text, size):
+    parts = [text[at : at + size] for at in range(0, len(text), size)]
+    sent = [len(parts).to_bytes(4), *map(digest_of, parts), *(len(each).to_bytes(4) + each for each in parts)]
+    with Intake().seat("r") as seat:
+        return pieces.rebuild("r", b"".join(sent), seat)
+
+
+@pytest.mark.parametrize("seed", range(60))
 def test_a_bookmark_changes_nothing_however_the_history_moves(place, seed):
-    rng = random.Random(seed)
+    rng, pieces, arrives = random.Random(seed), Pieces(Intake(), limits.MIB), random.Random(-seed).random
     billing = {"role": "system", "content": "x-anthropic-billing-header: a=1;" + rng.choice(["", "\nHi"])}
     messages, tools, style = [billing] * (seed % 8 == 0) + [user("Start")], [], {}
     for step in range(60):
@@ -95,6 +106,12 @@ def test_a_bookmark_changes_nothing_however_the_history_moves(place, seed):
         broken = [assistant("x"), rng.choice([7, {"role": 1}])] * (rng.random() < 0.1)
         body = {"model": "m", "messages": messages + broken, "tools": tools, "stream": False}
         text = json.dumps(body, **style).encode()
+        if seed >= 40 and arrives() < 0.9:
+            place = place._replace(resent=(resent := in_pieces(pieces, text, 7 if arrives() < 0.1 else 50)))
+            assert resent.body == text
+            text = resent.body
+            if arrives() < 0.2:  # It is refused before it is read.
+                continue
         assert outcome(lambda: understood(Chat, text, place=place)[1]) == outcome(  # noqa: B023
             lambda: ChatRequest(loads(text))  # noqa: B023
         )
@@ -107,6 +124,29 @@ def test_only_new_messages_are_read(place, turns_read, kind):
         understood(kind, {"model": "m", "messages": messages}, place=place)
         messages += assistant("Yes?"), user("More")
     assert len(turns_read) == 9
+
+
+def test_a_history_that_came_in_pieces_is_hashed_once(place, monkeypatch):
+    hashed, pieces, messages = [], Pieces(Intake(), limits.MIB), [user("Hi" * 99)]
+    monkeypatch.setattr(transcript, "blake3", lambda text=b"": hashed.append(len(text)) or blake3(text))
+    for _ in range(5):
+        resent = in_pieces(pieces, dumps({"messages": messages}), 50)
+        understood(Chat, resent.body, place=place._replace(resent=resent))
+        messages += assistant("Yes?"), user("More")
+    assert hashed == [0]
+
+
+@pytest.mark.parametrize("refused_first", [False, True])
+def test_one_changed_byte_anywhere_in_a_resent_history_is_noticed(refused_first):
+    first = [user("a" * 120)]
+    for at in range(120):
+        place, pieces = Place(Bookmarks(), "r"), Pieces(Intake(), limits.MIB)
+        edited = [user("a" * at + "b" + "a" * (119 - at)), assistant("Yes?"), user("More")]
+        for messages, is_read in (first, True), *[(edited, False)] * refused_first, (edited, True):
+            resent = in_pieces(pieces, dumps({"messages": messages}), 50)
+            if is_read:
+                chat = understood(Chat, resent.body, place=place._replace(resent=resent))[1]
+                assert chat.fingerprint == ChatRequest({"messages": messages}).fingerprint
 
 
 def test_limits_count_the_messages_behind_a_bookmark(place, monkeypatch):

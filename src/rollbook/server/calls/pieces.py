@@ -4,21 +4,24 @@ A request lists the digests of all its pieces. A piece is filed only under the d
 it, so whatever has been kept or forgotten, the result is the client's own bytes or a miss.
 """
 
+import itertools
 import re
 import time
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.relay.pieces import digest_of
+from rollbook.relay.pieces import PIECE_BYTES, digest_of
 from rollbook.server.http.intake import Intake, Seat
+from rollbook.wire.fingerprints.transcript import Resent
 from rollbook.wire.parsing.bounds import too_large
 
 _NUMBER_BYTES, _DIGEST_BYTES = 4, 16
 _digests = re.compile(rb"(?s).{%d}" % _DIGEST_BYTES).findall
-_PIECE_OVERHEAD_BYTES, _ROLLOUT_OVERHEAD_BYTES = 200, 1000
+_PIECE_OVERHEAD_BYTES, _LISTED_BYTES, _ROLLOUT_OVERHEAD_BYTES = 200, 24, 1000
 _KEPT_S = 1800
 """A worker does not hear when a rollout ends. This outlasts a restore."""
 _REQUESTS_WORTH = 4
@@ -31,8 +34,18 @@ class Missing(ApiError):
         self.positions, self.digests = positions, digests
 
 
+class _Request(NamedTuple):
+    number: int = 0
+    listing: bytes = b""
+    """Its pieces' digests."""
+    pieces: Sequence[bytes] = ()
+    size: int = 0
+
+
 @dataclass(slots=True)
 class _Kept:
+    last: _Request = field(default_factory=_Request)
+    """The next request mostly begins as this one did, and its pieces are then not looked up again."""
     pieces: dict[bytes, bytes] = field(default_factory=dict)
     size: int = 0
     largest_request: int = 0
@@ -46,6 +59,7 @@ class Pieces:
         self._room, self._body_bytes = room, body_bytes
         self._most = room.most.bytes // limits.PIECES_SHARE
         self._rollouts: OrderedDict[str, _Kept] = OrderedDict()
+        self._numbers = itertools.count(1)
         room.make_way = self._trim
 
     def __contains__(self, rollout: str) -> bool:
@@ -56,45 +70,45 @@ class Pieces:
         """More can be kept, and none be forgotten for that."""
         return 4 * self._room.kept < 3 * min(self._most, self._room.most.bytes - self._room.used.bytes)
 
-    def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> bytes:
+    def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> Resent:
         """A refusal leaves nothing behind."""
-        digests, new = _parse(sent)
+        listing, new = _parse(sent)
         kept = self._rollouts.get(rollout) or _Kept()
-        old = kept.pieces
+        old, last = kept.pieces, kept.last
+        shared = _alike(listing, last.listing) // _DIGEST_BYTES
+        digests = _digests(listing, shared * _DIGEST_BYTES)
         try:
-            pieces = [old.get(digest) or new[digest] for digest in digests]
+            more = [old.get(digest) or new[digest] for digest in digests]
         except KeyError:
             lacking = set(digests).difference(old, new)
-            raise Missing([at for at, digest in enumerate(digests) if digest in lacking], lacking) from None
-        if (size := sum(map(len, pieces))) > self._body_bytes:
+            raise Missing([at for at, it in enumerate(digests, shared) if it in lacking], lacking) from None
+        dropped = last.pieces[shared:]
+        shared_bytes = last.size - sum(map(len, dropped))
+        if (size := shared_bytes + sum(map(len, more))) > self._body_bytes:
             raise too_large("The request's body, once rebuilt,", self._body_bytes)
         seat.grow(size)
-        self._file(rollout, kept, new, size, zip(digests, pieces, strict=True))
-        return b"".join(pieces)
+        request = _Request(next(self._numbers), listing, [*last.pieces[:shared], *more], size)
+        self._file(rollout, kept, new, request)
+        shared_bytes += _alike(dropped[0][:PIECE_BYTES], more[0]) if dropped and more else 0
+        return Resent(b"".join(request.pieces), request.number, last.number, shared_bytes)
 
     def keep(self, rollout: str, found: dict[bytes, bytes]) -> None:
         """Pieces of a request that has yet to come whole, under digests that this worker took."""
         kept = self._rollouts.get(rollout) or _Kept()
-        self._file(rollout, kept, found, sum(map(len, found.values())), found.items())
+        listed = _Request(0, b"".join(found), list(found.values()), sum(map(len, found.values())))
+        self._file(rollout, kept, found, listed)
 
-    def _file(
-        self,
-        rollout: str,
-        kept: _Kept,
-        new: dict[bytes, bytes],
-        request_bytes: int,
-        needed: Iterable[tuple[bytes, bytes]],
-    ) -> None:
-        """If the rollout then has too many, only the `needed` ones stay."""
+    def _file(self, rollout: str, kept: _Kept, new: dict[bytes, bytes], request: _Request) -> None:
+        """If the rollout then has too many, only the request's own stay."""
         self._forget(rollout)
-        kept.largest_request = max(kept.largest_request, request_bytes)
+        kept.largest_request = max(kept.largest_request, request.size)
         new = {digest: piece for digest, piece in new.items() if digest not in kept.pieces}
         kept.pieces.update(new)
-        kept.size += _memory(new)
-        share = self._most // limits.ROLLOUT_SHARE
+        kept.size += _memory(new) + _LISTED_BYTES * (len(request.pieces) - len(kept.last.pieces))
+        kept.last, share = request, self._most // limits.ROLLOUT_SHARE
         if kept.size > min(_REQUESTS_WORTH * kept.largest_request, share):
-            kept.pieces = dict(needed)
-            kept.size = _memory(kept.pieces)
+            kept.pieces = dict(zip(_digests(request.listing), request.pieces, strict=True))
+            kept.size = _memory(kept.pieces) + _LISTED_BYTES * len(request.pieces)
         if kept.size <= share:
             kept.used_at, self._rollouts[rollout] = time.monotonic(), kept
             self._room.kept += kept.size + _ROLLOUT_OVERHEAD_BYTES
@@ -118,13 +132,20 @@ def _memory(pieces: dict[bytes, bytes]) -> int:
     return sum(map(len, pieces.values())) + _PIECE_OVERHEAD_BYTES * len(pieces)
 
 
-def _parse(sent: bytes) -> tuple[list[bytes], dict[bytes, bytes]]:
+def _alike(one: bytes, other: bytes) -> int:
+    """How many bytes both begin with."""
+    size = min(len(one), len(other))
+    differences = int.from_bytes(one[:size]) ^ int.from_bytes(other[:size])
+    return size - (differences.bit_length() + 7) // 8
+
+
+def _parse(sent: bytes) -> tuple[bytes, dict[bytes, bytes]]:
     """The digests of all the pieces, and the pieces that came."""
     count = int.from_bytes(sent[:_NUMBER_BYTES])
     at = _NUMBER_BYTES + count * _DIGEST_BYTES
     if not 0 < count <= limits.PIECES:
         raise ApiError(400, "invalid_request", f"A request has from 1 to {limits.PIECES} pieces.")
-    digests, new = _digests(sent, _NUMBER_BYTES, at), {}
+    digests, new = sent[_NUMBER_BYTES:at], {}
     for _ in range(count):
         if not (size := int.from_bytes(sent[at : at + _NUMBER_BYTES])):
             break

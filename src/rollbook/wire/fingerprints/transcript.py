@@ -6,6 +6,7 @@ either way, so nothing here bears on which call is the parent.
 """
 
 import json
+from collections.abc import Sequence
 from functools import lru_cache
 from operator import methodcaller
 from typing import Any, NamedTuple
@@ -28,7 +29,7 @@ _REMEMBERED_BYTES = 16 * limits.MIB
 _TRANSLATED_BYTES = 64 * limits.MIB
 _REMEMBERED_S = 180
 """A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
-_SLICE_BYTES = 128
+_SLICE_BYTES, _HASH_BYTES = 128, 2048
 _MESSAGES = ListField("messages", PROSE)
 
 _decode = msgspec.json.Decoder().decode
@@ -108,7 +109,7 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
 
 def scan_messages(text: bytes, start: int, place: "Place | None") -> Scanned:
     """Of the list whose bracket is at `start`. Raises `ValueError` for what the scanner does not take."""
-    progress = _progress(memoryview(text)[start:], place, scanned=True)
+    progress = _progress(text, start, place, scanned=True)
     known = progress.known
     ids = _Unmarking(text, start, known)
     new, end, values = ids.items(start + (known.size if known else 0))
@@ -127,7 +128,10 @@ def _values_in_tools(text: bytes) -> int:
 class _Bookmark(NamedTuple):
     size: int
     """Of the messages' JSON, without the closing bracket."""
-    digest: bytes
+    running: blake3
+    """It has had those bytes, and is never changed."""
+    written_at: tuple[int, int] | None
+    """The number of the `Resent` body that had them, and where."""
     tools: bytes
     history: History
     messages: int
@@ -136,7 +140,7 @@ class _Bookmark(NamedTuple):
     between: list[slice]
 
     def memory(self) -> int:
-        return self.history.size + _SLICE_BYTES * len(self.between)
+        return _HASH_BYTES + self.history.size + _SLICE_BYTES * len(self.between)
 
 
 class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
@@ -150,18 +154,34 @@ class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
         """For `dialects.translated`."""
 
 
+class Resent(NamedTuple):
+    """A body that this worker put together, beginning with bytes that it took from an earlier one."""
+
+    body: bytes
+    number: int
+    """No other body has had it, in this process."""
+    earlier: int
+    shared_bytes: int
+
+
 class Place(NamedTuple):
     """Where one rollout's bookmark is kept."""
 
     bookmarks: Bookmarks
     rollout: str
+    resent: Resent | None = None
+
+    def resent_as(self, body: bytes) -> Resent | None:
+        """A translation is not the body that came."""
+        return self.resent if self.resent and self.resent.body is body else None
 
 
 class Transcript(NamedTuple):
     history: History
     marks: tuple[ToolMark, ...]
-    text: bytes | memoryview
-    for_engine: bytes | memoryview
+    text: Sequence[bytes | memoryview]
+    """The parts of the messages' JSON."""
+    for_engine: Sequence[bytes | memoryview]
     unquoted: list[Any] | None
     """The messages after the last assistant turn, if there is one."""
     has_first: bool
@@ -183,21 +203,26 @@ def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = 
         raise invalid("`messages` must be a list of at least one message.")
     kept = without_billing_line(messages)
     text, for_engine = dumps_for_tokenizer(kept)
-    progress = _progress(memoryview(text), place, scanned=False)
+    progress = _progress(text, 0, place, scanned=False)
     new = kept[progress.known.messages :] if progress.known else kept
     made = _read(
         Scanned(text, 0, len(text), progress, new, 0, taken.marks, []), tools, place, prefilled, kept
     )
-    return made._replace(text=text, for_engine=for_engine, has_first=len(kept) == len(messages))
+    parts = [text]
+    seen = parts if for_engine is text else [for_engine]
+    return made._replace(text=parts, for_engine=seen, has_first=len(kept) == len(messages))
 
 
-def _progress(text: memoryview, place: Place | None, *, scanned: bool) -> _Progress:
-    """`text` starts with the messages' JSON."""
+def _progress(body: bytes, start: int, place: Place | None, *, scanned: bool) -> _Progress:
+    """The messages' JSON begins at `start`."""
     known = place.bookmarks.get((place.rollout, scanned)) if place else None
-    if not known or bytes(text[known.size : known.size + 1]) != b",":
+    if not place or not known or not body.startswith(b",", end := start + known.size):
         return _Progress(None, blake3(), 0)
-    running = blake3(text[: known.size])
-    return _Progress(known if running.digest() == known.digest else None, running, known.size)
+    resent = place.resent_as(body)
+    if resent and known.written_at == (resent.earlier, start) and end <= resent.shared_bytes:
+        return _Progress(known, known.running.copy(), known.size)
+    running = blake3(memoryview(body)[start:end])
+    return _Progress(known if running.digest() == known.running.digest() else None, running, known.size)
 
 
 def _read(
@@ -225,16 +250,18 @@ def _read(
 
     text, size = memoryview(body)[start:end], end - start - 1
     if place and quoted < len(new):
-        digest = (running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])).digest()
-        bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values, taken, between)
+        running = running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])
+        at = (resent.number, start) if (resent := place.resent_as(body)) else None
+        bookmark = _Bookmark(
+            size, running, at, tools.digest, history, first + len(new), values, taken, between
+        )
         if bookmark.memory() < _REMEMBERED_BYTES // 16:
             place.bookmarks[place.rollout, not parsed] = bookmark
-    if between:
-        text = memoryview(b"".join([*map(text.__getitem__, between), text[_after(between) :]]))
+    parts = [*map(text.__getitem__, between), text[_after(between) :]]
     if prefilled and history.before_last_turn():
         *before, _ = turn_ends(new)
-        return Transcript(history, taken, text, text, new[before[-1] :], True, len(before) - 1)
-    return Transcript(history, taken, text, text, new[quoted:] if quoted else None, True)
+        return Transcript(history, taken, parts, parts, new[before[-1] :], True, len(before) - 1)
+    return Transcript(history, taken, parts, parts, new[quoted:] if quoted else None, True)
 
 
 def turn_ends(messages: list[Any]) -> list[int]:
