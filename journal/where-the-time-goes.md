@@ -2,3 +2,75 @@
 
 **The question.** At 4,000 and 40,000 rollouts on 16 separate hosts, how far is each phase of a checkpoint and a restore from the hardware's limit? Are the hosts busy, waiting, or held up by the last of them?
 And does the drill pass at 40,000, with pauses that end for each rollout? One machine cannot say: the load needs about 100 cores, and a phase ends with the slowest of 16 unequal hosts.
+
+**The answer.** With `each`, the stall is coordination: six rounds in series, each as slow as the slowest of 16 hosts. A plain pause's wave and a restore are bound by the workers' CPU a call, and then by one slow host.
+Neither the network nor the disks were the limit in any phase. The drill passed.
+
+## Method
+
+16 VMs of 8 cores had four workers and three keepers each, with etcd and TLS. Twelve more, of 4 cores, played the agents. The round trip was 2.5 ms, through tunnels that use the VMs' own cores, and clocks were set to within about 1 ms.
+The code was `1e6e22ab`. Each row is one run of `benchmarks/reopening.py` with `--routing base-url --hold 12`, and three or four pauses. `each` adds `--early 10 --admit 1 --sending new` and `name_sending`.
+
+`reopening.py where` made the tables. Every 20 ms it reads each loop's running and waiting time from the kernel, with the cores', links' and disks' counters. *Sending* is a loop's time in the kernel, which is nearly all sockets, since syncs are on other threads.
+A host is done when its last held reply has arrived, its last queued call has reached the model, and its workers have reported.
+
+The neighbours of these VMs came and went. **One host ran at 0.28 to 0.35 of the median's speed** through both plain runs at 40,000, and lost 40 to 65% of its time in the commits of `each` at 4,000. So rows cannot be compared with each other.
+
+## The limits
+
+| | How it is counted | Limit |
+| --- | --- | --- |
+| A prepare | The request (2.5 ms), a write to the control store (7, the least seen), a round to the workers (2.5), and their last rows' replication (6) | 18 ms |
+| A commit's rounds | The request, a round to the workers, a replicated permission, the reply and its acknowledgement, a replicated seal, and the decision's write | 27 ms |
+| A plain pause's wave at 40,000 | Each host passes 930 requests of 250 KB to its model: 15 ms on 8 cores at 2 GB/s a core. It overlaps the rounds. At today's 0.62 ms a call, 8 cores would need 170 ms | 15 ms |
+| A restore with whole requests | Each host takes in 2,500 requests at 40,000, or 625 MB, at the [550 MB/s](the-wave.md#the-roofline) that such a VM has moved | 1.1 s, and 0.11 at 4,000 |
+| A restore with pieces | The same bytes pass only to the model: 40 ms. Add the request, a write to the store, and a replicated arrival. At today's 4.9 ms a first call, 8 cores would need 1.5 s | 60 ms, and 20 at 4,000 |
+| A call | What [a proxy that stores nothing](separate-machines.md#where-33-ms-of-added-latency-goes) added on such VMs | 12 ms |
+
+## The first table
+
+Times are medians in ms, from the phase's start. The shares are of the workers' loops, until each host was done or 90% were.
+
+| Phase | Took | Limit | Hosts done: half, 90%, last | Calls: p50, p99 | Computing, sending, waiting for a core, asleep | Disk busy | The last host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **4,000, plain.** Stall | 304 | 45 | | | | | |
+| Prepare | 100 | 18 | 58, 61, 61 | | 6, 1, 0, 93% | 16% | No tail. They wait for the rounds before and after the close |
+| Commit | 191 | 27 | 59, 84, 91 | 24, 68 | 37, 11, 4, 48% | 30% | 44% stolen, in two of three. The answer came 100 ms after it |
+| Restore, whole | 1,381 | 110 | 379, 409, 1,278 | 254, 1,120 | 46, 8, 9, 36% | 43% | 59% stolen |
+| A steady call | | 12 | | 22, 187 | 6, 1, 0, 93% | 18% | |
+| **4,000, `each`.** Stall | 513 | 45 | | | | | |
+| Commit | 298 | 27 | 25, 39, 90 | 20, 89 | 23, 3, 1, 73% | 30% | 38 to 66% stolen, and the same host each time. The answer came 200 ms after it |
+| Restore, pieces | 976 | 20 | 264, 294, 796 | 229, 700 | 56, 6, 3, 35% | 29% | The same host |
+| **40,000, plain.** Stall | 3,059 | 45 | | | | | |
+| Prepare | 1,987 | 18 | 604, 609, 1,280 | | 21, 5, 4, 70% | 19% | The host at 0.28. The rest waited for its two shards, three times in series |
+| Commit | 2,091 | 27 | 414, 452, 1,304 | 146, 618 | 66, 17, 11, 6% | 27% | The same, with no more work than the others |
+| Restore, whole | 7,913 | 1,100 | 3,234, 3,987, 7,717 | 1,831, 5,599 | 65, 11, 15, 9% | 33% | The same |
+| A steady call | | 12 | | 51, 3,710 | 41, 7, 9, 43% | 58% | The same. 16,522 requests got `ledger_busy` in the run |
+| **40,000, `each`.** Stall | 526 | 45 | | | | | |
+| Commit | 344 | 27 | 70, 103, 165 | 50, 192 | 56, 9, 10, 25% | 59% | Three different hosts in four, with 10 to 39% stolen. The answer came 180 ms after it |
+| Restore, pieces | 3,446 | 60 | 2,500, 2,965, 3,309 | 1,811, 3,151 | 69, 14, 7, 9% | 26% | Speed 0.88. There is hardly a tail |
+| A steady call | | 12 | | 49, 350 | 40, 7, 8, 45% | 66% | |
+
+Keepers' loops ran for 26% of the time in a steady run at 40,000, and for 53% in a restore. A host took in at most 254 MB/s, and the agents' loops were asleep for at least 69% of every phase.
+The runs with `each` have no row for the hosts' prepare, since their workers answered without the step that the probe times. It took 128 and 159 ms.
+
+`55e4f30f` ran between those, with three plain pauses: 405 ms at 4,000, and 2,727 at 40,000, where it met the same slow host.
+
+## What that asks for
+
+1. **Fewer rounds in series.** After the hosts are done, a commit still seals (60 to 80 ms at 40,000), writes its decision (20 to 40), and asks every host to witness it (80 to 200, and up to 900 with the slow host).
+   A prepare has four steps. In every round the slowest host took 2 to 8 times as long as the median one, and it was a different host from one pause to the next.
+2. **Load must leave a slow host within seconds.** Its keeper kept both of its leads for two minutes, and each round of doubts waited 200 to 800 ms for them.
+3. **Less CPU a call.** It is 8.9 ms with pieces and 9.3 with whole requests, so the bytes are not its cause. It sets a plain pause's wave and a restore, and keeps the loops so busy that the rounds wait.
+
+## The drill at 40,000
+
+```sh
+rollbook drill scale tenfold --routing base-url --warm 60 --ramp 30 --hold 20 --play 10 --checkpoints 6 --audit 30 --each
+```
+
+On the same machines, **all six promises held** over 1,106,751 replies, with four ranks reading and deleting. No call got `ledger_busy`, and 355 got 503 `overtaken`.
+The stall was 826 ms at the median and 1,720 at worst. Steady calls added 92 ms at the median and 1,077 at p99. The last first call after the restore took 12.4 s, while the drill's own generators ran up to 7.1 s late.
+
+That is slower than the rig's, since the drill's stub takes 2.2 ms a call of the hosts' cores, and its readers more. And 3,400 calls were still queued at each commit, against 540.
+We take those to be of rollouts that began in the pause, which the drill names in no reopening. Reading the ledger's 656,455 rows back took 104 s.
