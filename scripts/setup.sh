@@ -145,8 +145,9 @@ on_spare_cores() {
 # Arguments go to pytest. A runner and its clusters mostly wait, and use about 0.75 of a core, but in bursts.
 # Long tests are side by side, so idle runners must take them from busy ones.
 test_clusters() {
-    local runners=$(($(nproc) >= 12 ? $(nproc) * 5 / 8 : $(nproc) / 3))
-    pytest -n "$((runners < 1 ? 1 : runners > 20 ? 20 : runners))" --dist worksteal "$@"
+    local cores runners
+    cores=$(nproc) runners=$((cores >= 24 ? cores * 3 / 4 : cores >= 12 ? cores * 5 / 8 : cores / 3))
+    pytest -n "$((runners < 1 ? 1 : runners > 24 ? 24 : runners))" --dist worksteal "$@"
 }
 
 # These tests start no cluster and read no clock, so each needs one core and can run beside anything.

@@ -1,3 +1,4 @@
+import os
 from contextlib import ExitStack
 from functools import partial
 
@@ -8,6 +9,15 @@ from rollbook.trainers import Runner
 from tests.support.cluster import running_cluster
 
 pytest.register_assert_rewrite("tests.trainers.jobs")
+
+
+_LONGEST = "test_verl_goes_on", "test_verl_runs_the_agent", "test_verl_keeps_the_ending", "test_verl_stops"
+
+
+def pytest_collection_modifyitems(items):
+    """These take minutes each, so all of CI would wait for one that began last."""
+    if "ROLLBOOK_TEST_TRAINERS" in os.environ:
+        items.sort(key=lambda item: not item.name.startswith(_LONGEST))
 
 
 @pytest.fixture(scope="package")
