@@ -237,7 +237,7 @@ async def test_samples_are_freed_with_no_help_from_the_cycle_collector(scene):
     gc.disable()
     try:
         arrays = [weakref.ref(each.token_ids) async for ended in feed for each in ended.samples]
-        await asyncio.sleep(0.01)
-        assert arrays and not any(array() is not None for array in arrays)
+        assert arrays
+        await asyncio.to_thread(until, lambda: all(array() is None for array in arrays), "them to be freed")
     finally:
         gc.enable()

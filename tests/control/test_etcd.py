@@ -42,8 +42,7 @@ async def test_swaps_and_waits_go_on_when_the_preferred_member_and_leader_is_los
         store._urls.sort(key=lambda url: url != cluster.urls[leader])
         woken = asyncio.create_task(store.wait("live/", revision))
         await asyncio.sleep(0.1)
-        cluster.signal(leader, fault)
-        await asyncio.sleep(0.1)
+        await asyncio.to_thread(cluster.halt, leader, fault)
         assert await store.swap({"live/a": revision}, {"live/a": b"2"})
         await asyncio.wait_for(woken, 30)
         assert await values(store, "live/") == {"live/a": b"2"}
@@ -56,8 +55,7 @@ async def test_a_swap_that_went_to_a_lost_leader_is_given_up_once_there_is_anoth
     async with aclosing(store):
         await store.read("a")
         store._urls.sort(key=lambda url: url != cluster.urls[leader])
-        cluster.signal(leader, signal.SIGSTOP)
-        await asyncio.sleep(0.1)
+        await asyncio.to_thread(cluster.halt, leader, signal.SIGSTOP)
         with pytest.raises(ControlUnavailable):
             await asyncio.wait_for(store.swap({}, {"a": b"1"}), PATIENCE_S)
         assert await store.swap({}, {"b": b"2"})
@@ -67,8 +65,7 @@ async def test_a_minority_answers_nothing(cluster):
     async with open_control(cluster.config) as store:
         await store.swap({}, {"a": b"1"})
         for host in HOSTS[:2]:
-            cluster.signal(host, signal.SIGSTOP)
-        await asyncio.sleep(0.1)
+            await asyncio.to_thread(cluster.halt, host, signal.SIGSTOP)
         outcomes = await asyncio.gather(store.read("a"), store.swap({}, {"b": b"2"}), return_exceptions=True)
         assert [type(outcome) for outcome in outcomes] == [ControlUnavailable] * 2
         cluster.signal("h0", signal.SIGCONT)

@@ -17,6 +17,7 @@ from tests.engines.reciter import IMAGE, KEPT, PROSE, STOPS, TOOLS, WORK, no_bac
 from tests.engines.saves import Saves
 from tests.engines.streaming import Streaming, StreamingPenalised
 from tests.engines.support import asking
+from tests.support.steady_clock import steadily
 
 ALWAYS = 1e-4
 JSON = {"response_format": {"type": "json_object"}}
@@ -103,6 +104,7 @@ async def test_a_run_of_short_replies_with_a_grammar_stops_paying_for_streams():
     assert (engine.paths["/inference/v1/generate"], engine.paths.total() - before) == (16, 1)
 
 
+@steadily
 async def test_a_long_reply_that_no_stream_could_save_hides_none_that_one_could():
     engine, image = Streaming("vllm", PROSE), {"messages": IMAGE}
 

@@ -5,6 +5,7 @@ import pytest
 
 from rollbook.adapters.time_limit import TimeLimit
 from rollbook.protocol.waiting import now
+from tests.support.steady_clock import steadily
 
 
 async def wait_within(limit, awaited=None):
@@ -34,6 +35,7 @@ async def test_each_block_ends_at_its_own_limit_whichever_began_first():
     far.cancel()
 
 
+@steadily
 @pytest.mark.parametrize("own_timer", [False, True])
 async def test_a_block_that_has_ended_or_lifted_its_limit_is_left_alone(own_timer):
     with TimeLimit(now() + 0.5), TimeLimit(now() + 0.5) as lifted:

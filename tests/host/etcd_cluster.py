@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import sys
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,7 +19,7 @@ from rollbook.config import load
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
 from rollbook.host.process import keep_running, run_until_signalled
-from tests.host.support import Groups, make_config, until
+from tests.host.support import Groups, group_members, make_config, until
 from tests.support.ports import port_block
 
 HOSTS = ("h0", "h1", "h2")
@@ -68,6 +68,19 @@ class EtcdCluster:
 
     def signal(self, host, number):
         os.killpg(self._running[host].pid, number)
+
+    def halt(self, host, number):
+        """Returns once the signal has taken effect. On a busy machine, some threads run on for a while."""
+
+        def runs(process):
+            with suppress(OSError):
+                states = (each.read_text().rpartition(") ")[2][0] for each in process.glob("task/*/stat"))
+                return any(state in "RS" for state in states)
+            return process.exists()
+
+        members = [Path("/proc", str(pid)) for pid in group_members(self._running[host].pid)]
+        self.signal(host, number)
+        until(lambda: not any(map(runs, members)))
 
     def leave_etcd_alone(self):
         """Freezes what looks after each member, whose questions would add to etcd's log."""
