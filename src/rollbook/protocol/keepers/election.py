@@ -21,13 +21,14 @@ from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
 from rollbook.protocol.keepers.progress import require_recalled
+from rollbook.protocol.keepers.pulses import Pulses
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.rule_failures import LEADING
 from rollbook.protocol.messages import Fetch, Fetched, Survey
 from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Signal, ask, now
+from rollbook.protocol.waiting import Signal, ask, now, until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +45,10 @@ def is_burdened(process: Process, replica: Replica) -> bool:
 
 
 class Candidate:
-    def __init__(self, process: Process, replica: Replica, rebuild_after_s: float, workers: int) -> None:
-        self._workers = workers
+    def __init__(
+        self, process: Process, replica: Replica, pulses: Pulses, rebuild_after_s: float, workers: int
+    ) -> None:
+        self._pulses, self._workers = pulses, workers
         self._process = process
         self._replica = replica
         self._rebuild_after_s = rebuild_after_s
@@ -60,9 +63,14 @@ class Candidate:
         replica, process = self._replica, self._process
         while True:
             calm_s = timing.LEADER_SILENCE if replica.leading else replica.patience
-            await asyncio.sleep(
-                max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
-            )
+            if calm_s > timing.HEARTBEAT and not self._due_home():  # On a tick, with the keeper's other work.
+                await asyncio.sleep(
+                    max(until_tick(timing.HEARTBEAT), calm_s - (now() + calm_s) % timing.HEARTBEAT)
+                )
+            else:
+                await asyncio.sleep(
+                    max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
+                )
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
                 continue
@@ -160,7 +168,12 @@ class Candidate:
             logger.info("Leading shard %d in term %d.", replica.shard, won.term)
             replica.caught_up()
             replica.leader = Leader(
-                process, replica.shard, won.term, replica.log, lambda: process.crew.spawn(replica.refold())
+                process,
+                replica.shard,
+                won.term,
+                replica.log,
+                self._pulses,
+                lambda: process.crew.spawn(replica.refold()),
             )
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
             replica.leader.noted = reached

@@ -55,6 +55,8 @@ class Standing(Message):
     """How late its keeper's timers have lately been."""
     load: float = 0.0
     """The share of the time for which its keeper would be busy if it led this shard too."""
+    keeper: int = 0
+    """Which of its host's keepers it is."""
 
     @property
     def rank(self) -> tuple[int, int]:
