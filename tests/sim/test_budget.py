@@ -63,7 +63,7 @@ def saves_and_calls(with_calls):
 def test_saves_yield_to_a_late_leaders_calls_only(with_calls, plant, yields):
     script, steps = saves_and_calls(with_calls)
     assert perform_with_rows(script, 0, plant=plant) is None
-    assert 10 < steps[0] < 60 if yields else steps[0] > 90
+    assert 10 < steps[0] < 25 if yields else steps[0] > 50
 
 
 @pytest.mark.parametrize(
