@@ -29,7 +29,7 @@ while left:
     request = urllib.request.Request(url, body, {"Authorization": "Bearer " + key})
     with urllib.request.urlopen(request) as answer:
         reply = json.load(answer)
-    left -= reply["usage"]["completion_tokens"] > 8  # Only the second cluster's model says so much.
+    left -= reply["usage"]["completion_tokens"] > 24  # Only the second cluster's model says so much.
     state["calls"].append(reply["id"])
     state["messages"] += [reply["choices"][0]["message"], {"role": "user", "content": "Go on."}]
     with open("state.new", "w") as file:
@@ -47,7 +47,7 @@ class Fleet(Tour):
     @contextmanager
     def cluster(self, address, tokens):
         subprocess.run(["ip", "addr", "replace", f"{address}/32", "dev", "lo"], check=True)
-        stub = f"--stub-args=--vary --tokens {tokens} --latency {self.turn_s}"
+        stub = f"--stub-args=--vary --tokens {tokens} --tokens-p99 {tokens} --latency {self.turn_s}"
         options = ["--listen", address, "--tls", "--archive", self.folder / "archive", stub]
         with running_cluster(self.folder / address, workers=1, options=options) as cluster:
             self.book = Rollbook.from_dir(cluster.dir)
@@ -116,7 +116,7 @@ class Fleet(Tour):
             self.take_a_turn()  # So that there is work to lose.
             originals = dict(zip(self.live, self.for_all(self.calls), strict=True))
             self.for_all(driver.stop)
-        with self.cluster("10.78.0.2", tokens=9):
+        with self.cluster("10.78.0.2", tokens=40):
             self.for_all(lambda name: driver.restore(f"{name}-again", snapshots[name], self.caller(name)))
             for name in self.live:
                 saved = [row.id for row in rows if row.rollout == name]
