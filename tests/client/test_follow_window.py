@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from collections import Counter
+from contextlib import contextmanager
 
 import pytest
 from aiohttp import web
@@ -125,3 +126,27 @@ async def test_a_follower_that_is_left_leaves_no_thread(worker):
     [thread] = set(threading.enumerate()) - before
     await feed.aclose()
     until(lambda: not thread.is_alive(), "its thread to end")
+
+
+async def test_a_follower_that_is_left_cancels_its_requests_before_their_loop_may_close(worker, monkeypatch):
+    """Cancelling one at the moment of that close would print a traceback."""
+    requests, pending = [], []
+
+    def submit(*arguments, real=asyncio.run_coroutine_threadsafe):
+        requests.append(real(*arguments))
+        return requests[-1]
+
+    @contextmanager
+    def watched_loop():
+        with private_loop() as loop:
+            try:
+                yield loop
+            finally:
+                pending.extend(not each.done() for each in requests)
+
+    monkeypatch.setattr(asyncio, "run_coroutine_threadsafe", submit)
+    monkeypatch.setattr(follow, "private_loop", watched_loop)
+    worker.held = {"r1"}
+    await anext(feed := worker.feed())
+    await feed.aclose()
+    assert pending and not any(pending)
