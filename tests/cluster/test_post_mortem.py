@@ -3,13 +3,15 @@
 import json
 import subprocess
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import openai
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
-from rollbook import Rollbook
+from rollbook import Rollbook, UnprovenWarning
 from rollbook.client import export
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.waiting import until
@@ -116,6 +118,39 @@ def test_a_child_names_its_parent_and_an_unproven_reply_has_no_proof(run):
     assert transcript.as_json()["forked_from"] == {"rollout": "parent", "call": reply.id}
     for name in "transcript", "show":
         assert f"forked from parent at {reply.id}" in command(run, "rollout", name, "child")
+
+
+def test_a_masked_reply_is_found_explained_and_counted(run):
+    def counted():
+        totals = Counter()
+        for url in run.cluster.workers:
+            for family in text_string_to_metric_families(run.cluster.get("/metrics", at=url).body.decode()):
+                totals.update({(each.name, *each.labels.values()): each.value for each in family.samples})
+        return totals
+
+    before = counted()
+    run.book.set_weights(9)
+    used, unread, _ = replies = [ask(run, f"m-{name}") for name in ("used", "unread", "live")]
+    run.book.finish("m-used", last_call=used.id)
+    with pytest.warns(UnprovenWarning):
+        run.book.finish("m-unread", last_call=None)
+    assert [(each.rollout, each.masked) for each in run.book.rollouts(prefix="m-", masked=True)] == [
+        ("m-unread", 1)
+    ]
+    assert "1 masked" in command(run, "rollout", "list", "--masked", "--prefix", "m-")
+    assert "samples  No sample trains on it: nothing proves" in command(run, "explain", unread.id)
+    assert run.book.explain(used.id).training.startswith("Samples train on it: the trainer named it")
+    run.book.set_weights(11)
+    run.book.samples("m-used")
+    added = counted() - before
+    for kind in "prompt", "completion":
+        total = sum(getattr(each.usage, f"{kind}_tokens") for each in replies)
+        assert added["rollbook_tokens_total", kind, "default"] == total
+    assert [added["rollbook_ended_replies_total", each, "finished"] for each in ("unproven", "other")] == [
+        1,
+        1,
+    ]
+    assert [added[f"rollbook_sample_lag_versions_{each}",] for each in ("count", "sum")] == [1, 2]
 
 
 def test_rollouts_are_found_newest_first(run):

@@ -129,6 +129,13 @@ def test_a_reply_that_lacks_them_is_masked_and_counted(tmp_path):
         assert [span.trained for span in sample.spans] == [True, False, True] and not sample.top_logprobs
         assert ((numpy.diff(sample.sampling_mask.offsets) > 0) == sample.loss_mask).all()
         assert [(each.call, each.reason) for each in sample.left_out] == [(calls[1], "unrecorded")]
+        for turns in book.tree(agent.rollout).calls, book.transcript(agent.rollout).turns:
+            assert [(each.trained, each.left_out) for each in turns[:2]] == [
+                (True, None),
+                (False, "unrecorded"),
+            ]
+        assert "lacks a sampling mask" in book.explain(calls[1]).training
+        assert [each.masked for each in book.rollouts(masked=True)] == [1, 1]
         end = json.loads(scene.cluster.get("/v1/samples").body.splitlines()[-1])
         assert end["left_out_counts"] == {"unrecorded": 2}
 

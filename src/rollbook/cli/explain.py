@@ -26,7 +26,7 @@ def explain(
     ] = None,
     as_json: Json = False,
 ) -> None:
-    """Say why a call is or is not in a checkpoint, and which worker saw what.
+    """Say why a call is or is not in a checkpoint and in samples, and which worker saw what.
 
     Exits with 3 if the checkpoint named with --checkpoint lacks the call, and 1 if either is unknown.
 
@@ -55,6 +55,7 @@ def _print_explanation(found: "Explanation") -> None:
     print(plain(f"call     {found.id}"))
     print(plain(f"rollout  {found.rollout}"))
     print(plain(f"fate     {found.fate}. {found.summary}"))
+    print(plain(f"samples  {found.training}"))
     if words := in_words(found):
         print(plain(f"arrived  {words}"))
     if error := found.failure:

@@ -35,6 +35,9 @@ def listing(
     failed: Annotated[
         bool, Option("--failed", help="Only with a call that is abandoned or in doubt.")
     ] = False,
+    masked: Annotated[
+        bool, Option("--masked", help="Only ended, with a reply that is not trained on.")
+    ] = False,
     idle_over: Annotated[
         float | None,
         Option(
@@ -59,6 +62,7 @@ def listing(
             prefix=prefix,
             state=state,
             failed=failed,
+            masked=masked,
             idle_over_s=idle_over,
             engine=engine,
             limit=limit + 1 if limit else None,
@@ -75,6 +79,7 @@ def listing(
 
 def _cells(each: "ListedRollout") -> list[object]:
     notes = [json.dumps(each.metadata)] if each.metadata not in (None, {}) else []
+    notes += [f"{each.masked:,} masked"] if each.masked else []
     notes += [each.failure.message] if each.failure else []
     note = "  ".join(n if len(n) <= _NOTE_CHARACTERS else f"{n[:_NOTE_CHARACTERS]}..." for n in notes)
     tokens, idle = each.usage and each.usage.completion_tokens, _age(each.idle_s)

@@ -27,6 +27,8 @@ class ListedRollout(Record):
     """These two are the latest."""
     metadata: Any
     """Its ending's, or None if that is over 4 KiB."""
+    masked: int | None = None
+    """Its replies that no sample trains on, if the search was for those."""
 
 
 class RolloutList(Record):
@@ -97,6 +99,8 @@ class Explanation(TreeCall, kw_only=True):
 
     rollout: str
     summary: str
+    training: str
+    """Why samples train on it, or do not."""
     lineage: str
     sightings: list[Sighting]
     checkpoint: Verdict | None

@@ -9,7 +9,7 @@ from rollbook.core import limits
 from rollbook.core.errors import ApiError
 
 
-class Effort(Struct, frozen=True, array_like=True, gc=False):
+class Effort(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """A call's time with the model. A shard keeps it packed, in under a third of the memory."""
 
     started_ms: int
@@ -18,6 +18,8 @@ class Effort(Struct, frozen=True, array_like=True, gc=False):
     """The last server that was tried, or empty."""
     usage: tuple[int, int] | None
     """The tokens of the prompt and of the reply."""
+    unrecorded: bool = False
+    """The reply lacks something that had to be recorded. Samples go by its row, which says the same."""
 
 
 pack_effort = msgpack.Encoder().encode
@@ -26,6 +28,10 @@ _unpack = msgpack.Decoder(Effort).decode
 
 def unpack_effort(packed: bytes) -> Effort | None:
     return _unpack(packed) if packed else None
+
+
+def is_unrecorded(packed: bytes) -> bool:
+    return bool(packed) and _unpack(packed).unrecorded
 
 
 class Failure(Struct, frozen=True, array_like=True, gc=False):

@@ -18,6 +18,7 @@ class Search(Struct, frozen=True, array_like=True, gc=False):
     engine: str = ""
     """Part of the address of a server that any of its calls went to."""
     idle_since_ms: int | None = None
+    masked: bool = False
 
 
 class Overview(Struct, array_like=True, gc=False):
@@ -38,3 +39,5 @@ class Overview(Struct, array_like=True, gc=False):
     engine: str = ""
     failure: Failure | None = None
     """These two are the latest."""
+    masked: int | None = None
+    """It is counted only for a search for those."""

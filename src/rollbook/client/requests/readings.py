@@ -176,6 +176,7 @@ class Readings(Requests):
         prefix: str | None = None,
         state: RolloutState | None = None,
         failed: bool = False,
+        masked: bool = False,
         idle_over_s: float | None = None,
         engine: str | None = None,
         limit: int | None = None,
@@ -183,7 +184,7 @@ class Readings(Requests):
     ) -> Rows[ListedRollout]:
         """The present timeline's rollouts that meet every condition given, newest first."""
         search = not_none(prefix=prefix, state=state, idle_over_s=idle_over_s, engine=engine)
-        search |= {"failed": "true"} if failed else {}
+        search |= {name: "true" for name, wanted in (("failed", failed), ("masked", masked)) if wanted}
 
         async def pages() -> AsyncGenerator[list[ListedRollout], None]:
             left, place = math.inf if limit is None else limit, {"timeline": timeline}

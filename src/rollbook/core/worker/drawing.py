@@ -47,7 +47,8 @@ class Drawing:
     saved_draws: int = 0
     engine: str = ""
     usage: tuple[int, int] | None = None
-    """These two are as in `Effort`."""
+    unrecorded: bool = False
+    """These three are as in `Effort`."""
 
 
 @lru_cache(1)

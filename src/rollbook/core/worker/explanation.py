@@ -25,7 +25,7 @@ from rollbook.core.call import (
     Sighting,
 )
 from rollbook.core.cluster.run import Checkpoint
-from rollbook.core.commands import Life, Seen
+from rollbook.core.commands import Life, Seen, Step
 from rollbook.core.epochs import is_set
 from rollbook.core.lineage import Link
 
@@ -73,6 +73,19 @@ _REQUESTS = {
     "finished": "Got the trainer's request to finish the rollout.",
     "rewound": "Got the trainer's request to rewind the rollout.",
     "abandoned_by_trainer": "Got the trainer's request to abandon the rollout's calls.",
+}
+_PROOFS = {
+    "acked": "the trainer named it as a reply that the agent used",
+    "quoted": "a later request goes on from it",
+    "marked": "a later request has the id of its last tool call",
+    "echoed": "a later request has all of its text or token ids",
+}
+_MASKED = {
+    "unproven": "nothing proves that the agent used it. A later request of that agent must quote it, or the "
+    "trainer must name it in `last_call`, `used` or an ack",
+    "superseded": "nothing proves that the agent used it, and it used {detail}, to an equal request",
+    "not_trained": "its model is not trained, or its rollout was started with `train: false`",
+    "unrecorded": "it lacks a sampling mask or top logprobs that the cluster's `record` names",
 }
 
 
@@ -145,6 +158,17 @@ def summary(call: Seen) -> str:
     if call.withheld:
         return "Its reply is held by a rolling checkpoint, until the trainer releases its rollout."
     return "Its reply is held until the gate reopens." if call.recorded else "It is queued or generating."
+
+
+def training(step: Step | None, left_out: str | None) -> str:
+    if not step:
+        return "No sample has it, since the present timeline lacks it."
+    if not left_out:
+        return f"Samples train on it: {_PROOFS.get(step.proof, 'it was stored before proofs were required')}."
+    if left_out not in _MASKED:
+        why = "it has not been delivered" if left_out == step.fate else "its agent went on without it"
+        return f"No sample trains on it: {why}."
+    return f"No sample trains on it: {_MASKED[left_out].format(detail=step.detail)}."
 
 
 def lineage(parent: Link) -> str:

@@ -24,6 +24,8 @@ from rollbook.core.models import name_of
 from rollbook.core.worker.kept import Kept
 
 TOKEN_BYTES = 4
+UNRECORDED = "unrecorded"
+"""The reply lacks something that `record` names."""
 _REPLY_START = range(-16, 4)
 """Where reasoning opens, from a reply's first token: some templates put `<think>` in the prompt."""
 
@@ -124,6 +126,14 @@ class Sample(NamedTuple):
     spans: list[Span]
     split: Split
     served_by: str
+
+    def lag(self, present: str | None) -> int | None:
+        """How far its oldest trained token may be behind that version. None unless all are numbers."""
+        ranges = [each for span in self.spans if span.trained for each in span.delta.weights]
+        names = [present or "", *(version or since or "" for version, _, _, since in ranges)]
+        if not ranges or not all(name.isascii() and name.isdecimal() and len(name) < 19 for name in names):
+            return None
+        return int(names[0]) - min(map(int, names))
 
     @property
     def media(self) -> list[bytes]:

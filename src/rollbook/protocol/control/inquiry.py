@@ -11,9 +11,11 @@ from rollbook.core.call import DELIVERED
 from rollbook.core.cluster.placement import rollout_digest, shard_with
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.commands import Seen
+from rollbook.core.effort import is_unrecorded
 from rollbook.core.errors import ApiError
 from rollbook.core.worker import explanation
 from rollbook.core.worker.particulars import particulars
+from rollbook.core.worker.samples import UNRECORDED
 from rollbook.protocol.control.shards import Shards
 
 _ID_WITH_DIGEST = re.compile(r".+-[0-9a-f]+-[0-9a-f]+-([0-9a-f]{16})")
@@ -46,7 +48,7 @@ class Inquiry:
             "life": page.life.number,
             "forked_from": outline.forked_from,
             "metadata": Raw((outline.ended and outline.ended.metadata) or b"{}"),
-            "calls": [self._line(call) | training(steps.get(call.id)) for call in calls],
+            "calls": [self._line(call) | training(steps.get(call.id), call.effort) for call in calls],
             "cuts": self._cuts(calls),
         }
 
@@ -100,10 +102,12 @@ class Inquiry:
             line |= {"fate": gone[0], "first_checkpoint": None, "kind": None}
             summary = gone[1]
         steps = () if gone else (await self._outline(trace.rollout)).steps
-        line |= training(next((step for step in steps if step.id == call.id), None))
+        step = next((step for step in steps if step.id == call.id), None)
+        line |= training(step, call.effort)
         return line | {
             "rollout": trace.rollout,
             "summary": summary,
+            "training": explanation.training(step, line["left_out"]),
             "lineage": explanation.lineage(call.parent),
             "sightings": explanation.sightings(call),
             "checkpoint": checkpoint and explanation.verdict(call, trace.scoped, checkpoint),
@@ -134,12 +138,13 @@ class Inquiry:
         return page.items[0].data if page.items else None
 
 
-def training(step: commands.Step | None) -> dict[str, Any]:
+def training(step: commands.Step | None, effort: bytes) -> dict[str, Any]:
     """Whether the present timeline's samples train on a call. One that it lacks has no step."""
     if not step:
         return {"trained": False, "proof": None, "left_out": None}
     proof = None if step.left_out and step.proof == "socket" else step.proof
-    return {"trained": not step.left_out, "proof": proof, "left_out": step.left_out}
+    left_out = step.left_out or (UNRECORDED if is_unrecorded(effort) else None)
+    return {"trained": not left_out, "proof": proof, "left_out": left_out}
 
 
 def _digest_in(call: str) -> bytes:

@@ -25,6 +25,7 @@ class SearchQuery(forms.TimelineQuery, forbid_unknown_fields=True):
     prefix: Annotated[str, Meta(max_length=200)] = ""
     state: RolloutState | None = None
     failed: Annotated[bool, Meta(description="Only those with a call that is abandoned or in doubt.")] = False
+    masked: Annotated[bool, Meta(description="Only ended ones with a reply that is masked.")] = False
     engine: Annotated[str, Meta(max_length=512, description="Part of a model server's URL.")] = ""
     idle_over_s: Annotated[float, Meta(ge=0, le=10**9)] | None = None
     limit: Annotated[int, Meta(ge=1, le=limits.LISTED_ROLLOUTS)] = 100
@@ -35,7 +36,7 @@ class SearchQuery(forms.TimelineQuery, forbid_unknown_fields=True):
 async def listing(request: Request) -> dict[str, Any]:
     query, at = request.query(SearchQuery), request.worker.process.unix_time()
     since_ms = None if query.idle_over_s is None else int(1000 * (at - query.idle_over_s))
-    wanted = Search(query.prefix, query.state, query.failed, query.engine, since_ms)
+    wanted = Search(query.prefix, query.state, query.failed, query.engine, since_ms, query.masked)
     shards = await request.shards_in()
     found, cursor = await search.page(shards, wanted, query.cursor, query.limit)
     return {"rollouts": [_line(each, at) for each in found], "cursor": cursor, "timeline": shards.timeline}
@@ -43,7 +44,7 @@ async def listing(request: Request) -> dict[str, Any]:
 
 def _line(each: Overview, at: float) -> dict[str, Any]:
     usage, active_at = (each.prompt_tokens, each.completion_tokens), date(each.active_ms)
-    plain = "rollout", "state", "life", "calls", "delivered", "open", "failed"
+    plain = "rollout", "state", "life", "calls", "delivered", "open", "failed", "masked"
     return {name: getattr(each, name) for name in plain} | {
         "began_at": date(each.began_ms),
         "active_at": active_at,
@@ -82,7 +83,7 @@ async def transcript(request: Request) -> web.StreamResponse:
             for row in page:
                 if step := steps.pop(row.id, None):
                     line = forms.row_json(row, shards.restored_rolls, with_kind=False)
-                    line |= {"fate": step.fate} | training(step)
+                    line |= {"fate": step.fate} | training(step, row.effort)
                     with noting_unreadable(rollout, end):
                         line |= forms.messages_json(row.data, row.failure.request if row.failure else b"")
                     yield [line]

@@ -20,7 +20,7 @@ from rollbook.core.facts import Ended
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import checked_name
 from rollbook.core.worker.kept import KINDS, Candidates
-from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
+from rollbook.core.worker.samples import TOKEN_BYTES, UNRECORDED, Builder, LeftOut, Sample, Span, sift
 from rollbook.server.control_api.forms import experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
@@ -33,8 +33,6 @@ CHOSEN_TOKENS = 2**20
 as the tokens that would take as many bytes."""
 REPEATED_BYTES = 2**12
 """A brief listing repeats a rollout's metadata and left-out calls only if they take no more than this."""
-UNRECORDED = "unrecorded"
-"""The reply lacks something that `record` names."""
 _LEFT_OUT_BYTES = 80
 SLICE_S = 0.001
 """Building samples gives way to the worker's calls after this long."""
@@ -92,6 +90,7 @@ async def sample_lines(
     end: dict[str, Any],
     *,
     packed: bool = False,
+    note: Callable[[Sample], None] = lambda _: None,
 ) -> Lines:
     """One sample at a time, since each can be megabytes. The totals go in `end`.
 
@@ -128,6 +127,7 @@ async def sample_lines(
                 for span in sample.spans:
                     if span.trained:
                         del untrained[span.call]
+                note(sample)
                 splits[sample.split.reason] += 1
                 tokens += _size(sample) // TOKEN_BYTES
                 yield [repeated | _sample_json(sample) | arrays(sample, experts, with_experts)]

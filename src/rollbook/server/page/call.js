@@ -14,6 +14,7 @@ const MEANINGS = {
   superseded: "Nothing proves that the agent used this reply, and it used another to an equal request.",
   unproven: "Nothing proves that the agent used this reply.",
   not_trained: "Its model or its rollout is not trained.",
+  unrecorded: "It lacks a sampling mask or top logprobs that the cluster records.",
 };
 
 // Returns the call's rollout, if it was found.

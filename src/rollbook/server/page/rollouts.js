@@ -11,6 +11,7 @@ const FILTERS = {
   live: { state: "live" },
   "idle over 10 min": { state: "live", idle_over_s: 600 },
   "with a failed call": { failed: true },
+  "with a masked reply": { masked: true },
   finished: { state: "finished" },
   cancelled: { state: "cancelled" },
 };

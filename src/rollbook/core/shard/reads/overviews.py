@@ -5,8 +5,9 @@ from heapq import nlargest
 
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN
-from rollbook.core.effort import unpack_effort
+from rollbook.core.effort import is_unrecorded, unpack_effort
 from rollbook.core.overview import Overview, Search
+from rollbook.core.shard.state import verdicts
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
 from rollbook.core.shard.state.rollout import Branch
@@ -22,7 +23,7 @@ def listed(book: Book, query: commands.ListOverviews, calls: int) -> commands.Ov
     most = min(query.most, PAGE_ROLLOUTS) if search == Search(search.prefix) else PAGE_ROLLOUTS
     candidates, floor = _candidates(book, search, min(query.before, book.summary.numbered), most)
     page = book.page(((-number, id) for number, id in candidates[:most]), calls).rollouts
-    found = (_overview(-place, id, book.branch(id), search) for place, id in page)
+    found = (_overview(-place, id, book, search) for place, id in page)
     rest = candidates[len(page) :]
     return commands.OverviewPage([each for each in found if each], rest[0][0] + 1 if rest else floor)
 
@@ -56,8 +57,8 @@ def _stride(shelf: Shelf, before: int) -> tuple[list[tuple[int, str]], int]:
     return found, first if found else bisect_left(range(first), True, key=is_empty_from)
 
 
-def _overview(number: int, id: str, branch: Branch, search: Search) -> Overview | None:
-    ended = branch.ended
+def _overview(number: int, id: str, book: Book, search: Search) -> Overview | None:
+    ended = (branch := book.branch(id)).ended
     metadata = ended.metadata if ended and len(ended.metadata) <= limits.LISTED_METADATA_BYTES else b""
     line = Overview(number, id, ended.ending if ended else "live", branch.life, metadata)
     if branch.deleted_in or not (ended or branch.live) or search.state not in (None, line.state):
@@ -67,7 +68,18 @@ def _overview(number: int, id: str, branch: Branch, search: Search) -> Overview 
         return None
     if search.idle_since_ms is not None and (line.active_ms is None or line.active_ms > search.idle_since_ms):
         return None
-    return None if search.failed and not line.failed else line
+    if search.masked and ended:  # A live rollout's last reply has no proof yet.
+        line.masked = book.read_from(id, branch, _masked)
+    return None if (search.failed and not line.failed) or (search.masked and not line.masked) else line
+
+
+def _masked(branch: Branch) -> int:
+    """Delivered replies of a trained model that no sample trains on."""
+    return sum(
+        bool(verdict.left_out) or is_unrecorded(branch.calls[id].effort)
+        for id, verdict in verdicts.judge(branch, None).items()
+        if verdict.left_out != verdicts.NOT_TRAINED
+    )
 
 
 def _add_calls(line: Overview, branch: Branch) -> set[str]:
