@@ -143,3 +143,8 @@ These are estimates from the second run, and from the barrier alone. We did not 
 | Readers | 2.5 times a third of a core, for each of eight | 16 ranks |
 | Saves | A first one of 66 GB, and about 0.6 GB a second after that | A store that is faster than one gateway |
 | Listing the whole ledger | 8,000 to 21,000 rows a second through one worker | List by shard |
+
+## A fifth run
+
+**The question.** With a congestion control, leads that follow load, and pauses that end for each rollout, does the whole run pass at 100,000? This time the host that loses power has its ledger on a disk that drops unsynced writes.
+And where does a checkpoint's time go at that size, and on 64 idle hosts? The load needs 32 hosts and about 110 cores of agents, and the same machines make the 64 hosts.
