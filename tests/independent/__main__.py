@@ -48,6 +48,8 @@ def running(options, folder, tls=False):
             options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers, tls
         )
         cluster.command += ["--move-mib-s", 16] * (options.only == "churn")  # So that faults meet moves.
+        # Probes share a cluster and call any worker, so one's faults must not outlast it.
+        cluster.command += ["--quarantine", 0] * (folder.name == "probes")
         cluster.hurried = options.hurried
         try:
             cluster.start()

@@ -169,6 +169,10 @@ class Cluster:
         path = f"{prefix}/r/{rollout}/v1/{PATHS[dialect]}"
         return Exchange(url or random.choice(self.urls), "POST", path, self.key(rollout, head), body, headers)
 
+    def for_now(self, path):
+        """For a change that goes to one worker. After a restore, it must name its timeline."""
+        return f"{path}?timeline={self.get('timeline').json['timeline']}"
+
     def ask(self, method, path, body=None, listing=False):
         """A change that names no timeline is meant for the present one."""
         answer = self.ask_as_given(method, path, body, listing)

@@ -1,6 +1,7 @@
-"""python -m tests.independent.everything [SEED] [--records]: the whole check, two parts to each core.
+"""python -m tests.independent.everything [SEED] [--records|--probes]: all, two parts to each core.
 
 It needs etcd. `--records` runs only the parts that record clients under faults, one to each core.
+`--probes` runs only the probes of the manual's statements.
 """
 
 import argparse
@@ -66,10 +67,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("--records", action="store_true")
+    parser.add_argument("--probes", action="store_true")
     options, cores = parser.parse_args(), len(os.sched_getaffinity(0))
     parts = [["tests.independent", "--seed", str(options.seed + n), *part] for n, part in enumerate(PARTS)]
     if options.records:
         waves = [[part for part in parts if "api" not in part]]
+    elif options.probes:
+        waves = [[part for part in parts if "api" in part], [["tests.independent", *CROWDS]]]
     else:
         older = ["pytest", "-q", "tests/independent", "-k", "older or release"]
         waves = [[*parts, older], [["tests.independent", *CROWDS]]]

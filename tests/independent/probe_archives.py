@@ -73,7 +73,7 @@ def move(b):
     b.equal(transfer(b, "nobody", "save", archive), (404, "unknown_checkpoint"), "an unknown name")
 
     def everywhere(verb, body):
-        path = f"/v1/checkpoints/move/{verb}"
+        path = cluster.for_now(f"/v1/checkpoints/move/{verb}")
         racing = [Exchange(url, "POST", path, cluster.token, body) for url in cluster.urls]
         b.equal({x.done().status for x in racing} - {503}, {200}, f"{verb} on every worker at once")
 

@@ -51,9 +51,8 @@ def steps(b):
     b.equal(b.cluster.ask("POST", "/v1/checkpoints/bare/prepare").status, 200, "no body")
     b.equal(b.cluster.ask("POST", "/v1/checkpoints/bare/commit").json["metadata"], {}, "no body")
     for verb, want in [("prepare", "prepared"), ("commit", "committed")]:
-        racing = [
-            Exchange(url, "POST", f"/v1/checkpoints/race/{verb}", b.cluster.token) for url in b.cluster.urls
-        ]
+        path = b.cluster.for_now(f"/v1/checkpoints/race/{verb}")
+        racing = [Exchange(url, "POST", path, b.cluster.token) for url in b.cluster.urls]
         states = {x.done().json.get("state") for x in racing if x.done().status != 503}
         b.equal(states, {want}, f"{verb} on every worker at once")
     b.step("late", "prepare", pause_limit_s=2)

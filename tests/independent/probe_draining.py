@@ -42,7 +42,9 @@ def open_calls(b):
         new = b.send(r := b.fresh(), [r], url=url).done()
         have = new.status, new.code, "retry-after" in new.headers, b.fates(r)
         b.equal(have, (503, "worker_stopping", True, []), f"{what}: a new call")
-        answer = Exchange(url, "POST", f"/v1/checkpoints/{r}/prepare", b.cluster.token).done()
+        answer = Exchange(
+            url, "POST", b.cluster.for_now(f"/v1/checkpoints/{r}/prepare"), b.cluster.token
+        ).done()
         b.equal(answer.json.get("state"), "prepared", f"{what}: prepare on the draining worker")
         b.release(f"{what}-held", held=1)
         b.equal(held.wait(0.5), False, f"{what}: an answer in the pause")
@@ -123,7 +125,7 @@ def until_committed(b, name):
     """Prepares on the last host, and commits. [(when it began, how it ended)] for each refusal."""
     refusals = []
     while len(refusals) < 5:
-        path, began = f"/v1/checkpoints/{name}/prepare", time.time()
+        path, began = b.cluster.for_now(f"/v1/checkpoints/{name}/prepare"), time.time()
         answer = Exchange(b.cluster.urls[-1], "POST", path, b.cluster.token).done()
         if answer.status == 503:
             answer = b.post(f"checkpoints/{name}/prepare")

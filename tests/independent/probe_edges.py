@@ -87,8 +87,9 @@ def late_requests(b):
         b.step(r, "commit")
         call, _ = exchange.done().reply
         body = {"call": call} if verb == "ack" else {}
+        path = b.cluster.for_now(f"/v1/rollouts/{r}/{verb}")
         with frozen(b.cluster.health(url).json["pid"]):
-            Exchange(url, "POST", f"/v1/rollouts/{r}/{verb}", b.cluster.token, body).done(2.5)
+            Exchange(url, "POST", path, b.cluster.token, body).done(2.5)
             b.post(f"rollouts/{r}/{verb}", **body)
             b.post(f"checkpoints/{r}/restore", from_timeline=b.get("status").json["timeline"])
             b.equal(b.fates(r), ["owed"], f"{verb}: after the restore")
@@ -209,7 +210,9 @@ def thirty(b):
     cluster = b.cluster
     coordinator = cluster.health(cluster.urls[0]).json["pid"]
     stream = b.generating("quiet", "quiet", stream=True, url=cluster.urls[-1])
-    answer = Exchange(cluster.urls[0], "POST", "/v1/checkpoints/thirty/prepare", cluster.token).done()
+    answer = Exchange(
+        cluster.urls[0], "POST", cluster.for_now("/v1/checkpoints/thirty/prepare"), cluster.token
+    ).done()
     b.equal(answer.status, 200, "prepare")
     calls = {f"w{i}": b.send(f"w{i}", [f"w{i}"], url=url) for i, url in enumerate(cluster.urls[1:] * 3)}
     with frozen(*cluster.control()):

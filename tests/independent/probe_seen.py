@@ -262,7 +262,9 @@ def lossy(b):
     for held, (r, exchange) in enumerate(calls.items(), 1):
         exchange.lose_data()
         b.release(r, held)
-    commit = Exchange(b.cluster.urls[0], "POST", f"/v1/checkpoints/{name}/commit", b.cluster.token)
+    commit = Exchange(
+        b.cluster.urls[0], "POST", b.cluster.for_now(f"/v1/checkpoints/{name}/commit"), b.cluster.token
+    )
     until(lambda: calls[back].dropped, "the reply on its way", 20)
     b.equal(b.send(other := b.fresh(), [other]).done(5).status, 200, "another call while the commit waits")
     b.equal(commit.wait(commit.sent + 5 - time.time()), False, "the commit did not wait")
