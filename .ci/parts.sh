@@ -10,6 +10,8 @@ part() {
     local name=$1
     (
         set +e
+        # pytest keeps the failed tests' files of its last three runs in one root, so each part has its own.
+        mkdir -p "${PYTEST_DEBUG_TEMPROOT:=${TMPDIR:-/tmp}/ci-$name}" && export PYTEST_DEBUG_TEMPROOT
         TIMEFORMAT="began at $SECONDS s, took %0R s and %0U + %0S s of CPU"
         { time { (set -e && "${@:2}") >"$logs/$name" 2>&1; }; } 2>"$logs/$name.time"
         status=$?
