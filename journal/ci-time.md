@@ -27,8 +27,44 @@ So the whole run is bound by CPU, and more runners gain nothing until that falls
 
 [Tests that failed by chance](tests-that-fail-by-chance.md) has the rest of this work.
 
-## The result so far
+On 27 cores shared with other work, those took the clusters' part from 1,170 s and 11,975 s of CPU to 1,050 s and 10,311 s, with 5% more tests.
 
-No run on an idle machine has been timed, so the 10 minutes are not shown. On 27 cores shared with other work, at loads of 110 to 220, the clusters' part took 1,170 s and 11,975 s of CPU before these changes.
-After them it took 1,050 s and 10,311 s, with 5% more tests. The other parts but the simulator's used about 3,300 s. That much CPU is over 400 s of 32 cores before the simulator has any, so CPU is what to cut next.
-The archives' tests are the largest share: each starts up to three clusters and many commands.
+## The tail
+
+On 32 cores every part but the simulator's ended within 602 s. That one had 30 idle runners after 680 s, and two that were stopped after 17 minutes of CPU each.
+I had guessed the tests of coverage. It was two planted bugs that new guards had hidden, so each went on through 2,000 seeds. [Tests that fail by chance](tests-that-fail-by-chance.md) has the cure.
+
+## Where the rest goes
+
+`/proc` was read once a second through the first 590 s of that run, which misses the shortest processes.
+
+| Processes | Started | CPU seconds | Median |
+| --- | --- | --- | --- |
+| The simulator's runners | 32 | 4,250 | |
+| Workers | 1,752 | 1,795 | 0.77 |
+| Keepers | 1,352 | 1,498 | 0.62 |
+| Other runners | 36 | 1,550 | |
+| Nodes, `up`, brokers and stubs | 2,738 | 1,450 | 0.2 to 0.7 |
+| Ray's workers | 131 | 588 | 1.3 |
+
+A worker's imports alone took 0.73 s, so a cluster's cost is its start. Idle polling is small.
+
+| Change | What it gains by itself |
+| --- | --- |
+| conda-forge's Python 3.11, which is compiled with a profile, in place of pyenv's | A worker's imports take 0.57 s against 0.73 (medians of seven). Ten seeds took 8.0 s against 9.6 in turn, but 10.3 against 11.1 when both shared one core. The ruler keeps the machine's Python, since its budget is per build |
+| No garbage collection during a worker's or a keeper's imports | 0.50 s against 0.57 |
+| A keeper loads aiohttp only for etcd, and a node or `up` loads `cryptography` only for certificates | They were 27% of a keeper's imports, and 15% of a node's |
+| The release's digest without `pathlib` | 12 ms against 27, in each node and worker |
+| No collection while pytest collects, and none of those objects afterwards | Not measured by itself. Each test of the simulator ends with a full collection |
+| The simulator's heap holds tuples, and it drops finished tasks | 4 to 6%, with equal counts in every seed. The rest of its profile is flat: no function has over 6% |
+| One test for both properties of `core/test_proofs` | 23 s, in `scripts/check` too. Their cache worked only if both fell to one runner |
+| 24 runners for the clusters on 32 cores, and verl's longest tests first | No CPU. The clusters' tests add up to 9,500 s, mostly of waiting, and one test of verl takes 300 s |
+
+| Tried, and not kept | Why |
+| --- | --- |
+| Python 3.14 or 3.15 for the simulator | No faster on the same ten seeds, and they deal other runs |
+| A node that forks its workers and keepers from one image | Not built. I estimate 1,200 s, but a restart in place would keep the old code, and tests and operators find processes by their command lines |
+| An empty `SSL_CERT_FILE`, since aiohttp reads the CA bundle as it is imported | 0.03 s a process, and the tests that fetch a tokenizer need the bundle |
+| A sleep in place of the ruler's `sched_yield` | 59 s of CPU against 51 |
+
+**What stands in the way.** The sweep's 3,150 seeds are 160 million callbacks of the real protocol, at 13 microseconds each. Each of 600 clusters imports Python a dozen times.

@@ -21,6 +21,23 @@ Any change of timing deals every seed afresh. So I counted how many seeds reach 
 
 An event must now be in 20 of the sweep's 3,150 seeds, which is the old rate. The smaller sweeps accept a rate about 2.5 times lower than before.
 
+### Plants that no seed catches
+
+Two plants made CI search for over 17 minutes. A new guard had hidden each: a second refusal of old keys, and a rule that a refused commit stays refused.
+So I ran all 149 from fresh seeds, and divided the CPU by the catches.
+
+| Plant | Seeds that caught it | Now |
+| --- | --- | --- |
+| `old_keys_served` | 0 of 98 | A script: 10 of 10 |
+| `uncut_rollouts_committed` | 0 of 22 | Planted before the guard, with a script: 10 of 10 |
+| `trusted_empty_disks` | 2 of 249 | A script: 1 of 10, at 0.1 s each. The workers must die too, or they recall the log's end |
+| `conflicting_tail_kept` | 3 of 200 | A script, and the leader's own guard goes with it: 4 of 10 |
+| `snapshot_omits_open_calls` | 2 of 84 | A script: 10 of 10 |
+| `no_sweep`, `shelved_while_open`, `retry_evicts_nothing`, `written_means_delivered` | 4 to 11 in 100 | Shapes that lean toward them: 3 to 6 of 10 |
+
+The other 140 take about 300 s between them when every noted seed is stale, and none over about 25 s. A script for each would save only that, and would no longer show that random stories reach the bug.
+The search ends after 500 seeds, so a hidden plant fails in minutes.
+
 ## The drill
 
 `test_agents` needs a reply that was read, and whose reset overtook its acknowledgement, with no later request before the checkpoint. Runs had 3 to 6 such calls, and fewer under load, so it tried four times.
@@ -42,6 +59,12 @@ The tests of saved tokens count the saves in a reply of a set length. With eight
 
 It does not suit `test_streams`, which saves every 0.1 ms of working time, nor tests of the kernel's own timers.
 
+## Fixed sleeps
+
+A scan finds about 50 sleeps in tests with a real clock. Most give something time *not* to happen, or are a fault's length, so a slow machine cannot fail them.
+Six tests slept for an event, or raced a timer. They now wait until etcd's threads have stopped, until arrays are freed, or use the clock above.
+Two tests in `host/test_etcd_member` still sleep 0.5 s for etcd's own commit, which shows no event.
+
 ## Traced one by one
 
 | Test | Cause |
@@ -50,3 +73,6 @@ It does not suit `test_streams`, which saves every 0.1 ms of working time, nor t
 | Real agents at safe points | By reading: an early agent could finish before the last had started. Two of six made no call in the roll. They now wait for it |
 | A quarantine through a restart | I took a refused connection for a race of the test's, and added a wait. The log showed a worker that had crashed. That bug is fixed, and the wait is gone |
 | `hosts_run_from_copies`, `damage_that_a_transfer_meets` | Not reproduced, in 8 and 22 runs under load |
+| A memory image's last reply was `in_doubt` | By reading: the test killed the sandbox as its agent exited, before the relay had given the last receipt. It now waits for the send to end |
+| podman's `rmi`: "image is in use" | By reading podman's source: it rewrites all of an image's tags to add one, so two children of a fork could lose one. A bug of the driver, which now changes tags in turn |
+| Seed 7324555 at `55e4f30f` | The simulator's. A late agent ran in a second cluster's timeline 1, which the oracle took for the first cluster's |
