@@ -12,8 +12,6 @@ from heapq import heappop, heappush
 from itertools import count
 from typing import Any, TypeVar
 
-from rollbook.protocol import waiting
-
 T = TypeVar("T")
 Callback = Callable[..., object]
 
@@ -167,7 +165,6 @@ class Loop:
     def run(self) -> None:
         ready, steps = self.ready, 0
         asyncio._set_running_loop(self._self)
-        waiting._only_loop = self._self
         while ready and not self._freezes:
             callback, args = ready.popleft()
             if type(callback) is not Timer or (callback := callback.callback):
@@ -215,7 +212,6 @@ class Loop:
     def close(self) -> None:
         """Unwind what is left now, so that no `finally` block runs in the middle of another simulation."""
         asyncio._set_running_loop(self._self)
-        waiting._only_loop = None
         for task in self._tasks:
             work: Any = task.get_coro()
             while not task.done() and work and work.cr_frame:
