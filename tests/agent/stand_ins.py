@@ -39,6 +39,7 @@ class Worker:
     def __init__(self, stack, address=("127.0.0.1", 0)):
         self._stack, self._tries = stack, queue.Queue()
         self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
+        self.keeps_alive, self.connections = False, 0
         self.says, self.receipts = b"", queue.Queue()
         self.door = stack.enter_context(socket.create_server(address))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
@@ -53,6 +54,7 @@ class Worker:
         with suppress(OSError):
             while True:
                 sock = self._stack.enter_context(self.door.accept()[0])
+                self.connections += 1
                 in_background(self._serve, sock)  # A test may have replaced it meanwhile.
 
     def _serve(self, sock):
@@ -69,8 +71,11 @@ class Worker:
                 sock.sendall(
                     b"HTTP/1.1 200 OK\r\n%bContent-Length: %d\r\n\r\n%b" % (self.says, len(body), body)
                 )
-                sock.shutdown(socket.SHUT_WR)
                 self.probes += 1
+                if self.keeps_alive:
+                    in_background(self._serve, sock)
+                else:
+                    sock.shutdown(socket.SHUT_WR)
 
     def next(self):
         return self._tries.get(timeout=PATIENCE_S)

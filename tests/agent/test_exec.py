@@ -212,6 +212,21 @@ def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_si
     assert exchange.answer().body == b"elsewhere" and first.is_left()
 
 
+def test_the_probes_of_many_calls_share_a_connection_and_still_notice_silence(workers, send):
+    own, other = workers
+    own.keeps_alive, connections = True, []
+    for _ in range(4):
+        exchange, call, probes = send(), own.next(), own.probes
+        until(lambda probes=probes: own.probes > probes + 3, "probes")
+        connections.append(own.connections)
+        call.answer()
+        assert exchange.answer().status == 200
+    assert connections[-1] - connections[0] < 6, "Each call has a connection, and its probes need none."
+    exchange, first = send(), own.next()
+    own.frozen = True
+    assert other.next().answer().key == first.key and exchange.answer().status == 200
+
+
 def test_it_stays_with_a_draining_worker_until_the_cluster_drops_that(workers, send):
     own, other = workers
     send()

@@ -1,5 +1,8 @@
 """Against a real cluster. A receipt shows in that a retry with no key gets no replay of its reply."""
 
+from contextlib import closing
+from http.client import HTTPConnection
+
 import pytest
 
 from rollbook.agent import AsyncHttpClient
@@ -50,3 +53,27 @@ def test_the_routes_take_only_the_rollouts_key_and_well_formed_receipts(scene, b
     assert fetch("GET", f"{base}/workers", None, bearer(book.key(other.rollout))).status == 401
     listed = fetch("GET", f"{base}/workers", None, bearer(book.key(agent.rollout))).json["workers"]
     assert sorted(listed) == sorted(scene.cluster.workers)
+
+
+def test_small_requests_get_the_same_answers_with_and_without_aiohttp(scene, book):
+    agent, (host, port) = scene.agent(), book.urls[0].removeprefix("http://").split(":")
+    receipt = agent.delivered({"Rollbook-Receipts": "none"}).headers["Rollbook-Receipt"]
+    key, base = bearer(book.key(agent.rollout)), f"/r/{agent.rollout}/v1"
+    requests = [
+        ("GET", f"{base}/workers", key),
+        ("POST", f"/t/1{base}/receipts", key),
+        ("POST", f"{base}/receipts", key | {"Rollbook-Receipts": receipt}),
+        ("POST", f"{base}/receipts", key | {"Rollbook-Receipts": "?", "Anthropic-Version": "1"}),
+        ("GET", f"{base}/workers", bearer("wrong")),
+        ("GET", f"{base}/receipts", key),  # This and the next are aiohttp's, and so is all that follows them.
+        ("POST", f"{base}/chat/completions", key),
+    ]
+    with closing(HTTPConnection(host, int(port))) as connection:
+
+        def ask(method, target, headers):
+            connection.request(method, target, headers=headers)
+            with connection.getresponse() as answer:
+                return answer.status, dict(answer.headers) | {"Date": ""}, answer.read()
+
+        plain, routed = ([ask(*each) for each in requests] for _ in range(2))
+    assert plain == routed and [status for status, *_ in plain] == [200, 204, 204, 400, 401, 404, 400]

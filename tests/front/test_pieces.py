@@ -21,7 +21,7 @@ class Worker:
 
     def rebuild(self, sent, rollout="r"):
         with self.room.seat(rollout) as seat:
-            return self.pieces.rebuild(rollout, sent, seat).body
+            return self.pieces.rebuild(rollout, sent, seat)().body
 
 
 def deliver(body, sent, choose, rollout="r"):

@@ -330,6 +330,10 @@ _HEADS = [
         b"x-api-key: j\r\n",
     )
 ]
+_HEADS += [
+    b"GET /r/a/v1/workers HTTP/1.1\r\nHost: x\r\nX-Api-Key: k\r\n\r\n",
+    b"POST /r/a/v1/receipts HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n",
+]
 
 
 def plain_head(data):
@@ -337,14 +341,16 @@ def plain_head(data):
     if not (head := read_head(data)) or not head.target.startswith("/r/"):
         return
     parser = HttpRequestParser(_NOBODY, _NOBODY, 2**16)
+    method = "GET" if head.is_get else "POST"
     [(message, body)], upgraded, _ = parser.feed_data(data[: head.size])
-    assert (message.method, message.path, message.version) == ("POST", head.target, HttpVersion11)
+    assert (message.method, message.path, message.version) == (method, head.target, HttpVersion11)
     assert [(name.lower(), value) for name, value in message.headers.items()] == list(head.headers.items())
-    assert (message.should_close, int(message.headers["Content-Length"])) == (
+    assert (message.should_close, int(message.headers.get("Content-Length", 0))) == (
         not head.keep_alive,
         head.length,
     )
-    assert not (upgraded or message.upgrade or message.chunked or message.compression or body.is_eof())
+    assert not (upgraded or message.upgrade or message.chunked or message.compression)
+    assert body.is_eof() == (not head.length)
     assert "Expect" not in message.headers
 
 

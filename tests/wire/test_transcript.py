@@ -80,7 +80,7 @@ def in_pieces(pieces, text, size):
     parts = [text[at : at + size] for at in range(0, len(text), size)]
     sent = [len(parts).to_bytes(4), *map(digest_of, parts), *(len(each).to_bytes(4) + each for each in parts)]
     with Intake().seat("r") as seat:
-        return pieces.rebuild("r", b"".join(sent), seat)
+        return pieces.rebuild("r", b"".join(sent), seat)()
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -8,7 +8,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from urllib.parse import urlsplit
 
 from rollbook.relay.caller import Caller, origin_of
@@ -25,6 +25,8 @@ LOOK_UP_EVERY_S = 1.0
 TICK_S = 0.25
 KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20, "TCP_USER_TIMEOUT": 42_000}
 """A restored memory image learns from one probe that its connection is gone. The rest outlast a pause."""
+GIVING_RECEIPTS, NO_BODY = b"POST %b/v1/receipts", {b"content-length": b"0"}
+"""With no receipt, that is the cheapest probe."""
 
 
 class Untrusted(OSError):
@@ -36,6 +38,9 @@ class Idle:
 
     def __init__(self) -> None:
         self._socks: list[socket.socket] = []
+
+    def __len__(self) -> int:
+        return len(self._socks)
 
     def keep(self, sock: socket.socket) -> None:
         self._socks.append(sock)
@@ -66,8 +71,8 @@ class Worker:
         """By its last answer to a probe. A quarantined worker says so too."""
         self.rank = os.urandom(4)
         """So that a lost host's agents spread over all the others."""
-        self.for_calls, self.for_receipts = Idle(), Idle()
-        """A worker is faster on a connection that carries only calls."""
+        self.for_calls, self.for_others = Idle(), Idle()
+        """The others are receipts and probes, which must not wait behind a call."""
 
 
 class Cluster:
@@ -86,7 +91,7 @@ class Cluster:
     def close(self) -> None:
         for worker in self._everyone():
             worker.for_calls.close()
-            worker.for_receipts.close()
+            worker.for_others.close()
 
     def choose(self) -> Worker:
         """The one in use, or else one that shows itself alive."""
@@ -193,47 +198,61 @@ class Cluster:
         deadline = time.monotonic() + 2 * PROBE_S
         for worker in workers:
             try:
-                with closing(self.connect(worker, PROBE_S)) as sock:
-                    return worker, self._probe(worker, sock)
+                return worker, self._listing(worker)
             except OSError:
                 worker.failed = time.monotonic()
                 if worker.failed > deadline:
                     break
         return None, {}
 
-    def _probe(self, worker: Worker, sock: socket.socket) -> "dict[str, list[tuple[str, int]]]":
-        """Returns the workers that it lists, and the absent ones."""
-        answer = self._ask(worker, sock, b"GET %b/v1/workers HTTP/1.1" % self.base, {})
-        if answer.status == 401:
-            raise ConnectionError("it is of another cluster")
-        worker.behind = BEHIND.encode() in answer.headers
+    def _listing(self, worker: Worker) -> "dict[str, list[tuple[str, int]]]":
+        """The workers that it lists, and the absent ones. It is asked on a new connection."""
+        answer = self._probe(worker, self.connect(worker, PROBE_S), b"GET %b/v1/workers", {})
         with suppress(ValueError, TypeError, AttributeError):
             listing = json.loads(answer.body)
             return {name: [origin_of(url) for url in listing.get(name, [])] for name in ("workers", "absent")}
         return {}
 
-    def _ask(self, worker: Worker, sock: socket.socket, line: bytes, more: "dict[bytes, bytes]") -> Message:
-        headers = {b"host": worker.name.encode(), b"authorization": b"Bearer " + self.key, **more}
-        sock.sendall(Message(line, {}).head(headers))
-        reader = Reader(sock.recv)
-        answer = reader.head()
-        answer.body = b"".join(reader.body(answer))
+    def _probe(self, worker: Worker, sock: socket.socket, line: bytes, more: "dict[bytes, bytes]") -> Message:
+        answer = self._ask(worker, sock, line, more, PROBE_S)
+        if answer.status == 401:
+            raise ConnectionError("it is of another cluster")
+        worker.behind = BEHIND.encode() in answer.headers
         return answer
+
+    def _ask(
+        self,
+        worker: Worker,
+        sock: socket.socket,
+        line: bytes,
+        more: "dict[bytes, bytes]",
+        timeout_s: float,
+        check: "Callable[[], None]" = lambda: None,
+    ) -> Message:
+        """It keeps the connection for the next small request, or closes it."""
+        headers = {b"host": worker.name.encode(), b"authorization": b"Bearer " + self.key, **more}
+        stays_open = False
+        try:
+            check()
+            sock.settimeout(timeout_s)
+            sock.sendall(Message(line % self.base + b" HTTP/1.1", {}).head(headers))
+            reader = Reader(sock.recv)
+            answer = reader.head()
+            answer.body = b"".join(reader.body(answer))
+            ended = answer.status == 204 or (answer.status == 200 and b"content-length" in answer.headers)
+            stays_open = ended and not answer.closes and not worker.for_others
+            return answer
+        finally:
+            if stays_open:
+                worker.for_others.keep(sock)
+            else:
+                sock.close()
 
     def give_receipts(self, worker: Worker, receipts: "list[bytes]", check: "Callable[[], None]") -> bool:
         """Whether that is settled. `check` may raise once there is a connection."""
-        sock, stays_open = worker.for_receipts.take() or self.connect(worker, 2 * PROBE_S), False
-        try:
-            check()
-            headers = {RECEIPTS.encode(): b",".join(receipts), b"content-length": b"0"}
-            answer = self._ask(worker, sock, b"POST %b/v1/receipts HTTP/1.1" % self.base, headers)
-            stays_open = answer.status == 204 and not answer.closes
-            return answer.status < 500
-        finally:
-            if stays_open:
-                worker.for_receipts.keep(sock)
-            else:
-                sock.close()
+        sock = worker.for_others.take() or self.connect(worker, 2 * PROBE_S)
+        headers = {RECEIPTS.encode(): b",".join(receipts), **NO_BODY}
+        return self._ask(worker, sock, GIVING_RECEIPTS, headers, 2 * PROBE_S, check).status < 500
 
     def watch(self, worker: Worker, call: socket.socket, over: threading.Event) -> None:
         """Sets `over` if the worker or the call's connection goes silent. A generation may take any time.
@@ -244,14 +263,14 @@ class Cluster:
         listing: dict[str, list[tuple[str, int]]] = {}
         while not over.is_set():
             try:
-                with closing(self.connect(worker, PROBE_S)) as sock:
-                    while not over.is_set():
-                        self._probe(worker, sock)
-                        witness = None
-                        if pulse.has_stopped(call):
-                            over.set()
-                        over.wait(PROBE_EVERY_S)
+                sock = worker.for_others.take() or self.connect(worker, PROBE_S)
+                self._probe(worker, sock, GIVING_RECEIPTS, NO_BODY)
+                witness = None
+                if pulse.has_stopped(call):
+                    over.set()
+                over.wait(PROBE_EVERY_S)
             except OSError as error:
+                worker.for_others.close()  # The second try is on a new connection.
                 if not isinstance(error, ConnectionError):  # A close or a refusal shows a working network.
                     pulse.forget()
                 self._look_again()

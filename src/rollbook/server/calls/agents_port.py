@@ -32,7 +32,7 @@ async def open_agents_port(
         return web.json_response({"workers": [], "absent": []})
 
     app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
-    app[ROUTE] = whole[ROUTE]
+    app[ROUTE] = lambda head: None if head.is_get else whole[ROUTE](head)
     app.on_response_prepare.extend(whole.on_response_prepare)
     for base in BASES:
         app.router.add_get(f"{base}/v1/workers", rollout_handler(no_workers, config.token))

@@ -8,7 +8,7 @@ import itertools
 import re
 import time
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -70,8 +70,8 @@ class Pieces:
         """More can be kept, and none be forgotten for that."""
         return 4 * self._room.kept < 3 * min(self._most, self._room.most.bytes - self._room.used.bytes)
 
-    def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> Resent:
-        """A refusal leaves nothing behind."""
+    def rebuild(self, rollout: str, sent: bytes, seat: Seat) -> Callable[[], Resent]:
+        """A refusal leaves nothing behind. The result joins the pieces, which a crowd does one at a time."""
         listing, new = _parse(sent)
         kept = self._rollouts.get(rollout) or _Kept()
         old, last = kept.pieces, kept.last
@@ -90,7 +90,8 @@ class Pieces:
         request = _Request(next(self._numbers), listing, [*last.pieces[:shared], *more], size)
         self._file(rollout, kept, new, request)
         shared_bytes += _alike(dropped[0][:PIECE_BYTES], more[0]) if dropped and more else 0
-        return Resent(b"".join(request.pieces), request.number, last.number, shared_bytes)
+        earlier = last.number
+        return lambda: Resent(b"".join(request.pieces), request.number, earlier, shared_bytes)
 
     def keep(self, rollout: str, found: dict[bytes, bytes]) -> None:
         """Pieces of a request that has yet to come whole, under digests that this worker took."""

@@ -1,4 +1,4 @@
-"""A client's connection, which serves plain model calls itself, for much less than aiohttp would take.
+"""A client's connection, which serves agents' plain requests itself, for much less than aiohttp would take.
 
 At the first request of any other kind it gives itself to aiohttp for good, since only aiohttp's parser knows
 where such a request ends. The app has the same calls among its routes, so a client sees no difference.
