@@ -3,8 +3,6 @@
 from contextlib import suppress
 from functools import partial
 
-import pytest
-
 from rollbook import RequestRejected, Rollbook, Runner
 from tests.archives.support import rollbook
 from tests.support.cluster import running_cluster
@@ -24,7 +22,6 @@ def test_a_second_jobs_resume_leaves_the_first_ones_live_run(tmp_path):
             assert rollout in {row.rollout for row in Rollbook.from_dir(cluster.dir).calls()}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A prune counts a runner's timed saves.")
 def test_a_prune_that_keeps_as_many_as_there_are_folders_spares_each_folders_checkpoint(tmp_path):
     job, archive = tmp_path / "job", tmp_path / "archive"
     new_cluster = partial(running_cluster, hosts=1, workers=1, options=["--archive", archive])

@@ -69,9 +69,9 @@ class Errands:
         return Ran(msgpack.encode(moved))
 
     async def _do(self, job: Job) -> Moved:
-        store, host = Archive(job.location).store, self._worker.process.host
+        host = self._worker.process.host
         for file in job.witness:
-            if not await store.size(file):
+            if not await Archive(job.location).store.size(file):
                 raise ApiError(503, _UNSHARED, f"Host {host} does not see {file} in {job.location}.")
         if isinstance(job, Whole) and self._do_whole:
             return await self._do_whole(self._worker, job)
@@ -90,7 +90,7 @@ class Errands:
             case NoteDamage():
                 readback.note_damage(job.location, job.files)
             case Look(name=str(name)):
-                await store.size(manifest_file(name))
+                await Archive(job.location).store.size(manifest_file(name))
         return Moved()
 
     async def tell_damage(self, location: str, files: Set[str]) -> None:

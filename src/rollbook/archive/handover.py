@@ -1,22 +1,29 @@
-"""Doing a whole request for a host that cannot use the archive. It is never passed on again."""
+"""Doing a whole request for another host, which cannot use the archive or this host's own folder."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 
+from rollbook.archive import releasing
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.custody import find_saved
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
 from rollbook.archive.newest import find_needed, find_newest
-from rollbook.archive.parts import FindNeeded, FindNewest, FindSaved, Moved, SaveWhole, Whole
+from rollbook.archive.parts import FindNeeded, FindNewest, FindSaved, Moved, OfReleased, SaveWhole, Whole
+from rollbook.archive.transcripts import Transcripts
 from rollbook.protocol.messages import Reply
 from rollbook.protocol.workers.worker import Worker
 
 
-def errand_runner(worker: Worker) -> Callable[[bytes], Awaitable[Reply]]:
-    return Errands(worker, _do_whole).run
+def errand_runner(worker: Worker, folder: Transcripts | None = None) -> Callable[[bytes], Awaitable[Reply]]:
+    return Errands(worker, partial(_do_whole, folder)).run
 
 
-async def _do_whole(worker: Worker, job: Whole) -> Moved:
+async def _do_whole(folder: Transcripts | None, worker: Worker, job: Whole) -> Moved:
+    """It is never passed on again."""
+    if isinstance(job, OfReleased):
+        assert folder
+        return await releasing.do(worker, folder, job)
     if isinstance(job, FindSaved):
         return await find_saved(worker.process.view.run, job, errands=Errands(worker))
     if isinstance(job, FindNewest):

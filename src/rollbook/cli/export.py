@@ -38,6 +38,9 @@ def export(
             metavar="DIR_OR_URL", help="Read this archive, with no cluster: by default, its last checkpoint."
         ),
     ] = None,
+    released: Annotated[
+        bool, Option("--released", help="The released rollouts that hosts still keep.")
+    ] = False,
     finished: Annotated[bool, Option("--finished", help="Only the samples of finished rollouts.")] = False,
     unproven: Annotated[
         Literal["mask", "train"], Option(help="What to do with replies that nothing proves an agent used.")
@@ -65,6 +68,8 @@ def export(
         fail("--unproven changes samples, so it does not go with --calls.", Exit.USAGE)
     if routed_experts and calls:
         fail("--routed-experts adds to samples, so it does not go with --calls.", Exit.USAGE)
+    if released and (checkpoint is not None or archive is not None or unproven == "train"):
+        fail("--released goes with none of --checkpoint, --archive and --unproven.", Exit.USAGE)
     if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
     exists = f"{file} exists. Choose another name, or add --force to replace a file."
@@ -87,9 +92,13 @@ def export(
             )
         else:
             book = source.enter_context(target.connect(as_json, doing=None))
-            every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
+            every = (
+                partial(book.calls, released=released)
+                if checkpoint is None
+                else partial(book.checkpoint_calls, checkpoint)
+            )
             listed = partial(every, reply=True, tokens=True)
-            samples = partial(book.all_samples, checkpoint=checkpoint)
+            samples = partial(book.all_samples, checkpoint=checkpoint, released=released)
         rows = (
             map(files.call_row, listed())
             if calls

@@ -118,6 +118,19 @@ def up(
             show_default=False,
         ),
     ] = None,
+    keep_released: Annotated[
+        float | None,
+        typer.Option(min=0, metavar="SECONDS", help="How long released rollouts stay.", show_default="86400"),
+    ] = None,
+    keep_checkpoints: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            metavar="N",
+            help="Remove all but the last N, from the archive too. 0 turns that off again.",
+            show_default=False,
+        ),
+    ] = None,
     tokenizer: Annotated[
         str | None,
         typer.Option(
@@ -199,6 +212,7 @@ def up(
     engine = {key: value for key, value in given.items() if value is not None} | pins.settings(
         model, sampling
     )
+    retention = {"released_s": keep_released, "checkpoints": keep_checkpoints}
     wishes = Wishes(
         hosts,
         workers,
@@ -220,6 +234,7 @@ def up(
         listen=listen,
         public_url=public_url,
         agents_port=agents_port,
+        retention={key: value for key, value in retention.items() if value is not None},
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

@@ -177,6 +177,8 @@ class Rollbook(ClientBase):
     endings = _blocking(AsyncRollbook.endings)
     delete_rollout = _blocking(AsyncRollbook.delete_rollout)
     delete_rollouts = _blocking(AsyncRollbook.delete_rollouts)
+    release_rollouts = _blocking(AsyncRollbook.release_rollouts)
+    pin = _blocking(AsyncRollbook.pin)
     delete_checkpoint = _blocking(AsyncRollbook.delete_checkpoint)
     delete_checkpoints = _blocking(AsyncRollbook.delete_checkpoints)
     keep_last = _blocking(AsyncRollbook.keep_last)

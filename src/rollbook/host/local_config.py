@@ -62,6 +62,8 @@ class Wishes:
     """An empty text takes a stored one away."""
     agents_port: int | None = None
     """0 takes a stored one away."""
+    retention: dict[str, float] = field(default_factory=dict)
+    """Fields of `Retention`. A count of 0 takes a stored one away."""
     models: dict[str, Model] = field(default_factory=dict)
     """They take the place of stored `upstreams` and `engine`, as `upstreams` do of stored ones of these."""
 
@@ -163,6 +165,8 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         disk = (stored or config).disk
         quota_mib = disk.quota_mib if wishes.quota_mib is None else wishes.quota_mib or None
         changes["disk"] = msgspec.to_builtins(disk) | {"quota_mib": quota_mib}
+        retention = msgspec.to_builtins((stored or config).retention) | wishes.retention
+        changes["retention"] = retention | {"checkpoints": retention.get("checkpoints") or None}
         if models:
             changes |= {"models": models, "upstreams": upstreams}
         engine = msgspec.to_builtins(stored.engine if stored and not models else Engine()) | wishes.engine

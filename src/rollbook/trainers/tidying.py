@@ -33,6 +33,7 @@ class Tidier:
             for each in spare:
                 await each.clear(snapshots)
             self._untidy = False
+            await book.pin(prefix, checkpoints)
             await book.delete_checkpoints(name for name in names - checkpoints if name.startswith(prefix))
         except (OSError, RollbookError) as error:
             log.warning("Old checkpoints and rollouts are left until the next save. %s", error)

@@ -26,6 +26,7 @@ from rollbook.client.unanswered import new_id
 _UNREAD, _READ_BACK_TRIES = "archive_unread", 180
 """A deletion waits up to 20 s for the archive's copy to be read back, so these last about an hour."""
 DELETIONS_AT_ONCE = 500
+RELEASES_AT_ONCE = 128
 
 
 class Deletions(Readings):
@@ -43,6 +44,27 @@ class Deletions(Readings):
         async with self._in(timeline) as timeline:
             options = {"timeline": timeline, "dry_run": dry_run}
             return await self._delete("rollouts", [options | {"rollouts": batch} for batch in batches])
+
+    async def release_rollouts(
+        self, rollouts: Iterable[str], *, timeline: int | None = None
+    ) -> list[Deletion]:
+        """Delete them, but keep their transcripts for as long as the cluster's `[retention]` says."""
+        batches = in_batches(distinct(rollouts), RELEASES_AT_ONCE)
+        async with self._in(timeline) as timeline:
+            bodies = [{"timeline": timeline, "rollouts": batch} for batch in batches]
+            return await self._delete("rollouts", bodies, "release")
+
+    async def pin(self, prefix: str, names: Iterable[str] | None = None) -> None:
+        """From now on, no `keep_last` and no prune by count removes a checkpoint with that prefix.
+
+        With `names`, its others so far are released, and go from the cluster's archive in time.
+        """
+        body = await self._own({"prefix": prefix})
+        if names is not None:
+            listed = [each async for each in self.checkpoints(metadata=False)]
+            epoch = max((each.epoch for each in listed if each.timeline == body["timeline"]), default=0)
+            body |= {"names": distinct(names), "epoch": epoch}
+        await self._transport.request("POST", "/v1/checkpoints/pin", body)
 
     async def delete_checkpoint(self, name: str, *, epoch: int | None = None, force: bool = False) -> None:
         """Delete it, if it exists. With `force`, even if the cluster's `archive` has not got it yet."""
@@ -112,12 +134,14 @@ class Deletions(Readings):
                 break
         return [parse(Deletion, each) for each in answer["results"]]
 
-    async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
-        return [each for body in bodies for each in await self._delete_batch(kind, body)]
+    async def _delete(
+        self, kind: str, bodies: Iterable[dict[str, Any]], verb: str = "delete"
+    ) -> list[Deletion]:
+        return [each for body in bodies for each in await self._delete_batch(kind, body, verb)]
 
-    async def _delete_batch(self, kind: str, body: dict[str, Any]) -> list[Deletion]:
+    async def _delete_batch(self, kind: str, body: dict[str, Any], verb: str) -> list[Deletion]:
         async def send() -> list[Deletion]:
-            _, answer = await self._transport.request("POST", f"/v1/{kind}/delete", with_id(request))
+            _, answer = await self._transport.request("POST", f"/v1/{kind}/{verb}", with_id(request))
             return [parse(Deletion, each) for each in answer["results"]]
 
         with self._sending(kind, "POST", body) as request:

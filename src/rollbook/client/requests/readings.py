@@ -54,13 +54,15 @@ class Readings(Requests):
         reply: bool = False,
         tokens: bool = False,
         timeline: int | None = None,
+        released: bool = False,
     ) -> Rows[Call]:
-        """The present timeline's rows of every fate: one rollout's, or all."""
+        """The present timeline's rows of every fate: one rollout's, or all. Or all the `released` ones."""
         prefix = "/v1" if rollout is None else rollout_path(rollout)
 
         async def batches() -> AsyncGenerator[list[Call], None]:
             named = timeline if rollout is None else await self._timeline.resolve(self._transport, timeline)
-            path = f"{prefix}/calls{query(include=_include(reply, tokens), timeline=named)}"
+            which = {"timeline": named, "released": "true" if released else None}
+            path = f"{prefix}/calls{query(include=_include(reply, tokens), **which)}"
             async with aclosing(Listing(self._transport, path, Call).batches()) as listing:
                 async for batch in listing:
                     self._timeline.named(timeline)
@@ -90,10 +92,11 @@ class Readings(Requests):
         state: RolloutState | None = None,
         routed_experts: bool = False,
         unproven: Unproven = "mask",
+        released: bool = False,
     ) -> Listing[Sample]:
-        """The samples of a committed checkpoint, or of the run. `state` keeps only those rollouts."""
+        """Those of a committed checkpoint, the run, or its `released` rollouts. `state` chooses rollouts."""
         prefix = "/v1" if checkpoint is None else checkpoint_path(checkpoint)
-        options = samples_query(routed_experts, unproven, state=state)
+        options = samples_query(routed_experts, unproven, state=state, released="true" if released else None)
         return Samples(self._transport, f"{prefix}/samples{options}", Sample)
 
     def follow(

@@ -64,12 +64,27 @@ class Marks(NamedTuple):
         spare = min((room.free - _RECOVERY * self._full(room)) / room.sharers for room in rooms)
         return Headroom(int(min(spare, working)), int(working))
 
+    def for_released(self, rooms: list[Room], size: int) -> int:
+        """What released transcripts, which now take `size`, may take: half of the room above the low mark.
+
+        So they never make a host low, and give way as the ledger or another program grows.
+        A quota's room, which comes after the file system's, has not counted them.
+        """
+        free = [rooms[0].free + size * rooms[0].sharers, *(room.free for room in rooms[1:])]
+        above = (
+            (has - _RECOVERY * self._low(room)) / room.sharers for has, room in zip(free, rooms, strict=True)
+        )
+        return max(0, int(min(above) / 2))
+
+    def _low(self, room: Room) -> float:
+        usual = max(min(_LOW_BYTES, _LOW_SHARE * room.size), 2 * self._full(room))
+        return usual if self.low is None else self.low
+
     def _full(self, room: Room) -> float:
         return min(_FULL_BYTES, _FULL_SHARE * room.size) if self.full is None else self.full
 
     def _level(self, room: Room, before: Level | None) -> Level | None:
-        full = self._full(room)
-        low = max(min(_LOW_BYTES, _LOW_SHARE * room.size), 2 * full) if self.low is None else self.low
+        full, low = self._full(room), self._low(room)
         if room.free < full * (_RECOVERY if before == "full" else 1):
             return "full"
         return "low" if room.free < low * (_RECOVERY if before else 1) else None

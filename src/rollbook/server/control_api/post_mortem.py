@@ -8,7 +8,9 @@ from aiohttp import web
 from msgspec import Meta, Raw
 from zstandard import ZstdError
 
+from rollbook.archive.releasing import Released
 from rollbook.core import limits
+from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
 from rollbook.core.overview import Overview, RolloutState, Search
 from rollbook.core.worker.particulars import date, failure_json, usage_json
@@ -56,6 +58,10 @@ def _line(each: Overview, at: float) -> dict[str, Any]:
     }
 
 
+async def _page(rows: list[Row]) -> AsyncIterator[list[Row]]:
+    yield rows
+
+
 def _opened_size(row: bytes) -> int:
     """One that cannot be read is named when its turn comes."""
     with suppress(ZstdError):
@@ -68,21 +74,28 @@ async def transcript(request: Request) -> web.StreamResponse:
     """Its calls, their fates and the verdicts on them are those of one moment."""
     shards, rollout = await request.shards_in(), request.rollout
     [[outline]] = [page async for page in SampleReader(shards).outlines_of([rollout])]
+    pages, rolls, timeline = (
+        records.calls(shards, rollout, with_data=True),
+        shards.restored_rolls,
+        shards.timeline,
+    )
+    if outline.deleted and (kept := await Released(request.worker).find(rollout)):
+        outline, pages, rolls, timeline = kept.outline, _page(kept.rows), kept.restored_rolls, kept.timeline
     if outline.deleted or not (outline.live or outline.ended):
         why = "was deleted" if outline.deleted else "has no call in this timeline"
         raise ApiError(404, "unknown_rollout", f"Rollout {rollout} {why}.")
     steps, ended = {step.id: step for step in outline.steps}, outline.ended
     end: dict[str, Any] = {"rollout": rollout, "state": ended.ending if ended else "live"}
-    end |= {"timeline": shards.timeline, "metadata": Raw((ended and ended.metadata) or b"null")}
+    end |= {"timeline": timeline, "metadata": Raw((ended and ended.metadata) or b"null")}
     end["forked_from"] = outline.forked_from
 
     async def turns() -> AsyncIterator[list[dict[str, Any]]]:
-        async for page in records.calls(shards, rollout, with_data=True):
+        async for page in pages:
             opened = max((_opened_size(row.data) for row in page if row.data), default=0)
             await request.take_room(request.worker.bulk.transcripts, opened)
             for row in page:
                 if step := steps.pop(row.id, None):
-                    line = forms.row_json(row, shards.restored_rolls, with_kind=False)
+                    line = forms.row_json(row, rolls, with_kind=False)
                     line |= {"fate": step.fate} | training(step, row.effort)
                     with noting_unreadable(rollout, end):
                         line |= forms.messages_json(row.data, row.failure.request if row.failure else b"")

@@ -21,7 +21,7 @@ from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import checked_name
 from rollbook.core.worker.kept import KINDS, Candidates
 from rollbook.core.worker.samples import TOKEN_BYTES, UNRECORDED, Builder, LeftOut, Sample, Span, sift
-from rollbook.server.control_api.forms import experts_json
+from rollbook.server.control_api.forms import Released, experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
@@ -63,6 +63,11 @@ class SamplesQuery(Query):
 
 class RunSamplesQuery(SamplesQuery):
     rollouts: str | None = None
+    released: Released = False
+
+    def __post_init__(self) -> None:
+        if self.released and (self.rollouts or self.train_unproven):
+            raise ValueError("`released` goes with neither `rollouts` nor `unproven`")
 
     def chosen(self) -> list[str]:
         names = [] if self.rollouts is None else self.rollouts.split(",")

@@ -1,0 +1,211 @@
+"""Moving released rollouts' transcripts from the ledger to the hosts' folders, and reading them there."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
+from hashlib import blake2b
+
+from msgspec.structs import replace
+
+from rollbook.archive import transcripts
+from rollbook.archive.errands import Errands, result_of
+from rollbook.archive.files import Damaged
+from rollbook.archive.parts import (
+    FindReleased,
+    Job,
+    KeepReleased,
+    ListReleased,
+    Moved,
+    OfReleased,
+    ReadReleased,
+)
+from rollbook.archive.transcripts import Transcript, Transcripts
+from rollbook.core import commands
+from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Outline, Row, Scope, Step
+from rollbook.core.errors import ApiError
+from rollbook.protocol.control import records
+from rollbook.protocol.control.sample_reader import SampleReader
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.waiting import every
+from rollbook.protocol.workers.worker import Worker
+
+logger = logging.getLogger(__name__)
+
+KEEP_S = 20
+"""A release then deletes its rollouts in any case, since the ledger must not fill. A client waits 35 s."""
+_AT_ONCE = 4
+_NAMES, _READ_AT_ONCE, _READ_BYTES = 10_000, 256, 2**22
+
+
+# The worker that has the request
+
+
+async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> None:
+    """Each goes to the worker that its id picks, so hosts fill evenly and a repeat replaces the first."""
+    errands, view, left, failed = Errands(worker), worker.process.view, set(rollouts), set[str]()
+
+    async def send(name: str, own: list[str]) -> None:
+        if result_of(await errands.send(name, KeepReleased("", (), own, timeline))):
+            left.difference_update(own)
+        else:
+            failed.add(host_of(name))
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(KEEP_S):
+            while left and (by_host := _workers_by_host(view.run, failed | view.run.crowded.keys())):
+                shares = defaultdict(list)
+                for rollout in left:
+                    workers = by_host[max(by_host, key=lambda host: _draw(host, rollout))]
+                    shares[workers[_draw("", rollout) % len(workers)]].append(rollout)
+                await every(send(name, own) for name, own in shares.items())
+    if left:
+        logger.warning("No host had the room or the time to keep up to %d released rollouts.", len(left))
+
+
+def _draw(host: str, rollout: str) -> int:
+    return int.from_bytes(blake2b(f"{host} {rollout}".encode(), digest_size=8).digest())
+
+
+def _workers_by_host(run: Run, but: set[str]) -> dict[str, list[str]]:
+    found = defaultdict(list)
+    for name in sorted(run.roster):
+        if host_of(name) not in but:
+            found[host_of(name)].append(name)
+    return found
+
+
+class Released:
+    """Reads transcripts as `SampleReader` reads the ledger. Rows are those of the one that was last given."""
+
+    def __init__(self, worker: Worker) -> None:
+        self._errands, self._view = Errands(worker), worker.process.view
+        self.timeline = self._view.run.timeline
+        self.restored_rolls: tuple[str, ...] = ()
+        self._rows: dict[str, bytes | None] = {}
+
+    async def find(self, rollout: str) -> Transcript | None:
+        hosts = _workers_by_host(self._view.run, set())
+        asked = (self._errands.send(workers[0], FindReleased("", (), rollout)) for workers in hosts.values())
+        files = (
+            file for reply in await every(asked) if (got := result_of(reply)) for file in got.files.items()
+        )
+        found = [each for name, data in files if (each := await _decoded(name, data))]
+        return max(found, key=lambda each: each.released_at, default=None)
+
+    async def each(self) -> AsyncIterator[Transcript]:
+        """If a host does not answer, the others' come first, and then an error."""
+        seen, silent = set[str](), list[str]()
+        for host in self._view.run.hosts:
+            try:
+                async for name, data in self._files_of(host):
+                    if (found := await _decoded(name, data)) and found.outline.rollout not in seen:
+                        seen.add(found.outline.rollout)
+                        self.restored_rolls = found.restored_rolls
+                        self._rows = {row.id: row.data for row in found.rows}
+                        self._rows |= {prefix.id: found.prefix} if (prefix := found.outline.prefix) else {}
+                        yield found
+            except _Silent:
+                silent.append(host)
+        if silent:
+            what = f"The released rollouts on {', '.join(silent)} cannot be read."
+            raise ApiError(424, "host_unavailable", f"{what} Bring that host back, or remove it.")
+
+    async def _files_of(self, host: str) -> AsyncIterator[tuple[str, bytes]]:
+        after = ""
+        while names := (await self._ask(host, ListReleased("", (), after))).names:
+            after = names[-1]
+            while names:
+                files = (await self._ask(host, ReadReleased("", (), names[:_READ_AT_ONCE]))).files
+                names = names[len(files) :]
+                for file in files.items():
+                    yield file
+
+    async def _ask(self, host: str, job: Job) -> Moved:
+        for name in _workers_by_host(self._view.run, set()).get(host, ()):
+            if done := result_of(await self._errands.send(name, job)):
+                return done
+        raise _Silent
+
+    async def outlines(self) -> AsyncIterator[list[Outline]]:
+        async for each in self.each():
+            yield [each.outline]
+
+    async def calls(self, *, with_data: bool) -> AsyncIterator[list[Row]]:
+        async for each in self.each():
+            yield each.rows if with_data else list(map(_brief, each.rows))
+
+    def __contains__(self, roll: object) -> bool:
+        """Whether a restore of that roll had led to the one that was last given."""
+        return roll in self.restored_rolls
+
+    async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
+        for _, step in wanted:
+            yield self._rows[step.id] or b""
+
+
+def _brief(row: Row) -> Row:
+    return replace(row, data=None, failure=row.failure and row.failure.brief)
+
+
+class _Silent(Exception):
+    pass
+
+
+async def _decoded(name: str, data: bytes) -> Transcript | None:
+    """A crash may have torn it, as it was never synced."""
+    try:
+        return await asyncio.to_thread(transcripts.decode, name, data) if data else None
+    except Damaged:
+        logger.warning("The released transcript %s is damaged, and is passed over.", name)
+        return None
+
+
+# A worker of the host that has the folder
+
+
+async def do(worker: Worker, folder: Transcripts, job: OfReleased) -> Moved:
+    try:
+        match job:
+            case FindReleased():
+                return Moved(files=await asyncio.to_thread(folder.find, job.rollout))
+            case ListReleased():
+                return Moved(names=await asyncio.to_thread(folder.names, job.after, _NAMES))
+            case ReadReleased():
+                return Moved(files=await asyncio.to_thread(folder.read, job.names, _READ_BYTES))
+        shards, left = Shards(await worker.enrolled()), list(job.rollouts)
+        await shards.require_timeline(job.timeline)
+
+        async def in_turn() -> None:
+            while left:
+                if found := await _transcript(shards, left.pop(), worker.process.unix_time()):
+                    await asyncio.to_thread(folder.write, found)
+
+        await every(in_turn() for _ in range(_AT_ONCE))
+        return Moved()
+    except OSError as error:
+        raise ApiError(
+            424, "disk_unavailable", f"Cannot use the released rollouts' folder: {error}"
+        ) from error
+
+
+async def _transcript(shards: Shards, rollout: str, at: float) -> Transcript | None:
+    """None if it has no call, has not ended, or is deleted or lost."""
+    reader = SampleReader(shards)
+    try:
+        [[outline]] = [page async for page in reader.outlines_of([rollout])]
+        if outline.deleted or not (outline.ended and outline.steps):
+            return None
+        rows = [row async for page in records.calls(shards, rollout, with_data=True) for row in page]
+        forked_at = [(rollout, outline.prefix)] if outline.prefix else []
+        prefix = b"".join([data async for data in reader.rows(None, forked_at)])
+    except ApiError as error:
+        if error.status != 500 and error.code != commands.DELETED.code:
+            raise
+        return None
+    if {step.id for step in outline.steps} - {row.id for row in rows}:  # A repeat has deleted it meanwhile.
+        return None
+    return Transcript(outline, rows, prefix or None, shards.timeline, shards.restored_rolls, at)

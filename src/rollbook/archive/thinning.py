@@ -1,0 +1,82 @@
+"""The `[retention]` table's rule for checkpoints, which keeps the cluster and its archive from growing."""
+
+import asyncio
+import logging
+
+from rollbook.archive import pins, upkeep
+from rollbook.archive.custody import Custody
+from rollbook.archive.errands import Errands
+from rollbook.archive.files import Archive, Damaged, Manifest, manifest_file
+from rollbook.archive.parts import CheckPart
+from rollbook.core.errors import ApiError
+from rollbook.protocol.control.retention import CheckpointDeleter
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.workers.worker import Worker
+
+logger = logging.getLogger(__name__)
+
+NEWEST_KEPT = 3
+"""Released or not, if no count is set."""
+_RETRY_S, _LONGEST_RETRY_S = 1, 60
+
+
+async def keep_thinning(worker: Worker, location: str | None, count: int | None) -> None:
+    """Every worker runs this, and the first in the roster acts. Two at once would only repeat work.
+
+    With a `count`, all older checkpoints count as released. Otherwise only a trainer's `pin` releases one.
+    """
+    view, trouble = worker.process.view, Trouble(logger, "Removing old checkpoints")
+    done: object = None
+
+    def state() -> object:
+        return view.run.committed_at, view.run.autosaved, view.run.deletions
+
+    def due() -> bool:
+        run = view.run
+        acts = worker.session and run.first_worker == worker.process.name and not (run.pause or run.unresumed)
+        return bool(acts and state() != done)
+
+    owed = False
+    while True:
+        await view.changed.until(due)
+        seen = state()
+        with trouble.catching(ApiError, ControlUnavailable):
+            unread = bool(count) and await _thin_cluster(worker, location, count or 0)
+            if location and (count or owed or (await pins.read(Archive(location))).released):
+                owed = True  # If it is cut short, spare files may be left with no mark to show it.
+                owed = await _thin_archive(worker, Archive(location), count)
+            done = None if unread or owed else seen
+        await asyncio.sleep(trouble.pause_s(_RETRY_S, _LONGEST_RETRY_S))
+
+
+async def _thin_cluster(worker: Worker, location: str | None, count: int) -> bool:
+    """Returns whether one waits for its copy to be read back."""
+    custody = Custody(worker, location) if location else None
+    why_unsaved = custody.why_unsaved if custody else None
+    deleter = CheckpointDeleter(worker.process.view, dry_run=False, why_unsaved=why_unsaved)
+    await deleter.keep_last(count, "", await custody.needed("") if custody else None)
+    return bool(custody and custody.unread)
+
+
+async def _thin_archive(worker: Worker, archive: Archive, count: int | None) -> bool:
+    """Returns whether a save has made it leave spare files."""
+
+    async def vouch(needed: list[Manifest]) -> None:
+        """All workers share the reading. A trainer that releases one has had its later ones read back."""
+        for each in needed if count else ():
+            await archive.require_files(each)
+            await archive.checkpoint(each)
+            file = manifest_file(each.checkpoint.name)
+            read = await Errands(worker).share(
+                [CheckPart(archive.location, (file,), at) for at in each.parts]
+            )
+            if not all(moved.parts for moved in read):
+                raise Damaged(archive.location, file, "names a damaged file")
+
+    kept_here = {each.name for each in await worker.process.view.checkpoints()}
+    routine = upkeep.Routine(only_released=not count, vouch=vouch, noted=kept_here)
+    pruned = await upkeep.prune(archive, count or NEWEST_KEPT, (), routine=routine)
+    if pruned.dropped:
+        logger.info("Removed %s from the archive.", ", ".join(pruned.dropped))
+    return pruned.put_off

@@ -1,0 +1,127 @@
+"""The transcripts of released rollouts, which a host keeps for a while beside its ledger.
+
+    released/HOUR/ID.rollout   one rollout as the ledger last showed it, sealed as an archive's files are
+
+They are outside the ledger, so no checkpoint, save, load or listing grows with them, and removing one frees
+its disk at once. The trainer is done with them, so there is one copy, and it is not synced.
+See journal/a-week-with-no-operator.md.
+"""
+
+import os
+import time
+import uuid
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct
+
+from rollbook import paths
+from rollbook.archive import files
+from rollbook.core.commands import Outline, Row
+
+FOLDER = "released"
+_HOUR_S, _SUFFIX = 3600, ".rollout"
+
+
+class Transcript(Struct):
+    """The fields of its outline and rows are a stored format too, under the archive's version."""
+
+    outline: Outline
+    rows: list[Row]
+    prefix: bytes | None
+    """The row that it was forked at."""
+    timeline: int
+    restored_rolls: tuple[str, ...]
+    released_at: float
+
+
+def decode(name: str, data: bytes) -> Transcript:
+    return files.decode(FOLDER, name, data, Transcript)
+
+
+class Transcripts:
+    """One host's. Its methods block. All of the host's workers write and read, and one calls `thin`."""
+
+    def __init__(self, host_dir: Path, keep_s: float) -> None:
+        self._root, self.keep_s = host_dir / FOLDER, keep_s
+        self._sizes: dict[Path, tuple[int, int]] = {}
+        """For each hour, its folder's time of change, and the bytes that it had then."""
+
+    def _hours(self) -> list[Path]:
+        """The oldest first."""
+        return sorted((each for each in paths.inside(self._root) if each.name.isdigit()), key=_number)
+
+    def write(self, transcript: Transcript) -> None:
+        """It takes the place of one from before a restore."""
+        hour, name = self._root / str(int(time.time() // _HOUR_S)), transcript.outline.rollout + _SUFFIX
+        for folder in self._root, hour:
+            folder.mkdir(mode=0o700, exist_ok=True)
+        unfinished = hour / f"{uuid.uuid4().hex}.partial"
+        try:
+            with open(os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                file.write(files.encode(transcript))
+            unfinished.replace(hour / name)
+        finally:
+            unfinished.unlink(missing_ok=True)
+        for other in self._hours():
+            if other != hour:
+                (other / name).unlink(missing_ok=True)
+
+    def find(self, rollout: str) -> dict[str, bytes]:
+        return self.read([f"{hour.name}/{rollout}{_SUFFIX}" for hour in self._hours()])
+
+    def names(self, after: str, most: int) -> list[str]:
+        """The next, which are all of one hour."""
+        last_hour, _, last = after.partition("/")
+        for hour in (each for each in self._hours() if _number(each) >= int(last_hour or 0)):
+            since = last if hour.name == last_hour else ""
+            found = sorted(each.name for each in paths.inside(hour, f"*{_SUFFIX}") if each.name > since)
+            if found:
+                return [f"{hour.name}/{name}" for name in found[:most]]
+        return []
+
+    def read(self, names: list[str], most_bytes: float = float("inf")) -> dict[str, bytes]:
+        """The first of these, as far as that many bytes. One that has gone is empty."""
+        found = {}
+        for name in names:
+            found[name] = b""
+            with suppress(FileNotFoundError):
+                found[name] = (self._root / name).read_bytes()
+            if (most_bytes := most_bytes - len(found[name])) <= 0:
+                break
+        return found
+
+    def size(self) -> int:
+        """Only the hours that have changed are looked into."""
+        sizes = {}
+        for hour in self._hours():
+            known, changed = self._sizes.get(hour), hour.stat().st_mtime_ns
+            settled = known and known[0] == changed and time.time_ns() - changed > 10**10
+            sizes[hour] = known if known and settled else (changed, sum(size for _, size, _ in _files(hour)))
+        self._sizes = sizes
+        return sum(size for _, size in sizes.values())
+
+    def thin(self, excess: int) -> int:
+        """Removes those whose time is up, and at least so many bytes. Returns how many went early."""
+        until, early = time.time() - self.keep_s, 0
+        for hour in self._hours():
+            if excess <= 0 and _number(hour) * _HOUR_S > until:
+                break
+            for written, size, file in sorted(_files(hour)):
+                if excess <= 0 and written > until:
+                    return early
+                file.unlink(missing_ok=True)
+                excess, early = excess - size, early + (written > until)
+            if (_number(hour) + 2) * _HOUR_S < time.time():  # No writer is about to use it.
+                with suppress(OSError):
+                    hour.rmdir()
+        return early
+
+
+def _number(hour: Path) -> int:
+    return int(hour.name)
+
+
+def _files(hour: Path) -> list[tuple[float, int, Path]]:
+    found = ((file, paths.status(file)) for file in paths.inside(hour))
+    return [(status.st_mtime, status.st_blocks * 512, file) for file, status in found if status]

@@ -1,0 +1,50 @@
+"""A worker's part in the `[retention]` table: old checkpoints, and its host's released transcripts."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from rollbook.adapters.storage.space import LedgerSpace
+from rollbook.archive import thinning
+from rollbook.archive.handover import errand_runner
+from rollbook.archive.transcripts import Transcripts
+from rollbook.config import Config
+from rollbook.core.cluster.space import Marks
+from rollbook.core.limits import MIB
+from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.workers.worker import Worker
+
+logger = logging.getLogger(__name__)
+
+_EVERY_S = 2.0
+
+
+def space_of(config: Config, ledger: Path) -> tuple[LedgerSpace, Marks]:
+    disk, host_dirs = config.disk, [config.host_dir(each.name) for each in config.hosts]
+    low, full, quota = (mib and mib * MIB for mib in (disk.low_mib, disk.full_mib, disk.quota_mib))
+    return LedgerSpace(ledger, quota, host_dirs), Marks(low, full)
+
+
+def follow(worker: Worker, config: Config, *, thins: bool) -> None:
+    """One worker of each host `thins` its transcripts."""
+    crew, host_dir, rule = worker.process.crew, config.host_dir(worker.process.host), config.retention
+    folder = Transcripts(host_dir, rule.released_s)
+    worker.run_errand = errand_runner(worker, folder)
+    if config.archive or rule.checkpoints:
+        crew.spawn(thinning.keep_thinning(worker, config.archive, rule.checkpoints))
+    if thins:
+        crew.spawn(_keep_thinning(folder, config, host_dir / "ledger"))
+
+
+async def _keep_thinning(folder: Transcripts, config: Config, ledger: Path) -> None:
+    """A transcript goes when its time is up, or sooner if the disk needs the room."""
+    trouble, told = Trouble(logger, "Removing released rollouts"), False
+    while True:
+        with trouble.catching(OSError):
+            if size := await asyncio.to_thread(folder.size):
+                space, marks = await asyncio.to_thread(space_of, config, ledger)
+                excess = size - marks.for_released(await space.measure(), size)
+                if await asyncio.to_thread(folder.thin, excess) and not told:
+                    logger.info("Released rollouts now go before their time, to leave the disk room.")
+                    told = True
+        await asyncio.sleep(_EVERY_S)
