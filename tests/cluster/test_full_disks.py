@@ -104,3 +104,19 @@ def test_one_rollout_cannot_fill_the_disk_for_the_others(upstream, tmp_path):
         call = other.turn()
         assert scene.checkpoint().take().kinds().keys() == {call, *(id for id, _, _ in served)}
         scene.hang_up()
+
+
+def test_rollouts_that_a_restore_discarded_do_not_keep_a_disk_full(cramped):
+    """The run's only checkpoint cannot be deleted, and no request names those rollouts."""
+    book, random, kept = Rollbook.from_dir(cramped.cluster.dir), Random(0), cramped.agent()
+    first = kept.turn()
+    (checkpoint := cramped.checkpoint()).take()
+
+    def is_refused():
+        answer = cramped.agent().ask(junk=base64.b64encode(random.randbytes(2**19)).decode())
+        return answer.status != 200 and answer.error == (503, "disk_full")
+
+    until(is_refused, "the disks to fill")
+    book.restore(checkpoint.name)
+    until(lambda: not book.status().crowded, "the room to come back")
+    assert kept.link(kept.turn()) == ("verified", first)

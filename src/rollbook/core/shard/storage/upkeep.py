@@ -58,6 +58,11 @@ def suspect(book: Book, card: Card) -> bool:
     return not seen or timeline != card.timeline
 
 
+def may_be_discarded(book: Book, card: Card) -> bool:
+    """Whether it may stay only so that its calls can be explained."""
+    return bool(card.pin and card.pin[0] != book.summary.timeline)
+
+
 def discarded_whole(book: Book, rollout: Rollout) -> bool:
     """Whether a restore has discarded all of its calls. Deriving its branch would copy them."""
     timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
@@ -71,11 +76,19 @@ def _has_run(book: Book, rollout: Rollout) -> bool:
     return any(life.calls for life in book.served(rollout))
 
 
-def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
+def shelve(
+    decision: Entry,
+    ids: list[str],
+    decided: int,
+    moves: dict[int, int] | None = None,
+    *,
+    crowded: bool = False,
+) -> None:
     """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
 
     The caller has seen that the epochs before `decided` are over, so they get no more checkpoints.
     With `moves`, a record on the shelf is written afresh with its rows' new places.
+    If the shard is `crowded`, no rollout stays only so that its discarded calls can be explained.
     """
     book = decision.book
     unread = [card for card in map(book.card, ids) if card and moves is None and is_expunged(book, card)]
@@ -108,7 +121,7 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
                 branch_pool.thin(book, rollout)
             if was and rewritten and (firsts := spent_tokens.needless(book, rollout)):
                 rollout.forget_tokens(firsts)
-            _put(decision, rollout, was, _card(decision, rollout, None if rewritten else was))
+            _put(decision, rollout, was, _card(decision, rollout, None if rewritten else was, crowded))
 
 
 def _rehearse(book: Book, rollout: Rollout, *, deleted: bool) -> None:
@@ -251,14 +264,14 @@ def _settled_in(book: Book, rollout: Rollout) -> int:
     return max([present.deleted_in if present else 0, *excluded])
 
 
-def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | None:
+def _card(decision: Entry, rollout: Rollout, unchanged: Card | None, crowded: bool = False) -> Card | None:
     book, shard = decision.book, decision.book.summary
     present, pin = book.derived(rollout, shard.timeline), None
     if rollout.buried:
         if shard.numbered - rollout.buried >= TOMBSTONE_ROLLOUTS:
             return None
     elif present.deleted_in or not (present.live or present.ended):
-        pin = _pin(book, rollout, discarded=not present.deleted_in)
+        pin = _pin(book, rollout, discarded=not (present.deleted_in or crowded))
         if not pin and (present.deleted_in or not (present.other_attempts or rollout.obeyed)):
             return None
         if not pin:
