@@ -10,6 +10,7 @@ import pytest
 from rollbook import RequestRejected
 from rollbook.archive import transcripts
 from rollbook.archive.transcripts import Transcripts
+from rollbook.client.export import sample_rows
 from rollbook.core.cluster.space import Marks, Room
 from tests.archives.support import checkpoint, client, rollbook, rot
 from tests.support.waiting import until
@@ -29,7 +30,7 @@ def kept(scene):
 
 def read(book, rollouts, **which):
     calls = {row.id: row for row in book.calls(reply=True, tokens=True, **which)}
-    samples = {each.rollout: each.as_json() for each in book.all_samples(**which)}
+    samples = {row["rollout"]: repr(row) for row in sample_rows(book.all_samples(**which))}
     return calls, samples, [book.transcript(each) for each in rollouts]
 
 
@@ -52,7 +53,7 @@ def test_they_read_as_before_though_no_checkpoint_or_listing_has_them(new_scene,
     scene.cluster.start()
     assert read(book, rollouts, released=True) == before
     exported = rollbook("export", tmp_path / "all.jsonl", "--released", "--dir", scene.cluster.dir, "--json")
-    assert json.loads(exported.splitlines()[-1])["rollouts"] == len(before[1])
+    assert json.loads(exported.splitlines()[0])["rollouts"] == len(before[1])
 
     rot(torn := next(file for file in kept(scene) if file.stem != "fork"))
     assert {row.rollout for row in book.calls(released=True)} == set(rollouts) - {torn.stem}

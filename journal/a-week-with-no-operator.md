@@ -1,0 +1,44 @@
+# A week with no operator
+
+## The problem
+
+By default a run did one of two things. A trainer that deleted nothing filled the disks, at about 1.3 TB a day over three copies. `Runner` deleted every transcript as soon as it was trained on, so nothing was left to read, and its archive still grew with every save.
+The one remedy for the archive was `prune --keep`. That counted `Runner`'s timed saves, and so could delete the checkpoint that a folder named.
+
+## Released rollouts
+
+Only the last of these was built.
+
+| Option | Against |
+| --- | --- |
+| Leave them in the ledger, and delete them later | Every checkpoint then holds a day of them. A resume loads a checkpoint whole: at today's size about 430 GB, where the live rollouts are under 1 GB. A folder that is kept holds its day for good. `Runner` lists all endings at each save |
+| Delete them, and have the shards keep their records for a while | Three copies, which compaction moves. Saves, listings and the sweep after a restore would each need a way to pass over them. A low disk gets its room back only after a sweep and a compaction |
+| Keep released checkpoints for a while | A rollout that ends and is released between two checkpoints is in none. It needs an archive, and a reader must go through each checkpoint |
+| `Runner` writes Parquet beside its folders | It takes the room that the trainer's next weights need, and serves no other trainer |
+| A worker writes each to a file on one host, and then deletes it from the ledger (chosen) | It goes with that host, or with the cluster. The status page and `explain` do not read it |
+
+The file has the shard's two answers about the rollout, its outline and its rows. So the same code makes samples, rows and transcripts of it, and no shard had to change.
+An id picks its host and worker, so the disks fill evenly and a second release after a restore replaces the first. If keeping them takes over 20 s, or no host has room, the rollouts are deleted all the same: a full ledger stops the run, and these were released.
+
+"Sooner if a disk is low" cannot mean the host's `low` level. Every long run would sit at that level, with its warnings and its short segments. They take at most half of the room above it instead, which also leaves a trainer on the same disk as much again.
+
+## Checkpoints
+
+| Option | Against |
+| --- | --- |
+| Keep the last few by default | It deletes what a trainer never released, and after an upgrade what users had stored |
+| Take a deletion from the cluster for a release | The manual has said that the archive keeps those |
+| The trainer lists the names that it needs, before each checkpoint | The list must be in the run's record in case the archive is down, and a trainer may keep a thousand folders. A kill between a commit and the next list leaves a gap |
+| The trainer pins its prefix once, and releases by name afterwards (chosen) | A job that is gone for good leaves its last checkpoints pinned, until `--drop` |
+
+A checkpoint is thus safe from its first save on, and a release that is lost only costs room. A release names the latest epoch that the trainer has seen, so a late copy spares what came since.
+The newest three stay even if they are released, in case a listing of the folders was wrong for a moment. `[retention] checkpoints` is the operator's word that all older ones are released.
+
+An operator's prune reads back every checkpoint that stays. On one worker after every save, with a hundred folders, that would be most of its work. The cluster's own reads only what a resume would take, on all workers, and nothing where the trainer has released.
+It leaves a note only for a checkpoint that the cluster still has, or notes would be the one thing that grows.
+
+## Rollouts that a restore discarded
+
+An old report said that these keep a disk full, and it was true. They stayed, so that `explain` could show them, until every checkpoint from before the restore was deleted. But `keep_last` spares the restored one, and a deletion of such a rollout does nothing.
+On a quota of 40 MiB, the disks were still full a minute after the restore. A shard that is short of space now frees them, and keeps only what turns their agents away.
+The discarded calls of a rollout that the checkpoint *has* still stay for as long as that rollout does.
