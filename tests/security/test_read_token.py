@@ -25,7 +25,7 @@ READS = {
     *(f"GET {R}/{rest}" for rest in ("samples", "calls", "tree", "transcript")),
     "GET /v1/rollouts",
     *(f"GET /v1/{rest}" for rest in ("checkpoints", "samples", "endings", "calls", "calls/{call}", "hosts")),
-    *(f"GET /v1/{rest}" for rest in ("weights", "timeline", "engines", "status", "openapi.json")),
+    *(f"GET /v1/{rest}" for rest in ("weights", "timeline", "claim", "engines", "status", "openapi.json")),
     "POST /v1/endings/repartition",
     "GET /metrics",
     *(f"GET /page/{name}.json" for name in ("status", "checkpoints", "history", "rewards", "losses")),
