@@ -10,6 +10,7 @@ import pytest
 from rollbook import RequestRejected
 from rollbook.archive import transcripts
 from rollbook.archive.transcripts import Transcripts
+from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
 from rollbook.core.cluster.space import Marks, Room
 from tests.archives.support import checkpoint, client, rollbook, rot
@@ -58,7 +59,7 @@ def test_they_read_as_before_though_no_checkpoint_or_listing_has_them(new_scene,
     rot(torn := next(file for file in kept(scene) if file.stem != "fork"))
     assert {row.rollout for row in book.calls(released=True)} == set(rollouts) - {torn.stem}
     scene.cluster.hosts[2].kill()
-    with pytest.raises(RequestRejected, match="on h2 cannot be read"):
+    with pytest.raises(IncompleteListing, match="on h2 cannot be read"):
         list(book.calls(released=True))
     book.cancel(live.rollout)
     book.release_rollouts([live.rollout])
