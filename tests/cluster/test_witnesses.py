@@ -24,7 +24,8 @@ def aligned(log):
     return serial
 
 
-def test_a_commit_is_on_two_disks_of_each_shard_and_in_each_member_s_note(tmp_path):
+def test_a_commit_is_on_two_disks_of_most_shards_and_in_each_member_s_note(tmp_path):
+    """Most of two is both."""
     with running_cluster(tmp_path / "run", control="etcd", workers=1, options=["--shards", 2]) as cluster:
         config = load(cluster.dir / "rollbook.toml")
 

@@ -5,15 +5,19 @@ from unittest.mock import patch
 
 import pytest
 
-from rollbook.core.cluster.placement import Share
+from rollbook.core.cluster.placement import Share, keeper_name
 from rollbook.core.cluster.versions import set_weights
-from rollbook.protocol.keepers import log
+from rollbook.protocol import timing
+from rollbook.protocol.control.witnesses import leave_evidence
+from rollbook.protocol.keepers import log, rollback_check
 from rollbook.protocol.keepers.keeper import Keeper, WrongCluster
+from rollbook.protocol.messages import NotLeader
 from rollbook.protocol.ports import Snapshot
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.sim.control import Client
 from rollbook.sim.disk import Mount
+from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 
 
@@ -101,6 +105,43 @@ def test_keepers_that_ran_on_while_the_control_store_went_back_do_not_vouch_for_
         await asyncio.sleep(1)
 
     assert perform(script, 1) is None
+
+
+async def a_store_loses_a_decision_that_one_shard_never_heard_of(stage):
+    cluster, store, worker = stage.cluster, stage.cluster.store, stage.program(stage.workers[0])
+    await stage.call(stage.workers[0])
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    items, old = dict(store._items), store.run
+    late = cluster.replica(store.placements[0].leader, 0).leader
+    late.observe = lambda: None
+    late._answer = lambda asked, decision, answer=late._answer: (
+        answer(asked, decision) if asked.serial <= old.serial else NotLeader()
+    )
+    await stage.requests.commit("c", prepared.epoch)
+    began = stage.world.now
+    await stage.start(
+        stage.workers[0], leave_evidence(worker.process, worker.session.ledger, of_a_commit=True)
+    )
+    assert stage.world.now < began + timing.PEER / 2, "The late shard was waited for."
+    for name in cluster.on(fresh := next(host for host in cluster.hosts if host != late._process.host)):
+        cluster.kill(name)
+    store._items, store.run = items, old
+    cluster.drives[fresh].files.clear()
+    for name in cluster.on(fresh):
+        cluster.start(name)
+    await asyncio.sleep(10)
+    assert cluster.lives[keeper_name(fresh)].program._process.view.doubt, "The old store is trusted."
+    stage.world.scheduler.stopped = True
+    await asyncio.sleep(1)
+
+
+def test_most_shards_witness_a_commit_and_must_vouch_for_a_store_that_lacks_it():
+    script, shape = a_store_loses_a_decision_that_one_shard_never_heard_of, {"shards": 3, "pause_limit_s": 28}
+    assert perform(script, 1, **shape) is None
+    any_one = Plant(rollback_check._enough_vouch, "each.open_epoch <= view.run.epoch", "True")
+    assert "is trusted" in str(perform(script, 1, any_one, **shape))
+    all_of_them = Plant(leave_evidence, "if of_a_commit else", "if False else")
+    assert "was waited for" in str(perform(script, 1, all_of_them, **shape))
 
 
 def test_an_old_control_store_is_refused_even_once_its_serial_has_caught_up():

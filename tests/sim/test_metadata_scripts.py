@@ -116,8 +116,9 @@ async def clients_go_on_while_it_is_stored_and_the_commit_waits(stage):
     ledger.ask = held_up
     committing = commit(stage, "c", epoch, "c")
     connection = stage.send(stage.workers[1])
-    await asyncio.sleep(3)
+    await asyncio.sleep(1)  # Later, the stored release would let it go in any case.
     assert connection.exchange.call, "A client waited for the metadata."
+    await asyncio.sleep(2)
     assert not committing.done()
     stage.start(stage.workers[0], asyncio.sleep(0)).add_done_callback(lambda _: go.set())
     await committing

@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import patch
 
 from rollbook.core.cluster.placement import keeper_name
+from rollbook.protocol.waiting import promised
 from rollbook.protocol.workers import pacing
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.pacing import ReplyPacer
@@ -115,12 +116,12 @@ async def a_shard_seals_upon_its_last_outcome_and_the_decision_waits_for_the_vot
     session = stage.program(stage.workers[0]).session
 
     async def late(asked):
-        report = await poll(asked)
-        if not report.unsettled and not session.gate.unsettled(asked.run.epoch, early=True):
+        polled = await promised(poll(asked))
+        if not polled.report.unsettled and not session.gate.unsettled(asked.run.epoch, early=True):
             await asyncio.sleep(0.4)
             book = stage.program(keeper_name(stage.leader)).replicas[0].log.book
             seen.append((asked.run.epoch in book.present.seals, bool(stage.cluster.store.run.pause)))
-        return report
+        return polled
 
     seen, poll, session.poll = [], session.poll, late
     await commit()

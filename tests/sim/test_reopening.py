@@ -6,6 +6,7 @@ from rollbook.core.cluster import run
 from rollbook.core.shard import rewinding
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.rounds import recording
 from rollbook.protocol.workers.session import Session
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
@@ -81,6 +82,30 @@ async def a_rollout_is_rewound_while_a_commit_waits_for_another(stage):
     [rewound] = await rewind(stage.world, stage.requests, base, {rollout: 1})
     assert rewound.acted and stage.cluster.store.run.pause, "The rewind waited."
     await committing
+
+
+@script(Plant(Coordinator._objection, "self._naming and", "False and"), "There was a roll call")
+@script(Plant(Coordinator._objection, " and self._session.untroubled", ""), "A gate was closed")
+async def a_prepare_that_names_looks_ahead_only_after_trouble(stage):
+    async def prepare(name):
+        worker = stage.program(stage.workers[0])
+        coordinator = Coordinator(worker.process, worker.session)
+        with recording() as rounds:
+            found = await stage.start(
+                stage.workers[0], coordinator.prepare(name, 0, 28, "refuse", naming=True)
+            )
+        return found, {each.name for each in rounds}
+
+    await commit(stage, await stage.requests.prepare("first", 0, 28, "refuse"))
+    await asyncio.sleep(1)
+    prepared, rounds = await prepare("second")
+    assert "close" in rounds and "roll-call" not in rounds, "There was a roll call."
+    await stage.requests.abort("second", prepared.epoch)
+    stage.cluster.kill(stage.workers[1])
+    refused, rounds = await prepare("third")
+    assert (refused.reason, "close" in rounds) == ("worker_unreachable", False), "A gate was closed."
+    stage.cluster.start(stage.workers[1])
+    await stage.health()
 
 
 @script.each()

@@ -199,7 +199,7 @@ class Requests:
             """Each try has other metadata, of which one must win whole."""
             sent.append(b'"%b"' % (f"{epoch}/{len(sent)} ".encode() * (1 + 5 * (epoch % 4))))
             whole = partial(Coordinator(worker.process, session).commit, name, epoch, sent[-1], without)
-            return whole() if wait else without_waiting(worker.process.crew, lambda then: whole(go_on=then))
+            return whole() if wait else without_waiting(session, lambda then: whole(go_on=then))
 
         what = f"commit {name} {epoch} without {without}" + ", not waiting" * (not wait)
         return await self._step(what, name, commit)

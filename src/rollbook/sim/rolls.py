@@ -158,7 +158,7 @@ class RollRequests:
             if self._world.tends("goes_on", 0.8):
                 answer = await self._ask(
                     f"commit without {without}, not waiting",
-                    lambda roller: without_waiting(roller._process.crew, partial(commit, roller)),
+                    lambda roller: without_waiting(roller._session, partial(commit, roller)),
                 )
                 if answer.reason == "uncut":
                     seen.commit_asked_at = earlier

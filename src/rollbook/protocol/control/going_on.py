@@ -8,7 +8,8 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from rollbook.core.cluster.run import Checkpoint
-from rollbook.protocol.waiting import Crew, running_loop
+from rollbook.protocol.waiting import running_loop
+from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
 
@@ -16,7 +17,7 @@ GoOn = Callable[[Checkpoint], None]
 """A commit gives it the open attempt, once all that the trainer does belongs to the next checkpoint."""
 
 
-async def without_waiting(crew: Crew, commit: Callable[[GoOn], Awaitable[Checkpoint]]) -> Checkpoint:
+async def without_waiting(session: Session, commit: Callable[[GoOn], Awaitable[Checkpoint]]) -> Checkpoint:
     """The open attempt as soon as the trainer may go on, or whatever the commit gives before that."""
     answer: asyncio.Future[Checkpoint] = running_loop().create_future()
 
@@ -33,5 +34,11 @@ async def without_waiting(crew: Crew, commit: Callable[[GoOn], Awaitable[Checkpo
             else:  # A repeat of the request meets the same, or else finishes the commit.
                 logger.warning("A commit that nobody waited for has failed: %s", error)
 
-    crew.spawn(see_through())
+    session.left_running = session.crew.spawn(see_through())
     return await answer
+
+
+async def after_any_left_running(session: Session) -> None:
+    """For a repeat, which would otherwise double that commit's rounds."""
+    if session.left_running and not session.left_running.done():
+        await asyncio.wait([session.left_running])

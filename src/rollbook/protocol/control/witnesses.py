@@ -12,25 +12,35 @@ from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.run import EMPTY
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
+from rollbook.protocol.keepers.rollback_check import most
 from rollbook.protocol.messages import Witness
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import ask, every
+from rollbook.protocol.waiting import ask, every, resolve, running_loop
 from rollbook.protocol.workers.shard_client import ShardClient
 
 
-async def leave_evidence(process: Process, ledger: ShardClient) -> None:
-    """The change stands in any case, so a shard or a host that is down is passed over."""
+async def leave_evidence(process: Process, ledger: ShardClient, *, of_a_commit: bool = False) -> None:
+    """The change stands in any case, so a shard or a host that is down is passed over.
+
+    Every shard's seal already shows that a commit was under way. A store that lacks its decision is trusted
+    only if most shards vouch for it, so most are enough here, and no slow host is waited for.
+    """
+    lacking = most(len(ledger.shards)) if of_a_commit else len(ledger.shards)
+    enough = running_loop().create_future()
 
     async def in_log(shard: int) -> None:
-        with suppress(
-            ApiError, TimeoutError
-        ):  # Any answer waits until the shard's alignment is on two disks.
+        """Any answer waits until the shard's alignment is on two disks."""
+        nonlocal lacking
+        with suppress(ApiError, TimeoutError):
             async with asyncio.timeout(timing.PEER):
                 await ledger.ask(shard, commands.CountLoaded(EMPTY), 0)
+            if (lacking := lacking - 1) == 0:
+                resolve(enough)
 
     async def beside_member(host: str) -> None:
         await ask(process.network, keeper_name(host), Witness(run), timing.PING_REPLY)
 
     run = process.view.run
     up = set(map(host_of, [*run.roster, *run.quarantined]))
-    await every([*map(in_log, ledger.shards), *(beside_member(host) for host in run.seats if host in up)])
+    process.crew.spawn(every(map(in_log, ledger.shards))).add_done_callback(lambda _: resolve(enough))
+    await every([enough, *(beside_member(host) for host in run.seats if host in up)])

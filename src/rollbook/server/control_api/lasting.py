@@ -7,7 +7,7 @@ from typing import Any
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.control.witnesses import leave_evidence
-from rollbook.server.control_api.checkpoints import NotSaved
+from rollbook.server.control_api.checkpoints import NotSaved, commit
 from rollbook.server.control_api.request import Request
 
 
@@ -18,16 +18,16 @@ def lasting(route: Callable[[Request], Awaitable[Any]]) -> Callable[[Request], A
             found = await route(request)
         except (NotSaved, NotReached) as error:
             if isinstance(error, NotSaved) or error.checkpoint.state == "committed":
-                await _witness(request)
+                await _witness(request, of_a_commit=route is commit)
             raise
         if not (isinstance(found, Checkpoint) and found.is_open):  # That promises nothing.
-            await _witness(request)
+            await _witness(request, of_a_commit=route is commit)
         return found
 
     return answer
 
 
-async def _witness(request: Request) -> None:
+async def _witness(request: Request, *, of_a_commit: bool) -> None:
     if session := request.worker.session:
         with request.worker.scheduler.claim():
-            await leave_evidence(request.worker.process, session.ledger)
+            await leave_evidence(request.worker.process, session.ledger, of_a_commit=of_a_commit)

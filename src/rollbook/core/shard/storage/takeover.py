@@ -49,6 +49,8 @@ class Standing(Message):
     padding: bytes = b""
     aligned: tuple[int, int] = 0, 0
     """The serial and the stamp of the latest version of the run's record that its log has followed."""
+    open_epoch: int = 0
+    """The first that it has not sealed."""
     beyond: tuple[int, int] | None = None
     """If its file has sound frames beyond a gap, the most that its `rank` would be without the gap."""
     late_s: float = 0.0
