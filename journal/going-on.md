@@ -24,6 +24,13 @@ A roll has its weights from its opening. It answers once the shards have its `wi
 
 `each` also no longer waits for the workers' answers to its last batch. Only a request that names no rollout is sent for its answer.
 
+## `Runner`
+
+It always commits this way. `save` waits 1 s for the decision. After that it gives the folder the save before, as after a refusal, and returns. The save goes on under its lock, and writes its file once it is decided, whatever weights have been set since.
+Taking the slow commit for a refusal would have been simpler, but a fleet that always has a silent client would then never be saved.
+
+A job's first save has nothing to fall back on, and waits. So do `release` and `fork`, which need the lock. `groups` and `publish` do not.
+
 ## What is left
 
 A client that goes silent in a send just before the close keeps its own snapshot waiting for 3 s. A block whose other snapshots take less waits for that.

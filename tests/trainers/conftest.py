@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from rollbook import Rollbook
-from rollbook.trainers import Runner
+from rollbook.trainers import Runner, saving
 from tests.support.cluster import running_cluster
 
 pytest.register_assert_rewrite("tests.trainers.jobs")
@@ -25,6 +25,12 @@ def small_cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("trainers") / "run"
     with running_cluster(directory, hosts=1, workers=1, options=["--stub-args=--vary --tokens 8"]) as cluster:
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def patient_saves(monkeypatch):
+    """Tests read a folder as soon as `save` returns, and a busy machine must not pass for a silent agent."""
+    monkeypatch.setattr(saving, "DECISION_S", 60)
 
 
 @pytest.fixture
