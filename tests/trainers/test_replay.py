@@ -9,11 +9,11 @@ from rollbook.client import RollbookError
 from rollbook.stub import kept, routed_experts
 from rollbook.stub.model import Model
 from rollbook.stub.server import make_app
-from rollbook.trainers import AgentFailed, Runner, replay
+from rollbook.trainers import AgentFailed, Outcome, Runner, replay
 from rollbook.trainers.sequences import nothing, sequences
 from tests.support.cluster import running_cluster
 from tests.support.threaded import serving
-from tests.trainers.agents import Chatter, run, start
+from tests.trainers.agents import Chatter, ask, run, start
 
 TRUNCATED = {"top_p": 0.9, "top_k": 5}
 
@@ -70,6 +70,15 @@ def test_truncation_that_no_engine_gives_a_mask_for_is_refused_at_once(launch, s
         start(runner, "a", sampling=sampling, on_policy=True)
     with pytest.raises(ValueError, match="only with a `top_k`"):
         runner.groups([], sampling=sampling)
+
+
+def test_a_runners_max_length_bounds_a_sample(launch):
+    async def agent(episode):
+        return Outcome(1, (await ask(episode, [{"role": "user", "content": "Hi"}]))[0])
+
+    [whole] = run(launch(agent), "a").samples
+    [cut] = run(launch(agent, max_length=whole.spans[0].start + 1), "b", priority=3).samples
+    assert len(cut.token_ids) == whole.spans[0].start + 1 < len(whole.token_ids)
 
 
 def test_an_evaluation_or_a_trainer_that_accepts_the_bias_needs_no_mask(launch):

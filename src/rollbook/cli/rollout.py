@@ -57,6 +57,10 @@ def start(
     max_tokens: Annotated[
         int | None, Option(min=1, help="Its budget of generated tokens.", show_default=False)
     ] = None,
+    max_length: Annotated[
+        int | None, Option(min=1, help="The most tokens of a prompt and its reply.", show_default=False)
+    ] = None,
+    priority: Annotated[int | None, Option(help="Its calls', at the servers.", show_default=False)] = None,
     timeline: Timeline = None,
     as_json: Json = False,
 ) -> None:
@@ -66,7 +70,7 @@ def start(
     Example:
       rollbook rollout start val-7 --sampling temperature=0 --no-train --max-calls 50 --dir run
     """
-    own = pins.settings(model, sampling)
+    own = pins.settings(model, sampling) | {"max_length": max_length, "priority": priority}
     with target.connect(as_json) as book:
         found = book.start(
             rollout, **own, train=train, max_calls=max_calls, max_tokens=max_tokens, timeline=timeline

@@ -44,11 +44,14 @@ class Role(NamedTuple):
 ONLY = Role()
 
 
-class Overrides(Struct, frozen=True, array_like=True, gc=False):
+class Overrides(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """What a trained model's servers are sent, in place of that model's own pins."""
 
     model: str | None = None
     sampling: dict[str, int | float] = {}
+    priority: int | None = None
+    max_length: int | None = None
+    """The most tokens of a call's prompt and reply together, and so of a sample."""
 
 
 class Settings(Struct, frozen=True, array_like=True, gc=False):

@@ -31,13 +31,12 @@ from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.rendering.fragments import sglangs_bytes
 from rollbook.engines.rendering.loading import generation_config, load_format
 from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
-from rollbook.engines.upstream import Rejected, Upstreams
+from rollbook.engines.upstream import Upstreams, too_long
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation, matched_stop
 from rollbook.wire.hashed import Hashed
 from rollbook.wire.parsing.bounds import load_stored
 from rollbook.wire.parsing.fields import Json
-from rollbook.wire.parsing.jsontext import dumps
 from rollbook.wire.tool_use import ToolUse
 
 T = TypeVar("T")
@@ -245,12 +244,12 @@ class TokenIn(Upstreams):
             return size
         context = await self._defaults.context(rollout, conversation.model)
         if size > TOKENISED_BYTES:
-            raise _too_long(context, f"{size} bytes of text to tokenise, and the limit is {TOKENISED_BYTES}")
+            raise too_long(context, f"{size} bytes of text to tokenise, and the limit is {TOKENISED_BYTES}")
         text, tokens = "".join(conversation.inputs(whole=whole)), 0
         for at in range(0, len(text) if context else 0, _PIECE_CHARACTERS):
             ids = await self._off_loop(rollout, self._format.encode, text[at : at + _PIECE_CHARACTERS])
             if context and (tokens := tokens + len(ids) - _SEAM_TOKENS) > context:
-                raise _too_long(context, f"at least {tokens} input tokens")
+                raise too_long(context, f"at least {tokens} input tokens")
         return size
 
     def _joined(
@@ -327,14 +326,6 @@ class TokenIn(Upstreams):
         async with self._turns.setdefault(rollout, asyncio.Lock()):
             with _rendering():
                 return await asyncio.get_running_loop().run_in_executor(lane, work, *arguments)
-
-
-def _too_long(context: int | None, has: str) -> Rejected:
-    """In the engines' words, on which agents shorten their histories."""
-    most = f"is {context} tokens" if context else "is exceeded"
-    message = f"This model's maximum context length {most}. However, your request has {has}."
-    error = {"message": message, "type": "BadRequestError", "code": "context_length_exceeded"}
-    return Rejected(400, dumps({"error": error}), {b"content-type": b"application/json"})
 
 
 @contextmanager

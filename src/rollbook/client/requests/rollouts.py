@@ -28,15 +28,18 @@ class RolloutRequests(Requests):
         train: bool = True,
         max_calls: int | None = None,
         max_tokens: int | None = None,
+        max_length: int | None = None,
+        priority: int | None = None,
         timeline: int | None = None,
     ) -> Rollout:
         """Give a rollout its own settings, before its first call.
 
         `model` is the name to ask the trained model's servers for. It and `sampling` outrank that model's
-        pins. `max_calls` and `max_tokens` are a budget of its replies and their tokens.
+        pins. `max_calls` and `max_tokens` are a budget of its replies and their tokens. No call's prompt and
+        reply pass `max_length` tokens. Each of its calls has that `priority` at the servers.
         """
-        own = {"model": model, "sampling": sampling and dict(sampling), "train": train}
-        budget = {"max_calls": max_calls, "max_tokens": max_tokens}
+        own = {"model": model, "sampling": sampling and dict(sampling), "train": train, "priority": priority}
+        budget = {"max_calls": max_calls, "max_tokens": max_tokens, "max_length": max_length}
         return parse(Rollout, await self._tell(rollout, "start", timeline, 1, **own, **budget))
 
     async def fork(

@@ -25,30 +25,32 @@ _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class Pins:
-    def __init__(self, model: str | None, sampling: Json) -> None:
+    def __init__(self, model: str | None, sampling: Json, priority: int | None = None) -> None:
         self._given = model, sampling
         self._model: Json = {"model": model} if model else {}
+        self._priority: Json = {} if priority is None else {"priority": priority}
         self._limit: int | None = sampling.get("max_tokens")
         self._distribution = {key: value for key, value in sampling.items() if key != "max_tokens"}
 
     def under(self, model: str | None, overrides: Overrides | None) -> "Pins":
         """With a name that outranks its own, and a rollout's settings, each in place of its namesake."""
         own, sampling = self._given
-        return Pins(model or own, sampling | overrides.sampling if overrides else sampling)
+        if not overrides:
+            return Pins(model or own, sampling)
+        return Pins(model or own, sampling | overrides.sampling, overrides.priority)
 
     def on_completion(self, body: bytes, room: int | None = None) -> tuple[bytes, Json]:
         """A chat or text completion's body to send, and the changes for `noting`. None drops a setting.
 
         `room` lowers the pinned limit.
         """
-        if not (self._model or self._distribution or self._limit):
+        if not (self._model or self._distribution or self._limit or self._priority):
             return body, {}
         fields, history = _split(body)
-        changes = self._model | self._sampling(fields, room or self._limit)
+        changes = self._model | self._priority | self._sampling(fields, room or self._limit)
         if self._model and _ADAPTER in fields:
             changes[_ADAPTER] = None
-        settings = dumps(_changed(fields, changes))
-        return b"".join((settings[:-1], history)) if history else settings, changes
+        return _joined(fields, history, changes), changes
 
     def imposed_limit(self, body: bytes) -> int | None:
         """The pinned limit, if the request has none of its own."""
@@ -62,6 +64,11 @@ class Pins:
             limit = token_limit(asked)
             changes["max_tokens"] = min(limit, most) if type(limit) in (int, float) else most
         return changes
+
+
+def with_settings(body: bytes, changes: Json) -> bytes:
+    """None drops a setting."""
+    return _joined(*_split(body), changes)
 
 
 def renamed(body: bytes, model: str) -> bytes:
@@ -93,6 +100,7 @@ def _fields(body: bytes) -> Json:
     return fields | {key: loads(bytes(memoryview(fields[key]))) for key in _READ if key in fields}
 
 
-def _changed(fields: Json, changes: Json) -> Json:
+def _joined(fields: Json, history: memoryview | None, changes: Json) -> bytes:
     kept = {key: value for key, value in fields.items() if key not in changes}
-    return kept | {key: value for key, value in changes.items() if value is not None}
+    settings = dumps(kept | {key: value for key, value in changes.items() if value is not None})
+    return b"".join((settings[:-1], history)) if history else settings
