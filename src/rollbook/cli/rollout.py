@@ -70,7 +70,8 @@ def start(
     Example:
       rollbook rollout start val-7 --sampling temperature=0 --no-train --max-calls 50 --dir run
     """
-    own = pins.settings(model, sampling) | {"max_length": max_length, "priority": priority}
+    own = pins.settings(model, sampling)
+    own |= {"max_length": max_length, "priority": priority}
     with target.connect(as_json) as book:
         found = book.start(
             rollout, **own, train=train, max_calls=max_calls, max_tokens=max_tokens, timeline=timeline
