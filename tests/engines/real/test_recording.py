@@ -1,84 +1,37 @@
-"""Sampling masks and top logprobs, against what the same engine says when it reads the reply as a prompt."""
+"""Sampling masks and top logprobs from real engines, in every way that a reply may be made."""
 
-import math
-
-import numpy
 import pytest
 
 from rollbook.config import Engine, Sampling
 from rollbook.core.errors import ApiError
 from rollbook.doctor.engine import tokens
-from rollbook.wire import rows
 from rollbook.wire.parsing.jsontext import dumps, loads
+from tests.engines.real.kept import BOTH, SAMPLED, VLLMS_MASKS, check
 from tests.engines.real.support import MARKS, STORY, ask, called, real
 from tests.engines.real_aborts import CALL, TOOLS, repeating
 from tests.engines.saves import Saves
 from tests.engines.support import ENGINES, lists_of
-from tests.support.http import fetch
 
 pytestmark = MARKS
-_OPTIONS = {
-    "vllm": [
-        *("--enable-scale-out", "--enable-prompt-token-ids"),
-        *("--return-sampling-mask", "--logprobs-mode=processed_logprobs"),
-    ],
-    "sglang": [],
-}
-TOP_K, TOP = 6, 3
-SAMPLED = STORY | {"temperature": 1, "top_k": TOP_K, "top_p": 1, "min_p": 0, "ignore_eos": True}
-BOTH = "sampling_mask", f"top_logprobs:{TOP}"
-CLOSE = 0.01
 either_mode = pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
 either_record = pytest.mark.parametrize("record", [None, BOTH], ids=["by default", "both"])
 
 
 @pytest.fixture(scope="module")
 def vllm(tmp_path_factory):
-    with real(tmp_path_factory.mktemp("vllm"), "vllm", *_OPTIONS["vllm"]) as server:
+    with real(tmp_path_factory.mktemp("vllm"), "vllm", *VLLMS_MASKS) as server:
         yield server
 
 
 @pytest.fixture(scope="module")
 def sglang(tmp_path_factory):
-    with real(tmp_path_factory.mktemp("sglang"), "sglang", *_OPTIONS["sglang"]) as server:
+    with real(tmp_path_factory.mktemp("sglang"), "sglang") as server:
         yield server
 
 
 @pytest.fixture(params=[pytest.param(name, marks=pytest.mark.xdist_group(name)) for name in ENGINES])
 def server(request):
     return request.getfixturevalue(request.param)
-
-
-def likeliest(server, made):
-    """For each of the reply's tokens, the likeliest there, with their logprobs over the whole vocabulary."""
-    ids, most = rows.prompt_ids(made.prompt) + made.token_ids, 2 * TOP_K
-    if server.name == "vllm":
-        body = {"prompt": ids, "max_tokens": 1, "top_k": 1, "prompt_logprobs": most}
-        listed = fetch("POST", f"{server.url}/completions", body).ok()["choices"][0]["prompt_logprobs"]
-        return [
-            {int(id): each["logprob"] for id, each in row.items()} for row in listed[-len(made.token_ids) :]
-        ]
-    body = {"input_ids": ids, "sampling_params": {"max_new_tokens": 1}, "return_logprob": True}
-    meta = fetch("POST", f"{server.root}/generate", body | {"logprob_start_len": 0, "top_logprobs_num": most})
-    listed = meta.ok()["meta_info"]["input_top_logprobs"]
-    return [{id: value for value, id, _ in row} for row in listed[-len(made.token_ids) :]]
-
-
-def check(server, made, record):
-    masks, tops = lists_of(made.kept.sampling_mask), record and lists_of(made.kept.top_logprobs)
-    assert len(masks) == len(made.token_ids) > 0 and not made.kept.lacking
-    assert bool(made.kept.top_logprobs) == bool(record)
-    for at, (mask, theirs) in enumerate(zip(masks, likeliest(server, made), strict=True)):
-        ranked = sorted(theirs.values(), reverse=True)
-        assert sorted((theirs[id] for id in mask), reverse=True) == pytest.approx(ranked[:TOP_K], abs=CLOSE)
-        mass = math.log(numpy.exp(ranked[:TOP_K]).sum())
-        shift = mass if server.name == "vllm" else 0
-        assert made.logprobs[at] == pytest.approx(theirs[made.token_ids[at]] - shift, abs=CLOSE)
-        if server.name == "sglang":
-            assert mask == pytest.approx({id: theirs[id] - mass for id in mask}, abs=CLOSE)
-        if tops:
-            assert tops[at] == pytest.approx({id: theirs[id] - shift for id in tops[at]}, abs=CLOSE)
-            assert [*tops[at].values()] == pytest.approx([each - shift for each in ranked[:TOP]], abs=CLOSE)
 
 
 @either_mode

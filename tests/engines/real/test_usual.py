@@ -1,7 +1,8 @@
-"""One server of each kind. CI runs these."""
+"""One server of each kind, and a vLLM that gives masks. CI runs these."""
 
 import asyncio
 import math
+import signal
 
 import pytest
 
@@ -15,6 +16,8 @@ from rollbook.engines.drawing import drawing_for
 from rollbook.engines.servers.pool import reaching_by
 from rollbook.engines.vetting import objection
 from rollbook.wire import rows
+from tests.engines.real import kept
+from tests.engines.real.servers import HOME, MODEL
 from tests.engines.real.support import (
     MARKS,
     STORY,
@@ -29,7 +32,9 @@ from tests.engines.real.support import (
 )
 from tests.engines.real_aborts import CALL, TOOLS, repeating
 from tests.engines.support import ENGINES
+from tests.support.cluster import running_cluster
 from tests.support.http import fetch
+from tests.trainers.jobs import EXAMPLES, PROGRAMS, Job
 from tests.wire.samples import request, user
 
 pytestmark = MARKS
@@ -37,12 +42,16 @@ _OPTIONS = {
     "vllm": ["--enable-scale-out", "--enable-prompt-tokens-details"],
     "sglang": ["--enable-cache-report"],
 }
+PROBE = [1, 4093, 198, 1780, 314, 216, 34, 8055, 216, 34, 47, 2]
+"""Tokens whose logprobs tell one set of weights from another."""
 ONE_CALL = TEMPTED | {"parallel_tool_calls": False}
 
 
 @pytest.fixture(scope="module")
 def vllm(tmp_path_factory):
-    with real(tmp_path_factory.mktemp("vllm"), "vllm", *_OPTIONS["vllm"]) as server:
+    with real(
+        tmp_path_factory.mktemp("vllm"), "vllm", *_OPTIONS["vllm"], VLLM_RELOAD_MODE="layerwise"
+    ) as server:
         yield server
 
 
@@ -149,3 +158,53 @@ async def test_a_server_that_has_fewer_ranks_than_were_counted_answers_for_each(
             (visit := upstreams.pool.visit()).told(Spot(server.url, rank))
             with reaching_by(math.inf, 0, visit):
                 assert len((await ask(upstreams, STORY | {"max_tokens": 2})).token_ids) == 2
+
+
+async def check_masks(server):
+    for token_in, record in (False, kept.BOTH), (True, None):
+        async with server.worker(token_in=token_in, record=record) as upstreams:
+            kept.check(server, await ask(upstreams, kept.SAMPLED | {"max_tokens": 8}), record)
+
+
+@pytest.mark.xdist_group("sglang")
+async def test_sglangs_masks_are_what_each_token_was_drawn_from(sglang):
+    await check_masks(sglang)
+
+
+@pytest.mark.xdist_group("sglang")  # That runner has less to do.
+async def test_vllms_masks_are_what_each_token_was_drawn_from(tmp_path):
+    with real(tmp_path, "vllm", *kept.VLLMS_MASKS) as server:
+        await check_masks(server)
+
+
+@pytest.mark.xdist_group("vllm")
+def test_the_grpo_example_trains_the_served_model_on_each_prompt_once_through_kills(vllm, tmp_path):
+    """It changes the server's weights, so it comes last."""
+
+    def served():
+        body = {"prompt": PROBE, "max_tokens": 1, "prompt_logprobs": 0}
+        listed = fetch("POST", f"{vllm.url}/completions", body).ok()["choices"][0]["prompt_logprobs"]
+        return [row[str(token)]["logprob"] for row, token in zip(listed[1:], PROBE[1:], strict=True)]
+
+    before = served()
+    with running_cluster(tmp_path / "run", hosts=1, workers=1, upstreams=[vllm.url]) as cluster:
+        job = Job(tmp_path, cluster, vllm.root, "trl", 4)
+        example = EXAMPLES / "grpo.py", cluster.dir, MODEL, job.prompts, job.checkpoints
+        try:
+            for point in "with half a batch in step 1", "with the engines paused in step 1", "never":
+                job.start(
+                    HOME / "python/bin/python",
+                    PROGRAMS / "watched_grpo.py",
+                    *example,
+                    DIE=point,
+                    PROBE=str(PROBE),
+                )
+                job.wait(0 if point == "never" else -signal.SIGKILL)
+        finally:
+            job.kill()
+    learned = [each for each in job.notes(0, "trained") if each["step"] == 1] + job.notes(2, "trained")
+    assert sorted(each["key"] for each in learned) == [0, 1, 2, 3]
+    assert [each["step"] for each in learned] == [1, 1, 2, 2]
+    [trainers] = job.notes(2, "probed")
+    assert served() == pytest.approx(trainers["logprobs"], abs=1e-3)
+    assert before != pytest.approx(trainers["logprobs"], abs=1e-2)

@@ -1,5 +1,6 @@
 """Runs examples/trainers/grpo.py as it is. It notes each group, and is killed at the point that DIE names."""
 
+import json
 import os
 import runpy
 import signal
@@ -41,4 +42,10 @@ def save(weights, *arguments, real=torch.save):
 
 Runner.groups, Runner.publish, torch.save = groups, publish, save
 sys.argv.pop(0)
-runpy.run_path(sys.argv[0], run_name="__main__")
+model = runpy.run_path(sys.argv[0], run_name="__main__")["model"]
+if "PROBE" in os.environ:
+    ids = torch.tensor(json.loads(os.environ["PROBE"]))
+    note(
+        "probed",
+        logprobs=model(ids[None]).logits[0, :-1].log_softmax(-1)[range(len(ids) - 1), ids[1:]].tolist(),
+    )
