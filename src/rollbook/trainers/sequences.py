@@ -27,6 +27,8 @@ class Sequence:
     """These two are of the response's tokens."""
     routed_experts: Any = None
     """Of all its tokens but the last."""
+    images: tuple[str, ...] = ()
+    """As `data:` URLs."""
 
 
 def nothing(token: int) -> Sequence:
@@ -34,11 +36,13 @@ def nothing(token: int) -> Sequence:
     return Sequence([token], [token], [0], [0.0], calls=0, truncated=False, versions=[])
 
 
-def check_text(result: Result) -> None:
-    for sample in result.samples:
-        if trained_spans(sample) and any(span.media for span in sample.spans):
+def check_media(result: Result) -> None:
+    """What a link shows may have changed since, and an agent must not choose what the trainer fetches."""
+    for sample in filter(trained_spans, result.samples):
+        if sum(url.startswith("data:") for url in sample.images) < len(sample.media):
             raise RollbookError(
-                f"{result.rollout} has an image or the like, and adapters hand over only text."
+                f"{result.rollout} has a link to an image, or audio or the like. Adapters hand over only "
+                "text, and images that were sent as `data:` URLs."
             )
 
 
@@ -67,7 +71,7 @@ def _from(start: int, listed: Candidates | None) -> Candidates | None:
 
 def sequences(result: Result, *, masks: bool = False) -> list[Sequence]:
     """With `masks`, for a loss that normalises over those, the logprobs are normalised so too."""
-    check_text(result)
+    check_media(result)
     found = []
     for sample in result.samples:
         if not (trained := trained_spans(sample)):
@@ -89,6 +93,7 @@ def sequences(result: Result, *, masks: bool = False) -> list[Sequence]:
                 sampling_mask=_from(start, sample.sampling_mask) if masks else None,
                 top_logprobs=_from(start, sample.top_logprobs),
                 routed_experts=sample.routed_experts,
+                images=tuple(sample.images),
             )
         )
     return found

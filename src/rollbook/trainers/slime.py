@@ -20,11 +20,11 @@ from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
 
 from rollbook.threads import in_new_thread
-from rollbook.trainers import replay
+from rollbook.trainers import images, replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
 from rollbook.trainers.sampling import ACCEPT_BIAS, of_slime
-from rollbook.trainers.sequences import Sequence, check_text, nothing, sequences
+from rollbook.trainers.sequences import Sequence, check_media, nothing, sequences
 
 ABORT_POLL_S = 0.2
 """slime gives up the rollouts that it no longer needs by setting a flag."""
@@ -44,7 +44,7 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
     if result is None:
         sample.status = sample.Status.ABORTED
         return [sample]
-    made = _samples(args, sample, result, _agents_reward(args, result, evaluation), state.tokenizer)
+    made = _samples(args, sample, result, _agents_reward(args, result, evaluation), state)
     return made[-1:] if evaluation else made
 
 
@@ -168,7 +168,7 @@ def _head_width(args: Any) -> int:
 
 
 def _check(args: Any, result: Result) -> None:
-    check_text(result)
+    check_media(result)
     replay.check_heads(result, _head_width(args))
     if args.use_rollout_routing_replay:
         replay.check_experts(result)
@@ -184,13 +184,13 @@ def _add_replay(args: Any, sample: Any, sequence: Sequence) -> None:
         sample.rollout_routed_experts = experts.astype("uint8" if args.num_experts <= 256 else "int32")
 
 
-def _samples(args: Any, asked: Any, result: Result, reward: Any, tokenizer: Any) -> list[Any]:
+def _samples(args: Any, asked: Any, result: Result, reward: Any, state: Any) -> list[Any]:
     made = []
     for sequence in sequences(result, masks=args.rollout_top_p != 1.0) or [nothing(0)]:
         sample = copy(asked)
         sample.rollout_id = asked.index  # So that slime averages the loss over the whole rollout.
         sample.tokens = sequence.prompt_ids + sequence.response_ids
-        sample.response = tokenizer.decode(sequence.response_ids)
+        sample.response = state.tokenizer.decode(sequence.response_ids)
         sample.response_length = len(sequence.response_ids)
         sample.loss_mask, sample.rollout_log_probs = sequence.mask, sequence.logprobs
         sample.weight_versions = sequence.versions
@@ -198,5 +198,8 @@ def _samples(args: Any, asked: Any, result: Result, reward: Any, tokenizer: Any)
         sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
         sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout, "agent_reward": result.reward}
         _add_replay(args, sample, sequence)
+        if sequence.images:
+            sample.multimodal_inputs = {"images": images.opened(sequence)}
+            sample.multimodal_train_inputs = images.model_inputs(state.processor, sequence)
         made.append(sample)
     return made

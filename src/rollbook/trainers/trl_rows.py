@@ -7,12 +7,13 @@ completion holds all of the rollout's samples, and is taken apart again only for
 """
 
 from collections.abc import Callable
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import torch
 from torch.nn.utils.rnn import pad_sequence
 
+from rollbook.trainers import images
 from rollbook.trainers.replay import mask_rows
 from rollbook.trainers.sequences import Sequence, nothing
 
@@ -21,6 +22,14 @@ BREAK = 2**31 - 1
 
 Scores = tuple[Any, Any, Any]
 """As TRL has them: logprobs, then entropies and an auxiliary loss if those were asked for."""
+
+
+class Images(list[Any]):
+    """Those of a row, which TRL keeps as one list."""
+
+    def __init__(self, parts: list[Sequence]) -> None:
+        self.by_sample = [*map(images.opened, parts)]
+        super().__init__(chain.from_iterable(self.by_sample))
 
 
 def joined(parts: list[Sequence], end: int, *, masks: bool = False) -> dict[str, list[Any]]:
@@ -37,20 +46,23 @@ def joined(parts: list[Sequence], end: int, *, masks: bool = False) -> dict[str,
     return row | {"sampling_mask": drawn_from} if masks else row
 
 
-def scored_apart(score: Callable[..., Scores], ids: Any, attention: Any, width: int, masks: Any) -> Scores:
+def scored_apart(
+    score: Callable[..., Scores], ids: Any, attention: Any, width: int, masks: Any, shown: list[Images] | None
+) -> Scores:
     """Scores the last `width` columns, each sample in its own context, and within any sampling `masks`.
 
     It takes one pass of the model however many samples there are, since sharded ranks must keep in step.
     """
     if not (ids == BREAK).any():
-        return score(ids, attention, width, sampling_mask=masks)
-    prompts, responses, places = [], [], []
+        return score(ids, attention, width, sampling_mask=masks, images=shown)
+    prompts, responses, places, seen = [], [], [], []
     for row, (tokens, attended) in enumerate(zip(ids, attention.bool(), strict=True)):
         completion = tokens[-width:][attended[-width:]]  # Empty if TRL has masked it as truncated.
         edges = [-1, *(completion == BREAK).nonzero().flatten().tolist(), len(completion)]
         pieces = [slice(before + 1, after) for before, after in pairwise(edges)]
         prompts += [tokens[:-width][attended[:-width]], *(completion[each] for each in pieces[1::2])]
         responses += [completion[each] for each in pieces[::2]]
+        seen += shown[row].by_sample[: len(pieces[::2])] or [[]] if shown else []
         places += [torch.arange(each.start, each.stop) + row * width for each in pieces[::2]]
 
     # One column at least, as in TRL's own batches.
@@ -61,7 +73,7 @@ def scored_apart(score: Callable[..., Scores], ids: Any, attention: Any, width: 
         padded = masks.new_full((*answers.shape, masks.size(-1)), -1)
         masks = padded.index_put((answers >= 0,), masks.flatten(0, 1)[at])
     logprobs, entropies, auxiliary = score(
-        apart.clamp(min=0), (apart >= 0).long(), answers.size(1), sampling_mask=masks
+        apart.clamp(min=0), (apart >= 0).long(), answers.size(1), sampling_mask=masks, images=seen or None
     )
 
     def put_back(values: Any) -> Any:

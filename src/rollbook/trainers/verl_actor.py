@@ -8,7 +8,7 @@ from rollbook.client import RollbookError
 from rollbook.trainers import replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
-from rollbook.trainers.sequences import check_text
+from rollbook.trainers.sequences import check_media
 
 ACTOR = "rollbook-runner"
 
@@ -20,7 +20,7 @@ def prompt_of(key: str) -> str:
 class RunnerActor:
     def __init__(self, agent: str, head_width: int, needs_experts: bool, **options: Any) -> None:
         def check(result: Result) -> None:
-            check_text(result)
+            check_media(result)
             replay.check_heads(result, head_width)
             if needs_experts:
                 replay.check_experts(result)

@@ -13,7 +13,7 @@ import ray
 from verl.experimental.agent_loop.agent_loop import AgentLoopBase, AgentLoopMetrics, AgentLoopOutput
 from verl.trainer.ppo.v1.agent_loop_tq import AgentLoopWorkerTQ
 
-from rollbook.trainers import replay
+from rollbook.trainers import images, replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.sampling import of_verl
 from rollbook.trainers.sequences import Sequence, nothing, sequences
@@ -96,6 +96,8 @@ class AgentLoop(AgentLoopBase):
         named = re.match(r"step(\d+)-", row["uid"])  # A validation's prompts are not.
         result = await _runner().run.remote(key, task, sampling, on_policy=bool(named))
         step = int(named[1]) if named else row["global_steps"]
+        for each in sequences(result):  # verl would process them without this check.
+            await asyncio.to_thread(images.model_inputs, self.processor, each, **self.mm_processor_kwargs)
         end, width = self.tokenizer.eos_token_id, sampling_params.get("topk_log_probs", 0)
         return outputs(result, step - 1, time.monotonic() - began, end, width)
 
@@ -139,6 +141,7 @@ def outputs(result: Result, step: int, seconds: float, end: int, width: int = 0)
                 metrics=AgentLoopMetrics(generate_sequences=seconds),
                 extra_fields=extra | {"reward_extra_info": {}} | (_heads(sequence, width) if width else {}),
                 routed_experts=sequence.routed_experts,
+                multi_modal_data={"images": images.opened(sequence)} if sequence.images else None,
             )
         )
     return found

@@ -46,9 +46,10 @@ _ARGUMENTS = {
 }
 
 
-def _command(name, port, options):
+def _command(name, port, options, model=MODEL):
     named = [f"--port={port}", "--host=127.0.0.1", "--served-model-name=m", "--dtype=float32"]
-    return [*map(str, [HOME / "python/bin/python", "-m", *_ARGUMENTS[name], *named, *options])]
+    arguments = [model if each == MODEL else each for each in _ARGUMENTS[name]]
+    return [*map(str, [HOME / "python/bin/python", "-m", *arguments, *named, *options])]
 
 
 def environment(name):
@@ -56,13 +57,13 @@ def environment(name):
 
 
 @contextmanager
-def running(directory, name, *options, **variables):
+def running(directory, name, *options, model=MODEL, **variables):
     """Gives its address."""
     log = directory / f"{name}.log"
     with port_block() as port, open(log, "wb") as output:
         root = f"http://127.0.0.1:{port}"
         child = subprocess.Popen(
-            _command(name, port, options),
+            _command(name, port, options, model),
             env=environment(name) | variables,
             stdin=subprocess.DEVNULL,
             stdout=output,

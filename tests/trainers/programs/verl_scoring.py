@@ -83,6 +83,8 @@ def check_replay():
         logprobs=np.zeros(5),
         spans=[Span("a", 2, 3, True), Span("b", 4, 5, True)],
         weight_versions=[],
+        media=[],
+        images=[],
         top_logprobs=top,
         routed_experts=np.arange(24).reshape(4, 6),
     )
