@@ -24,6 +24,9 @@ part() {
     (($(nproc) >= 12)) || tail --pid $! -f /dev/null
 }
 
+# after NAME COMMAND... runs once that part has ended.
+after() { tail --pid "${pids[$1]}" -f /dev/null && "${@:2}"; }
+
 # Waits for every part. The summary comes last, where a cut log still has it.
 report_parts() {
     local name failed=()

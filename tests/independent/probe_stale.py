@@ -160,7 +160,12 @@ def for_ever(b):
     def start_again(r):
         """A rollout that a restore discarded is free, even to get the very same reply."""
         call, text = b.say(r, ["lost twin"])
-        b.equal(b.row(r, b.say(r, ["lost twin", text, "on"])[0])["parent"]["id"], call, f"{r}, started again")
+        parent = b.row(r, b.say(r, ["lost twin", text, "on"])[0])["parent"]
+        # The agent from before the restore has the same key, and would send the very same.
+        b.equal((parent["link"], parent["reason"]), ("unresolved", "ambiguous"), f"{r}, started again")
+        present = f"/t/{b.get('timeline').json['timeline']}"
+        child, _ = b.say(r, ["lost twin", text, "and on"], prefix=present)
+        b.equal(b.row(r, child)["parent"]["id"], call, f"{r}, started again, naming its timeline")
 
     haunt("at first")
     churn(b)
