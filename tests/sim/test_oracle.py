@@ -120,8 +120,9 @@ async def a_replay_waits_for_slow_disks_and_then_for_a_hold(stage):
     assert await state_of_hold(roll, rollout) == "held"
     for drive in stage.cluster.drives.values():
         drive.slowness_s = 0.3
-    again = stage.fleet.send(first.prompt, 1, stage.workers[0], marked=True, pinned=False)
-    await stage.until(lambda: again.exchange.replay)
+    with patch.object(stage.world, "about", lambda mean: mean):  # Or a sync may by chance be quick.
+        again = stage.fleet.send(first.prompt, 1, stage.workers[0], marked=True, pinned=False)
+        await stage.until(lambda: again.exchange.replay)
     for drive in stage.cluster.drives.values():
         drive.slowness_s = 0
     await again.over

@@ -1,6 +1,7 @@
 """Holds that wait for a call, and holds of minutes. The oracle judges each script too."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
@@ -44,6 +45,8 @@ async def lose_the_leader(stage):
 
 
 async def a_call_ends_the_wait_at_once(stage):
+    """At 10 ms a hop, half of the requests are too old to show that their client is still there."""
+    stage.world.shape = replace(stage.world.shape, latency_s=min(stage.world.shape.latency_s, 0.002))
     roll, rollout, first = await in_a_tool(stage)
     connection = await caught(stage, roll, first)
     assert stage.world.now - connection.exchange.sent_at < 0.25
