@@ -56,7 +56,7 @@ A worker's imports alone took 0.73 s, so a cluster's cost is its start. Idle pol
 | A keeper loads aiohttp only for etcd, and a node or `up` loads `cryptography` only for certificates | They were 27% of a keeper's imports, and 15% of a node's |
 | The release's digest without `pathlib` | 12 ms against 27, in each node and worker |
 | No collection while pytest collects, and none of those objects afterwards | Not measured by itself. Each test of the simulator ends with a full collection |
-| The simulator's heap holds tuples, and it drops finished tasks | 4 to 6%, with equal counts in every seed. The rest of its profile is flat: no function has over 6% |
+| The simulator's heap holds tuples, and it drops finished tasks | 4 to 6%, measured with the shortcut that is dropped below. The rest of its profile is flat: no function has over 6% |
 | One test for both properties of `core/test_proofs` | 23 s, in `scripts/check` too. Their cache worked only if both fell to one runner |
 | 24 runners for the clusters on 32 cores, and verl's longest tests first | No CPU. The clusters' tests add up to 9,500 s, mostly of waiting, and one test of verl takes 300 s |
 
@@ -65,6 +65,12 @@ A worker's imports alone took 0.73 s, so a cluster's cost is its start. Idle pol
 | Python 3.14 or 3.15 for the simulator | No faster on the same ten seeds, and they deal other runs |
 | A node that forks its workers and keepers from one image | Not built. I estimate 1,200 s, but a restart in place would keep the old code, and tests and operators find processes by their command lines |
 | An empty `SSL_CERT_FILE`, since aiohttp reads the CA bundle as it is imported | 0.03 s a process, and the tests that fetch a tokenizer need the bundle |
+| Telling `waiting.now` the simulated loop, which saves a system call | About 1%. The health check switches loops to read each keeper's clock, and then read the wrong one. Sixteen equal seeds had not shown it |
 | A sleep in place of the ruler's `sched_yield` | 59 s of CPU against 51 |
+
+## The result so far
+
+On 16 cores, beside a load of about 80 on the other 16, the whole run took 1,062 s. The parts reported 13,800 s of CPU, which leaves out processes that tests kill: 6,050 for the clusters and 5,500 for the simulator.
+That was before the last row of the table of changes. No run on 32 cores has been timed since, so the 10 minutes are not shown.
 
 **What stands in the way.** The sweep's 3,150 seeds are 160 million callbacks of the real protocol, at 13 microseconds each. Each of 600 clusters imports Python a dozen times.

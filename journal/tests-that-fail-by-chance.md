@@ -76,3 +76,11 @@ Two tests in `host/test_etcd_member` still sleep 0.5 s for etcd's own commit, wh
 | A memory image's last reply was `in_doubt` | By reading: the test killed the sandbox as its agent exited, before the relay had given the last receipt. It now waits for the send to end |
 | podman's `rmi`: "image is in use" | By reading podman's source: it rewrites all of an image's tags to add one, so two children of a fork could lose one. A bug of the driver, which now changes tags in turn |
 | Seed 7324555 at `55e4f30f` | The simulator's. A late agent ran in a second cluster's timeline 1, which the oracle took for the first cluster's |
+| `a_call_ends_the_wait_at_once` | With 10 ms a hop it failed for 13 of 23 seeds, before any change too, and its own three had been lucky. It now has at most 2 ms a hop, and passes 90 of 90 |
+| A replay that waits for slow disks | A sync's delay is drawn at random, and could be short. It is now its mean |
+
+## The outside probes
+
+CI runs three of them, and the rest had fallen behind the product in three ways: workers that die twice are quarantined, a change must name its timeline after a restore, and a quote of a discarded equal reply is ambiguous.
+`--probes` now runs all, in 945 s on three busy cores and 635 s of CPU. One still failed there: in "a ledger that is too slow", some clients that stayed got no reply.
+They may have used up their 20 tries. It is not traced.
