@@ -29,6 +29,13 @@ A main thread that is stuck in a collective runs no handler, and a Ray actor can
 
 Surviving the signal made a new way to be wrong. The same signal reaches sandboxes, whose commands may then exit with any code, and the last save would keep their rewards. So such a sandbox counts as lost.
 
+## Measured
+
+Once, on three cores: 500 agents, five hosts of two workers with etcd, and SIGTERM to every process. The job had saved and gone after 4.2 s, and the cluster after 7.5 s.
+Only etcd was started again. In a new cluster, all 500 went on exactly.
+
+Saving in time made a new fault under Slurm 22.05. A job that exits within its grace has failed, and is not requeued. So the example's script requeues a job that has a `PreemptTime`.
+
 ## What is left
 
 A save that is already waiting for safe points keeps the last one waiting. SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.

@@ -63,6 +63,18 @@ We read the snapshot pages of E2B, Modal and Daytona, and ran none of them. Kube
 
 [The manual](../docs/reference/drivers.md#times) has the times. The example's one run with 100 mini-swe-agents had 102 exact rollouts of 102, two of them forks. Their images took 27 GB, since each process has its own LiteLLM.
 
+## Again, with delivery by receipt
+
+One run of each, on four cores of a busy machine.
+
+| Run | Result |
+| --- | --- |
+| The example, with 100 mini-swe-agents | 102 of 102 exact. The save took 11.7 s, the resume 20.6 s, and ten deaths 7.3 s |
+| `tests/sandboxes/real/fleet.py`: 100 small agents under CRIU, behind address translators, in pauses that end for each rollout | A host was killed in the first, which was refused. The next two were closed for 5.2 and 7.4 s, and left nothing unconfirmed. Ten sandboxes were killed in the last, and their held replies were no rows. The other 90 were exact in a new cluster, from 760 rows of which 48 were held |
+| A QEMU machine's first reply, from the restore's return (two cores) | 1.0 to 1.2 s after each of the five recipes that failed above |
+
+The fleet's first version seemed to hang after the host's loss. Its agents had ended: they stop at a long reply, and the stub's `--tokens` is only a median.
+
 ## A balancer that allows 60 s of silence
 
 An SDK retries nothing once a stream has begun, so a worker puts off the first keep-alive until 585 s. Behind such a balancer, a reply of 230 s cost all three tries.

@@ -81,6 +81,10 @@ class Job:
         until(lambda: self._process.poll() is not None, self.log, PATIENCE_S)
         assert self._process.returncode == status, self.log()
 
+    def terminate(self):
+        self._process.terminate()
+        self.wait(-signal.SIGTERM)
+
     def kill(self):
         """Ray's workers have process groups of their own, and torchrun's ranks have sessions."""
         if not self._process:

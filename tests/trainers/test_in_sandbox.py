@@ -401,3 +401,19 @@ def test_a_request_that_came_late_is_not_the_last_call(launch, lab):
     episodes = []
     with pytest.raises(AgentFailed, match="Nothing proves that the agent used 2 of its 2"):
         launch(agent, tries=1).start("a", [1]).result(PATIENCE_S)
+
+
+def test_a_last_save_has_the_sandboxes_that_the_same_signal_killed(launch, lab, tmp_path):
+    before = signal.signal(signal.SIGTERM, lambda *_: None)
+    try:
+        with launch(lab.agent, tries=1) as runner:
+            lab.start(runner, "a")
+            box = lab.box("a")
+            runner.save(tmp_path / "0", 0)
+            early = snapshots_in(tmp_path / "0")
+            os.killpg(os.getpgid(lab.boxes.pid(box)), signal.SIGTERM)
+            signal.raise_signal(signal.SIGTERM)
+    finally:
+        signal.signal(signal.SIGTERM, before)
+    assert len(snapshots_in(tmp_path / "0")) == len(early) == 1
+    assert saved(tmp_path / "0")["tasks"]["a"]["rollout"] == rollout_of(box)

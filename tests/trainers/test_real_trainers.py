@@ -472,3 +472,34 @@ def test_verl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_jo
     check_on_policy(job, samples)
     if REAL_SERVER:
         assert max(distance(each, "scores", "logprobs") for each in samples) < 1e-2
+
+
+@pytest.mark.parametrize("trainer", ["trl", "verl"])
+def test_an_adapters_sandboxes_go_on_in_the_next_job(new_job, model, trainer):
+    """TRL's are saved only by its SIGTERM."""
+    job = new_job(trainer, 2)
+    if trainer == "trl":
+        command = trl(job, model, {"per_device_train_batch_size": 2 * GROUP})
+    else:
+        command = verl(job, model, "rollbook.agent=boxed.agent", "trainer.total_training_steps=1")
+
+    def under_way():
+        return {each["rollout"] for each in job.saved(job.first_folder()) if "snapshot" in each}
+
+    job.start(*command, AGENT="boxed.agent", SAVE_EVERY_S="600")
+    job.wait_for(lambda: len(list(job.dir.glob("boxes/**/state.json"))) >= 2 * GROUP)
+    if trainer == "trl":
+        job.terminate()
+    else:
+        job.wait_for(lambda: len(under_way()) == 2 * GROUP)
+    job.kill()
+    saved = under_way()
+    (job.dir / "gate").touch()
+    job.start(*command, AGENT="boxed.agent")
+    job.wait()
+
+    assert {each["rollout"] for each in job.notes(1, "trained")} == saved and len(saved) == 2 * GROUP
+    book = Rollbook.from_dir(job.cluster.dir)
+    for each in job.notes(1, "agents"):
+        spans = [span for sample in book.samples(each["rollout"]) for span in sample.spans]
+        assert [span.call for span in spans if span.trained] == each["calls"]

@@ -3,16 +3,19 @@
 import asyncio
 import enum
 import importlib
+import json
 import pkgutil
 import sys
 from itertools import pairwise
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from rollbook.stub.kept import sampling_mask
-from rollbook.trainers import AgentFailed, Outcome
+from rollbook.trainers import AgentFailed, InSandbox, Outcome
 from rollbook.trainers.sampling import UNCHANGED
+from rollbook.trainers.sandboxes import Processes
 from tests.support.waiting import PATIENCE_S
 from tests.trainers.agents import Chatter, ask, get_stuck, known, run
 
@@ -104,6 +107,16 @@ async def test_an_evaluations_own_sampling_settings_reach_the_agent(slime, book)
     (made,) = await adapter.generate(args, prompt(), given, evaluation=True)
     span = book().samples(made.metadata["rollout"])[0].spans[0]
     assert span.sampling == {"repetition_penalty": 1.5, "min_tokens": 2}
+
+
+async def test_the_agent_may_be_a_command_in_a_sandbox(slime, tmp_path):
+    adapter, args, _ = slime
+    program = (Path(__file__).parent / "programs" / "boxed_agent.py").read_text()
+    files = {"agent.py": program, "task.json": json.dumps({"prompt": "Hello", "gate": "."})}
+    boxes = Processes(tmp_path / "boxes")
+    sys.modules["slime_agent"].agent = InSandbox(boxes, ["python3", "agent.py"], lambda _: 3.0, files)
+    (made,) = await adapter.generate(args, prompt(), {})
+    assert made.reward == 3 and any(made.loss_mask) and not boxes.sandboxes()
 
 
 async def test_a_top_p_comes_with_the_tokens_that_it_left(slime):

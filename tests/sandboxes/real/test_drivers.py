@@ -32,6 +32,13 @@ def test_an_agent_is_exact_through_a_fork_a_rewind_and_a_resume_elsewhere(driver
         Tour(driver, tmp_path, upstream).run()
 
 
+@pytest.mark.xdist_group("qemu")
+@pytest.mark.parametrize("platform", ["qemu"], indirect=True)
+def test_a_machine_goes_back_at_once_to_the_call_in_which_it_died(driver, tmp_path):
+    with running_upstream() as upstream:
+        Tour(driver, tmp_path, upstream).go_back_at_once()
+
+
 def test_a_sandbox_that_is_killed_is_lost(driver):
     driver.start("a", ["sleep", "600"], CALLER)
     os.kill(driver.pid("a"), signal.SIGKILL)

@@ -79,18 +79,39 @@ class Tour:
         assert [span.call for span in sample.spans if span.trained] == calls[prefix:]
         return calls
 
+    def start(self):
+        """Returns once the agent is in its second call."""
+        command, files = under_exec(["python3", "-S", "agent.py"])
+        command = WEEKS_AGO * isinstance(self.driver, Qemu) + command  # Only a machine has its own clock.
+        files["agent.py"] = Path(__file__).with_name("agent.py").read_bytes()
+        self.upstream.stalled.update(["turn 2", "turn 4"])
+        with self.timed("start"):
+            self.driver.start("original", command, self.caller("a"), files=files)
+        self.wait_for_reply("original", 1)
+        until(lambda: self.upstream.requests["turn 2"], "its next call")
+
+    def go_back_at_once(self):
+        """It dies in the call that its snapshot has, which the worker still takes for open."""
+        driver = self.driver
+        with self.cluster("10.78.0.1"):
+            self.start()
+            with self.book.checkpoint("step-1"):
+                driver.snapshot("original", "s")
+            had = self.calls("original")
+            driver.stop("original")
+            [rewound] = self.book.rewind({"a": 1}, to="step-1")
+            self.upstream.stalled.clear()
+            self.restore("rewind", self.caller("a", rewound.key), had)
+            self.check("rewind", "a", had, life=2)
+            self.book.restore("step-1")
+            self.restore("restore", self.caller("a"), had)
+            self.check("restore", "a", had)
+
     def run(self):
         driver, stalled = self.driver, self.upstream.stalled
-        stalled.update(["turn 2", "turn 4"])
-        command, files = under_exec(["python3", "-S", "agent.py"])
-        command = WEEKS_AGO * isinstance(driver, Qemu) + command  # Only a machine has a clock of its own.
-        files["agent.py"] = Path(__file__).with_name("agent.py").read_bytes()
         with self.cluster("10.78.0.1") as cluster:
             book = self.book
-            with self.timed("start"):
-                driver.start("original", command, self.caller("a"), files=files)
-            self.wait_for_reply("original", 1)
-            until(lambda: self.upstream.requests["turn 2"], "its next call")
+            self.start()
             with book.checkpoint("step-1", wait_saved=True):
                 stalled.remove("turn 2")
                 cluster.wait_for_calls("held", 1)
