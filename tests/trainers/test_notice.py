@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from rollbook import Runner
+from rollbook.trainers import saving
 from tests.support.cluster import running_cluster
 from tests.support.waiting import PATIENCE_S
 from tests.trainers.agents import Chatter, calls_of, get_stuck, run, saved
@@ -82,7 +83,7 @@ def test_a_new_cluster_goes_on_from_where_sigterm_reached_every_process(tmp_path
         assert calls_of(run(runner, "a"))[0] == call
 
 
-def test_a_runner_that_gets_no_signal_hears_of_it_from_the_cluster(tmp_path):
+def test_a_runner_that_gets_no_signal_hears_of_it_from_the_cluster(tmp_path, monkeypatch, caplog):
     with (
         running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster,
         Runner(cluster.dir, agent := Chatter(stuck=["a"]), tmp_path) as runner,
@@ -91,3 +92,7 @@ def test_a_runner_that_gets_no_signal_hears_of_it_from_the_cluster(tmp_path):
         get_stuck(runner, agent, "a")
         cluster.stop()
         assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"]["calls"] == agent.calls["a"]
+
+        monkeypatch.setattr(saving, "GONE_S", 0.1)
+        runner._on_sigterm().result(PATIENCE_S)
+        assert "There is no last save" in caplog.text
