@@ -18,6 +18,7 @@ The holder reads `GET /v1/claim` once a second, in a thread of its own, and writ
 go on from the holder's work. The record lists those relatives, so a second branch, or the source after its branch was killed, gets in too. No folder's format changed.
 
 **What is left.** A job that is suspended or cut off for 5 s just as its own branch starts is replaced, and gets `TimelineEnded`. An unrelated job after a killed one needs `take_over`.
+A second process in the same directory replaces the first even if that one is alive, and goes on from its last save: a scheduler's old copy must not keep its successor out.
 A plain client's `restore` by name is still obeyed.
 
 **A wrong first step.** TRL's adapter set the engines in its constructor, before it knew which folder it would restore. A branch was then a stranger, so that now waits for the first rollout.
