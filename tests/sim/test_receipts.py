@@ -12,10 +12,12 @@ from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.receipt_wait import ReceiptWait
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
+from rollbook.sim.rewinds import rewind
 from tests.sim.retrying import Client
 from tests.sim.rolling_steps import committed, opened, state_of_hold
 from tests.sim.stage import Scripts, perform
@@ -70,6 +72,19 @@ async def a_sandbox_vanishes_behind_a_tunnel_while_its_reply_is_held(stage):
     connection, commit = await held(stage)
     connection.leave("close")
     assert await commit() == (0, 1), "It is a row."
+
+
+@script(Plant(Leader._call_in_outcomes, 'state == "sending"', "state is None"), "The rewind waited")
+async def a_sandbox_is_rewound_while_a_commit_waits_for_its_receipt(stage):
+    first = await stage.requests.prepare("first", 0, 28, "refuse")
+    await stage.requests.commit("first", first.epoch)
+    await stage.requests.read_checkpoint(base := stage.world.history.pauses[first.epoch])
+    connection, commit = await held(stage)
+    committing = stage.world.spawn(commit())
+    lives = {connection.exchange.prompt.rollout: 1}
+    _, took_s = await timed(stage, rewind(stage.world, stage.requests, base, lives))
+    assert took_s < timing.REWIND_SENDS, "The rewind waited."
+    assert await committing == (0, 1)
 
 
 @script(Plant(ReceiptWait._deadline, "timing.COMMIT_SILENCE", "timing.CLIENT_SILENCE"), "no row")
