@@ -79,6 +79,10 @@ def scale(
     each: Annotated[
         bool, Option("--each", help="End each timed pause rollout by rollout, evenly over the hold.")
     ] = False,
+    go_on: Annotated[
+        bool,
+        Option("--go-on", help="Commit without waiting. `prepare_and_commit` lasts until it is durable."),
+    ] = False,
     roll_for: RollFor = None,
     roll: Annotated[
         float | None, Option(min=1, metavar="SECONDS", help="Add one such roll, after half of the pauses.")
@@ -149,6 +153,7 @@ def scale(
         **given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes),
         **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores, rolling=rolling),
         outside_faults=outside_faults,
+        go_on=go_on,
     )
     if each:
         settings = replace(settings, early="calls", early_batches=EARLY_BATCHES)

@@ -90,14 +90,14 @@ def added_latency(history: History, taken: list[Attempt]) -> Spread:
 
 
 def stall_s(history: History, pause: Pause) -> float | None:
-    """From the prepare request until the checkpoint is durable, the last held reply has arrived and the last
+    """From the prepare request until the commit has answered, the last held reply has arrived and the last
     queued call has reached the model, less the trainer's own hold.
 
     A client cannot see its call reach the model, so this counts until its reply, less the generation.
     """
     if pause.rolling or pause.state != "committed" or pause.prepared is None or pause.released is None:
         return None
-    last = pause.ended
+    last = pause.went_on or pause.ended
     for attempt in history.attempts[pause.timeline]:
         if attempt.taken and attempt.sent < pause.released < attempt.arrived:
             if attempt.call in history.checkpoints.get(pause.name, ()):

@@ -92,7 +92,7 @@ def _hold_s(pause: Pause) -> float:
 
 def stall_by_stub_s(history: History, pause: Pause) -> float:
     """As `stall_s`, but a queued call counts only until the stub says that it had it."""
-    last = max([pause.ended, *(at for at, _, _ in reopening(history, pause))])
+    last = max([pause.went_on or pause.ended, *(at for at, _, _ in reopening(history, pause))])
     return last - pause.began - _hold_s(pause)
 
 
