@@ -77,6 +77,7 @@ Two tests in `host/test_etcd_member` still sleep 0.5 s for etcd's own commit, wh
 | podman's `rmi`: "image is in use" | By reading podman's source: it rewrites all of an image's tags to add one, so two children of a fork could lose one. A bug of the driver, which now changes tags in turn |
 | Seed 7324555 at `55e4f30f` | The simulator's. A late agent ran in a second cluster's timeline 1, which the oracle took for the first cluster's |
 | `a_call_ends_the_wait_at_once` | With 10 ms a hop it failed for 13 of 23 seeds, before any change too, and its own three had been lucky. It now has at most 2 ms a hop, and passes 90 of 90 |
+| A rewind got 503 `sending` in a calm seed | The oracle excused that only while a socket was open, but a commit waits up to 10 s more for a receipt. It now allows that long, for a send that lacks its receipt |
 | A replay that waits for slow disks | A sync's delay is drawn at random, and could be short. It is now its mean |
 
 ## The outside probes
