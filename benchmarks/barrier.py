@@ -10,6 +10,7 @@ event loops are shared, so a figure includes waiting for neighbours that would h
 import argparse
 import asyncio
 import json
+import logging
 import os
 import secrets
 import statistics
@@ -180,7 +181,7 @@ async def measure(args):
         config = load(args.config) if args.config else await start_packed(stack, args)
         urls = [config.worker_urls(host.name)[i] for i in range(config.workers) for host in config.hosts]
         ca = config.https_folder and Path(config.https_folder) / "ca.pem"
-        books = [AsyncRollbook(url, config.token, ca=ca) for url in urls[: args.checkpoints]]
+        books = [AsyncRollbook(url, config.token, ca=ca) for url in urls[: args.askers or args.checkpoints]]
         await asyncio.wait_for(until_whole(config), args.patience)
         figures = {"workers": len(urls), "control": config.control, "hold_s": args.hold}
         figures["start_s"] = round(time.monotonic() - began, 1)
@@ -223,6 +224,8 @@ def main():
     parser.add_argument("--plain", action="store_true", help="No TLS among workers and keepers.")
     parser.add_argument("--port", type=int, default=2500, help="The first of the packed cluster's ports.")
     parser.add_argument("--checkpoints", type=int, default=20)
+    parser.add_argument("--askers", type=int, help="How many workers take turns. A trainer keeps to one.")
+    parser.add_argument("--rounds", action="store_true", help="Print where each request's time went.")
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
     parser.add_argument("--cold", action="store_true", help="Ask workers that have no connections yet.")
@@ -232,6 +235,9 @@ def main():
     parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)
     args = parser.parse_args()
     machine.raise_open_file_limit()
+    if args.rounds:
+        (timing := logging.getLogger("rollbook.timing")).setLevel(logging.DEBUG)
+        timing.addHandler(logging.StreamHandler())
     if args.play:
         play(args.stagger, *args.play)
     else:
