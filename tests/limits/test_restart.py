@@ -130,6 +130,21 @@ def test_an_idle_worker_goes_on_redirecting_while_another_of_its_host_drains(sta
             assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
 
 
+def test_a_restart_waits_for_an_open_call_that_outlasts_the_drain(scene):
+    cluster, (early, late), host = scene.cluster, scene.agents(2), scene.cluster.hosts[0]
+    config, [worker] = cluster.dir / "rollbook.toml", host.workers
+    config.write_text("drain_s = 0\n" + config.read_text())
+    with restart(host) as command:
+        assert command.wait(4 * PATIENCE_S) == 0
+    exchange = early.generating(at=worker)
+    with restart(host) as command:
+        until(lambda: is_draining(worker), "the drain")
+        scene.checkpoint().take()  # It would have left by now.
+        assert late.ask(at=worker).ok()
+        early.let_generate()
+        assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+
+
 def test_a_stop_redirects_once_and_also_the_retries_of_the_calls_that_it_cut(scene):
     cluster, hosts = scene.cluster, scene.cluster.hosts[:2]
     exchanges = [

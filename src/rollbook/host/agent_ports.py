@@ -3,8 +3,8 @@
 An SDK that is refused a connection spends its retries in a second and a half, and a restart takes longer. A
 connection to a port that is held just waits in the kernel's queue, until the next worker accepts it.
 
-The node has no hold on the port of a worker that runs. If the whole host freezes, the kernel's timer kills
-its workers, and their ports must close with them, so that clients go on to another address.
+Until a restart, the node has no hold on the port of a worker that runs. If the whole host freezes, the
+kernel's timer kills its workers, and their ports must close with them, so that clients try another address.
 """
 
 import json
@@ -14,7 +14,7 @@ import socket
 import time
 from contextlib import suppress
 
-from rollbook.adapters.net.client_socket import listen
+from rollbook.adapters.net.client_socket import BACKLOG, listen
 from rollbook.config import Config
 from rollbook.host.process import STEADY_S
 
@@ -42,6 +42,13 @@ class AgentPorts:
         """Its worker has just ended. If the port cannot be had, the next worker says why."""
         with suppress(OSError):
             self._held[index] = self._held.get(index) or listen(*self._wanted[index])
+            self._held[index].listen(BACKLOG)  # A worker that sends its clients elsewhere stops listening.
+
+    def adopt(self, ports: dict[int, socket.socket]) -> None:
+        """From workers that are about to end."""
+        for sock in ports.values():
+            sock.set_inheritable(False)
+        self._held |= ports
 
     def hold_after_death(self, index: int) -> None:
         """If its worker keeps dying, clients do better to be refused, since some then try another."""

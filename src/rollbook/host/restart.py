@@ -17,6 +17,7 @@ from rollbook.config import Config, ConfigError
 from rollbook.host import machine
 from rollbook.host.agent_ports import AgentPorts
 from rollbook.host.releases import require_same_protocol
+from rollbook.protocol import timing
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +64,9 @@ def restart_node(config: Config, host: str, drain_s: float) -> None:
     pid = int(before.split()[0])
     try:
         os.kill(pid, SIGNAL)
-        asyncio.run(asyncio.wait_for(_await_health(config, host, pid, before), drain_s + _START_S))
+        asyncio.run(
+            asyncio.wait_for(_await_health(config, host, pid, before), timing.RESTART + drain_s + _START_S)
+        )
     except TimeoutError:
         raise ConfigError(f"Host {host} is not healthy yet. `rollbook status` says why.") from None
     except ProcessLookupError:

@@ -70,6 +70,11 @@ class Door:
         if self._reopening:
             self._reopening.cancel()
 
+    def leave_to_successor(self) -> None:
+        """New connections wait in the kernel's queue, and no client keeps one that is about to be reset."""
+        self.close()
+        self._idlers.dismiss_all()
+
     def lock_for(self, seconds: float) -> None:
         """The kernel refuses new connections meanwhile, and keeps the port for us.
 
