@@ -4,14 +4,11 @@ import os
 import signal
 import socket
 import subprocess
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from random import Random
 from unittest.mock import MagicMock, Mock
 from urllib.parse import urlsplit
 
-import openai
 import pytest
 
 from rollbook import Rollbook
@@ -24,9 +21,8 @@ from rollbook.release import release
 from rollbook.server import last_timeline
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
+from tests.support.sdk import HELLO, agents_calling
 from tests.support.waiting import PATIENCE_S, until
-
-HELLO = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
 
 
 @pytest.fixture
@@ -55,46 +51,9 @@ def refuses(worker):
         return bool(sock.connect_ex((urlsplit(worker).hostname, urlsplit(worker).port)))
 
 
-@contextmanager
-def agents_calling(scene):
-    """At each worker, an SDK that follows redirects and one that does not. Yields their replies' ids."""
-    cluster, over, replies = scene.cluster, threading.Event(), {}
-
-    def call_on(name, url, follows):
-        client = openai.DefaultHttpxClient(follow_redirects=follows, trust_env=False)
-        with openai.OpenAI(base_url=url, api_key=cluster.token, http_client=client) as sdk:
-            while not over.wait(0.05):
-                replies[name].append(sdk.chat.completions.create(**HELLO).id)
-
-    with ThreadPoolExecutor(2 * len(cluster.workers)) as pool:
-        agents = []
-        for worker in cluster.workers:
-            for follows in True, False:
-                replies[name := scene.agent().rollout] = []
-                agents.append(pool.submit(call_on, name, f"{worker}/r/{name}/v1", follows))
-
-        def each_calls_again():
-            before = {name: len(ids) for name, ids in replies.items()}
-            until(
-                lambda: (
-                    any(each.done() for each in agents) or all(len(replies[n]) > before[n] for n in before)
-                ),
-                cluster.logs,
-            )
-
-        try:
-            each_calls_again()
-            yield replies
-            each_calls_again()
-        finally:
-            over.set()
-        for agent in agents:
-            agent.result()
-
-
 def test_a_rolling_restart_fails_no_call(scene):
     cluster = scene.cluster
-    with agents_calling(scene) as replies:
+    with agents_calling(cluster, lambda _: scene.agent().rollout) as replies:
         for host in cluster.hosts:
             before = health(host.workers[0])
             with restart(host) as command:

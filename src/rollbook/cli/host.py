@@ -1,5 +1,6 @@
 """`rollbook host`."""
 
+import re
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -43,14 +44,19 @@ class _Operator:
         self.book = book
         self._directory = directory
         self._config = config
+        self.own_address: str | None = None
+        self.plain_http = False
 
     def add(self, name: str, address: str | None, port: int | None, rack: str | None) -> None:
         from rollbook.config import ConfigError, load
         from rollbook.host import local_config
 
         if self._directory:
-            if address or port:
-                raise ConfigError("With --dir, `rollbook up` chooses the address and the port.")
+            if address:
+                self._add_machine(self._directory, name, address, port, rack)
+                return
+            if port:
+                raise ConfigError("On its own machine, `rollbook up` chooses the port.")
             config = local_config.in_rack(local_config.with_host(self._directory, name), name, rack)
             address, port = config.site(name)
             self.book.add_host(name, address=address, port=port, rack=rack)
@@ -69,6 +75,25 @@ class _Operator:
                 )
             address, port = config.sites().get(name, (None, None))
         self.book.add_host(name, address=address, port=port, rack=rack)
+
+    def _add_machine(
+        self, directory: Path, name: str, address: str, port: int | None, rack: str | None
+    ) -> None:
+        from rollbook.config import HOST_NAME, HOST_NAME_RULE, ConfigError
+        from rollbook.host import certificates, local_config, spreading
+
+        if not re.fullmatch(HOST_NAME, name):
+            raise ConfigError(HOST_NAME_RULE)
+        certificates.name_for(address)  # Before anything restarts.
+        spreading.open_to_others(
+            directory, self.book.hosts(), address, self.own_address, plain_http=self.plain_http
+        )
+        config = local_config.in_rack(spreading.with_machine(directory, name, address, port), name, rack)
+        self.book.add_host(name, address=address, port=port or config.site(name)[1], rack=rack)
+        local_config.change_hosts(directory, config)
+        files = f"{directory / local_config.CONFIG_NAME} and {config.certificates}"
+        typer.echo(f"Copy {plain(files)} to {name}, side by side (`scp -rp`), and run there:", err=True)
+        typer.echo(f"  rollbook node --config {local_config.CONFIG_NAME} --host {name}", err=True)
 
     def remove(self, name: str) -> None:
         from rollbook.host import local_config
@@ -157,6 +182,13 @@ def add(
     address: Address = None,
     port: Port = None,
     rack: Rack = None,
+    own_address: Annotated[
+        str | None,
+        Option(help="With --dir, where other machines reach this one.", show_default="by its route to them"),
+    ] = None,
+    plain_http: Annotated[
+        bool, Option("--plain-http", help="With --dir, accept that agents use no TLS between machines.")
+    ] = False,
     wait: Wait = True,
     as_json: Json = False,
 ) -> None:
@@ -170,8 +202,11 @@ def add(
       rollbook host add policy16 --config /etc/rollbook.toml
       # `rollbook up` starts the new host:
       rollbook host add h3 --dir run1
+      # Another machine, for the one host of `rollbook up`:
+      rollbook host add gpu1 --address 10.0.0.2 --dir run1
     """
     with _operating(target, as_json) as operator:
+        operator.own_address, operator.plain_http = own_address, plain_http
         operator.add(name, address, port, rack)
         if wait:
             operator.wait(lambda hosts: hosts.until_added(name))

@@ -27,6 +27,7 @@ class AgentPorts:
         self._wanted = [(config.listen, config.http_endpoint(host, at)[1]) for at in range(config.workers)]
         self._held: dict[int, socket.socket] = {}
         self._died_at: dict[int, float] = {}
+        self._is_readdressed = False
         for address, port, descriptor in json.loads(os.environ.pop(_VARIABLE, "[]")):
             if (address, port) in self._wanted:
                 self._held[self._wanted.index((address, port))] = socket.socket(fileno=descriptor)
@@ -41,8 +42,15 @@ class AgentPorts:
     def hold(self, index: int) -> None:
         """Its worker has just ended. If the port cannot be had, the next worker says why."""
         with suppress(OSError):
+            if self._is_readdressed and (old := self._held.pop(index, None)):
+                old.close()
             self._held[index] = self._held.get(index) or listen(*self._wanted[index])
             self._held[index].listen(BACKLOG)  # A worker that sends its clients elsewhere stops listening.
+
+    def follow(self, config: Config) -> None:
+        """Listens from now on where its successor will, if that is every address and was only one."""
+        if config.listen in ("0.0.0.0", "::") and config.listen != self._wanted[0][0]:
+            self._wanted, self._is_readdressed = [(config.listen, port) for _, port in self._wanted], True
 
     def adopt(self, ports: dict[int, socket.socket]) -> None:
         """From workers that are about to end."""

@@ -24,6 +24,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import NoReturn
@@ -42,6 +43,7 @@ from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory, write_private
+from rollbook.host import etcd_import
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
@@ -402,6 +404,7 @@ class Member:
             try:
                 if await peers.in_quorum(self._client_url):
                     deadline = clock() + limit_s
+                    await self._note_own_address(peers)
                     await self._open_store(peers)
                     with suppress(OSError):  # A full disk must not keep it out.
                         write_private(_workers_note(self._config, self._host), b"%d" % self._config.workers)
@@ -435,12 +438,22 @@ class Member:
         """Raises unless the store is open to clients. The founder opens it once every member votes."""
         voters = _voters(await peers.members(self._client_url))
         complete = self._is_founder and voters >= len(self._members)
+        store = partial(EtcdStore, [self._client_url], self._config.etcd_prefix, tls=self._tls)
+        marker = etcd_import.import_marker(self._config, self._host)
         if complete:
+            async with aclosing(store(initialize=False)) as unopened:
+                await etcd_import.fill(marker, unopened)
             self._founding.unlink(missing_ok=True)
             sync_directory(self._data)
-        store = EtcdStore([self._client_url], self._config.etcd_prefix, initialize=complete, tls=self._tls)
-        async with aclosing(store):
-            await store.read()
+        async with aclosing(store(initialize=complete)) as opened:
+            await opened.read()
+        await etcd_import.retire_source(marker)
+
+    async def _note_own_address(self, peers: Peers) -> None:
+        """A lone member cannot move by joining afresh, and later ones would look for it in vain."""
+        own, *others = await peers.members(self._client_url)
+        if not others and own["peerURLs"] != [self._peer_url]:
+            await peers.change(self._client_url, "update", {"ID": own["ID"], "peerURLs": [self._peer_url]})
 
     @asynccontextmanager
     async def _answering_whether_blank(self) -> AsyncIterator[None]:

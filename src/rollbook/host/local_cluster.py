@@ -131,11 +131,13 @@ class _Cluster:
         while True:
             await asyncio.sleep(2 * POLL_S)
             try:
-                hosts = load(self._directory / CONFIG_NAME).hosts
+                config = load(self._directory / CONFIG_NAME)
             except ConfigError:
                 continue  # Someone is editing it.
-            if (names := {host.name for host in hosts}) == set(self._hosts):
+            if (hosts := config.hosts) == self._config.hosts:
                 continue
+            here = {host.address for host in hosts if host.name in self._hosts} or {config.listen, LOOPBACK}
+            names = {host.name for host in hosts if host.address in here}
             for name in set(self._hosts) - names:
                 if node := self._hosts.pop(name).process:
                     group.create_task(_retire(node, self._config, name))
@@ -225,7 +227,9 @@ class _Cluster:
                 await asyncio.sleep(POLL_S)
 
     def _describe(self) -> Path:
+        """A host on another machine has no `pid`."""
         config = self._config
+        parts = {name: self._hosts.get(name) or self._node(name) for name in config.sites()}
         hosts = [
             {
                 "name": name,
@@ -234,7 +238,7 @@ class _Cluster:
                 "command": part.command,
                 "workers": config.worker_urls(name),
             }
-            for name, part in self._hosts.items()
+            for name, part in parts.items()
         ]
         path = self._directory / "cluster.json"
         ca = {"ca": tls.https_ca(config)} if config.https else {}

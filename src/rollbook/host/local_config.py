@@ -2,6 +2,7 @@
 
 import re
 import secrets
+import shlex
 from dataclasses import dataclass, field
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -79,6 +80,9 @@ class Plan:
 def plan(directory: Path, wishes: Wishes) -> Plan:
     """Reopens the cluster in `directory`, or lays out a new one. Writes nothing."""
     stored = _stored(directory)
+    if stored and _has_other_addresses(stored):
+        command = f"rollbook node --config {shlex.quote(str(directory / CONFIG_NAME))} --host NAME"
+        raise ConfigError(f"The cluster in {directory} is open to other machines. On each, run `{command}`.")
 
     def fixed(flag: str, wish: T | None, was: T | None, default: T) -> T:
         if wish is not None and was is not None and wish != was:
@@ -185,11 +189,15 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
 
 def with_host(directory: Path, name: str) -> Config:
     """The stored configuration with this host in it, on the first ports that no host has. Writes nothing."""
-    config = _require_stored(directory)
+    config = require_stored(directory)
     if name in config.sites():
         return config
     if not re.fullmatch(HOST_NAME, name):
         raise ConfigError(HOST_NAME_RULE)
+    if _has_other_addresses(config):
+        raise ConfigError(
+            f"The cluster in {directory} is open to other machines, so give {name} an --address."
+        )
     if paths.exists(directory / name) and not paths.exists(directory / name / "node.log"):
         raise ConfigError(f"{directory / name} is not a host's directory. Choose another name.")
     size, taken = config.ports_per_host, [port for _, port in config.sites().values()]
@@ -213,7 +221,7 @@ def in_rack(config: Config, name: str, rack: str | None) -> Config:
 
 
 def without_host(directory: Path, name: str) -> Config:
-    config = _require_stored(directory)
+    config = require_stored(directory)
     return replace(config, hosts=[host for host in config.hosts if host.name != name])
 
 
@@ -224,7 +232,22 @@ def change_hosts(directory: Path, config: Config) -> None:
 
 
 def store(directory: Path, config: Config) -> None:
+    if _has_other_addresses(config):  # The file is copied to those machines, into any folder.
+
+        def relative(path: str | None) -> str | None:
+            return path and path.removeprefix(f"{directory}/")
+
+        hosts = [replace(host, dir=relative(host.dir)) for host in config.hosts]
+        config = replace(config, hosts=hosts, certificates=relative(config.certificates))
     write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
+
+
+def is_spread(config: Config) -> bool:
+    return len(config.addresses()) > 1
+
+
+def _has_other_addresses(config: Config) -> bool:
+    return any(host.address != _address_at(config.listen) for host in config.hosts)
 
 
 def _checked_address(given: str) -> str:
@@ -241,7 +264,7 @@ def _address_at(listen: str) -> str:
     return LOOPBACK if listen == "0.0.0.0" else listen
 
 
-def _require_stored(directory: Path) -> Config:
+def require_stored(directory: Path) -> Config:
     if not (stored := _stored(directory)):
         raise ConfigError(f"{directory} has no {CONFIG_NAME}. Give the directory of `rollbook up`.")
     return stored
@@ -250,7 +273,7 @@ def _require_stored(directory: Path) -> Config:
 def _stored(directory: Path) -> Config | None:
     if paths.exists(directory / CONFIG_NAME):
         stored = load(directory / CONFIG_NAME)
-        if any(host.address != _address_at(stored.listen) for host in stored.hosts):
+        if _has_other_addresses(stored) and not paths.exists(directory / _HOSTS_CHANGED):
             raise ConfigError(
                 f"{directory / CONFIG_NAME} was not written by `rollbook up`. Use another --dir."
             )

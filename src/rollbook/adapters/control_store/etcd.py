@@ -207,6 +207,11 @@ class EtcdStore:
             self._answered_at = time.monotonic()
         return int(answer["header"]["revision"]) if answer.get("succeeded") else None
 
+    async def put_unopened(self, put: Mapping[str, bytes]) -> None:
+        """For filling a store that nobody can use yet. It may be written more than once."""
+        writes = [_write(encode(self._data + key), checksums.wrap(key, data)) for key, data in put.items()]
+        await self._ask_any(lambda url: self._transact(url, [], writes))
+
     async def _cut_short(self, url: str, term: str | None, limit: asyncio.Timeout) -> None:
         """Ends the wait for a write once etcd has gone on without its member, or under another leader.
 

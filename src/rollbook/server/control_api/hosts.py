@@ -75,6 +75,7 @@ def _site(config: Config, host: str, body: forms.AddHost) -> Site:
         problem = f"Agents reach every host as {config.dns_name}, so each needs port {usual}."
     elif not is_loopback(address) and (config.sqlite or not config.peer_folder):
         problem = f"This cluster is set up for one machine, and {address} is not a loopback address."
+        problem += " If `rollbook up` runs it, use `rollbook host add --dir`."
     else:
         return address, port
     raise ApiError(400, "invalid_request", problem)
