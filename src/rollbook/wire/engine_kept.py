@@ -6,6 +6,7 @@ A kind that does not fit the reply's tokens counts as absent, since a trainer co
 from array import array
 from collections.abc import Iterable
 from contextlib import suppress
+from operator import itemgetter
 from typing import Any
 
 import _rollbook_native as native
@@ -28,6 +29,7 @@ _FLAT_MASKS = (
 )
 """The fields of `Candidates`, in SGLang 1.0.1 and in 1.0.2."""
 _VLLMS_KEY = b'"sampling_mask":['
+_LOGPROB, _ID = itemgetter(0), itemgetter(1)
 _MALFORMED = ValueError, TypeError, LookupError, OverflowError
 _IMPOSSIBLE = -9999.0
 """vLLM writes this for minus infinity."""
@@ -73,16 +75,19 @@ def sglangs_top(meta: Json, tokens: list[int], most: int) -> Candidates | None:
     return None
 
 
-def likeliest(rows: Iterable[list[tuple[float, int]]], tokens: list[int], most: int) -> Candidates | None:
+def likeliest(rows: Iterable[Iterable[tuple[float, int]]], tokens: list[int], most: int) -> Candidates | None:
     """Of each row of logprobs and ids, the likeliest first, and none that could not be drawn."""
     with suppress(*_MALFORMED):
-        kept = [
-            [pair for pair in sorted(row, key=lambda pair: -pair[0])[:most] if pair[0] > _IMPOSSIBLE]
-            for row in rows
-        ]
-        if len(kept) == len(tokens) and all(kept):
-            values = [[value for value, _ in row] for row in kept]
-            return Candidates.of([[id for _, id in row] for row in kept], values)
+        counts, ids, values = array("I"), array("I"), array("f")
+        for row in rows:
+            ranked = sorted(row, key=_LOGPROB, reverse=True)[:most]
+            while not ranked[-1][0] > _IMPOSSIBLE:
+                ranked.pop()
+            counts.append(len(ranked))
+            ids.extend(map(_ID, ranked))
+            values.extend(map(_LOGPROB, ranked))
+        if len(counts) == len(tokens):
+            return Candidates(counts.tobytes(), ids.tobytes(), values.tobytes())
     return None
 
 

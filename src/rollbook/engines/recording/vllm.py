@@ -9,6 +9,7 @@ A prompt's ids may take a megabyte, so they are never parsed, and cross the netw
 
 import asyncio
 from collections.abc import Callable
+from operator import attrgetter
 from typing import Any, NotRequired, TypedDict
 
 import _rollbook_native as native
@@ -39,6 +40,7 @@ _ENVELOPE = (
 _NOT_OF_A_COMPLETION = "aux_objects", "output_mode"
 _OWN_PROMPT = SETTINGS_END + b'"prompt":['
 _IDS = b'"token_ids":['
+_AS_PAIR = attrgetter("logprob", "token_id")
 _STAND_IN = 7_305_196_482_113_907
 
 
@@ -160,7 +162,7 @@ class VllmDetour:
         if self._top:
             listed = msgspec.json.decode(dumps(choice["logprobs"]), type=_Listed | None)
             entries = (listed and listed.content) or []
-            rows = ([(top.logprob, top.token_id) for top in each.top_logprobs] for each in entries)
+            rows = (map(_AS_PAIR, each.top_logprobs) for each in entries)
             self._likeliest = engine_kept.likeliest(rows, tokens, self._top)
             if (own := self._sampling.get("logprobs") or 0) >= 0:
                 for each in entries:  # The sampled token is first, and is listed whatever its rank.
