@@ -118,6 +118,6 @@ A `reasoning_effort` of `none` turns thinking off, and any other turns it on, un
 
 Some requests are understood only by the chat endpoint. They go there, so they may start a new sample:
 
-- those with images, `functions`, `documents`, a `chat_template`, or an assistant turn to continue;
+- those with [images](images.md) on SGLang, `functions`, `documents`, a `chat_template`, or an assistant turn to continue;
 - those with tools and a `tool_choice` other than `auto`, or with a grammar: a `strict` tool, a `response_format`, `structured_outputs`, `regex` or `ebnf`;
 - those with `echo`, `truncate_prompt_tokens`, `add_special_tokens` or beam search, or with SGLang's `thinking`, `reasoning`, `task`, `stop_regex` or `separate_reasoning: false`.

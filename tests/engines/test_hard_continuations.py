@@ -6,11 +6,14 @@ import itertools
 import pytest
 from aiohttp import web
 
+from rollbook.core.worker.drawing import Drawing
+from rollbook.engines.drawing import drawing_for
 from rollbook.engines.forms.engine_tokens import chat_logprobs
-from tests.engines.hard_reciters import STRICT, Penalised, Splitting
+from tests.engines.hard_reciters import STRICT, UNEXPANDED, Penalised, Splitting
 from tests.engines.reciter import (
     END,
     IMAGE,
+    PROMPT,
     PROSE,
     STOPS,
     TOOLS,
@@ -148,6 +151,23 @@ async def test_a_reply_to_an_image_goes_on_wherever_it_is_aborted(name, text, fi
             assert seen(made._replace(restarts=0)) == seen(whole), at
             assert torn or not made.restarts, at
     assert not engine.unconstrained
+
+
+@pytest.mark.parametrize("refused", [False, True])
+async def test_a_prompt_of_token_in_mode_is_sent_beside_an_image_unless_it_is_refused(refused):
+    async def generate(request):
+        prompts.append((await request.json())["token_ids"])
+        return web.json_response({}, status=400) if refused else await engine.generate(request)
+
+    engine, own, prompts = Splitting("vllm", PROSE), PROMPT[-1:] * len(UNEXPANDED), []
+    engine.routes["/inference/v1/generate"] = generate
+    async with asking(engine.serve()) as upstreams:
+        whole = await ask(upstreams, "chat", {"messages": IMAGE})
+        for engine.aborts in [[]] if refused else ([], [0], [3], [0, 2, 3]):
+            with drawing_for(drawing := Drawing(unexpanded=(b"}", own))):
+                assert seen(await ask(upstreams, "chat", {"messages": IMAGE})) == seen(whole)
+            assert (drawing.unexpanded is None) == refused
+    assert own != UNEXPANDED and prompts and all(each[: len(own)] == own for each in prompts)
 
 
 async def test_text_that_sglang_tokenises_otherwise_starts_again_before_more_is_made():

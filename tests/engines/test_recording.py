@@ -14,7 +14,7 @@ from rollbook.client.samples import Sample
 from rollbook.core.worker.kept import Candidates, Kept
 from rollbook.doctor.engine import tokens
 from rollbook.engines.upstream import Rejected, Upstreams
-from rollbook.stub import LogNormal, Model
+from rollbook.stub import LogNormal, Model, outline
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import CONTEXT_TOKENS
 from rollbook.stub.server import make_app
@@ -160,6 +160,15 @@ async def test_by_default_a_mask_is_recorded_just_where_an_engine_gives_one(name
         assert masks_of(made) == [stub.sampling_mask(token, top_k) for token in made.token_ids]
     else:
         assert made.token_ids and not made.kept
+
+
+async def test_an_outlined_call_has_the_same_tokens_with_masks_as_without():
+    fields = {"stub": {"outline": outline.part("a", 200_000), "tokens": 50}}
+    with running_engine("vllm", sampling_masks=True) as engine:
+        async with Upstreams([engine.url]) as upstreams:
+            plain, made = await ask(upstreams, **fields), await ask(upstreams, top_k=50, **fields)
+    assert (made.prompt, made.token_ids) == (plain.prompt, plain.token_ids) and len(made.prompt) > 400_000
+    assert masks_of(made) == [stub.sampling_mask(token, 50) for token in made.token_ids]
 
 
 @either_engine

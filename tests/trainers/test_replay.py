@@ -1,11 +1,14 @@
 """Masks, top logprobs and routed experts, on their way to a trainer."""
 
+from copy import deepcopy
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
 from rollbook.client import RollbookError
+from rollbook.drill.masks import has_stubs_masks
 from rollbook.stub import kept, routed_experts
 from rollbook.stub.model import Model
 from rollbook.stub.server import make_app
@@ -38,6 +41,13 @@ def test_a_result_has_all_that_the_cluster_records(recorded):
         for token, trained in zip(tokens, sample.loss_mask, strict=True)
     ]
     replay.check_experts(recorded)
+
+
+def test_the_drill_tells_the_stubs_masks_from_others(recorded):
+    [sample] = deepcopy(recorded.samples)
+    assert has_stubs_masks(sample, 5) and not has_stubs_masks(sample, 4)
+    sample.sampling_mask.ids[-1] += 1
+    assert not has_stubs_masks(sample, 5) and not has_stubs_masks(replace(sample, sampling_mask=None), 5)
 
 
 def test_a_loss_that_uses_masks_gets_the_logprobs_within_them(recorded):

@@ -3,7 +3,7 @@
 import asyncio
 import gc
 from bisect import bisect
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -16,6 +16,7 @@ from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, TOKENISED_BYTES
 from rollbook.engines.chat_defaults import ChatDefaults
+from rollbook.engines.drawing import present_drawing
 from rollbook.engines.forms.engine_tokens import (
     MARKER,
     Conversation,
@@ -31,10 +32,13 @@ from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.rendering.fragments import sglangs_bytes
 from rollbook.engines.rendering.loading import generation_config, load_format
 from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
+from rollbook.engines.resume import split_chat
+from rollbook.engines.servers.questions import Server
 from rollbook.engines.upstream import Upstreams, too_long
 from rollbook.wire import rows
-from rollbook.wire.engine_answer import Generation, matched_stop
+from rollbook.wire.engine_answer import ASK_FOR, SETTINGS_END, Generation, matched_stop
 from rollbook.wire.hashed import Hashed
+from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.bounds import load_stored
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.tool_use import ToolUse
@@ -90,9 +94,16 @@ class _Sequence(NamedTuple):
     prompt: _Prompt
     reply: list[int]
     framing: str | None
+    unexpanded: bytes = b""
+    """If the prompt has media and this is known: its ids with one placeholder for each."""
 
     def size(self) -> int:
-        return self.prompt.hashed.memory() + 40 * len(self.reply) + len(self.framing or "")
+        return (
+            self.prompt.hashed.memory()
+            + 40 * len(self.reply)
+            + len(self.framing or "")
+            + len(self.unexpanded)
+        )
 
 
 class TokenIn(Upstreams):
@@ -144,9 +155,11 @@ class TokenIn(Upstreams):
         conversation.lists_logprobs = logprobs
         if call and conversation.seen.memory < _SEEN_BYTES // 16:
             self._seen[rollout] = conversation.seen
+        extends = basis and (conversation.needs_only_media or not conversation.needs_engine)
+        before = await self._parent(rollout, call, basis, parent) if basis and extends else None
         if conversation.needs_engine:
-            return await super()._chat(rollout, body, tools=tools)
-        before = await self._parent(rollout, call, basis, parent) if basis else None
+            chat = partial(super()._chat, rollout, body, tools=tools)
+            return await (self._with_media(rollout, body, conversation, before, chat) if before else chat())
         prompt, inherited = await self._prompt(rollout, conversation, before)
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(
             self._format.stop_ids
@@ -168,6 +181,51 @@ class TokenIn(Upstreams):
         served = await self._off_loop(rollout, as_chat, size=min(size, _ON_LOOP_BYTES))
         self._recent[rows.tokens_digest(served)] = sequence._replace(reply=served.token_ids)
         return served
+
+    async def _with_media(
+        self,
+        rollout: str,
+        body: bytes,
+        conversation: Conversation,
+        parent: _Sequence,
+        chat: Callable[[], Awaitable[Generation]],
+    ) -> Generation:
+        """Only the engine can count an image's tokens, so it gets placeholders. See journal/images.md."""
+        ask = partial(self._unexpanded, conversation=conversation, parent=parent)
+        if not (ids := await self._question(rollout, ask)):
+            return await chat()
+        drawing = present_drawing()
+        drawing.unexpanded = body[max(0, body.find(SETTINGS_END)) :], ids
+        try:
+            made = await chat()
+        finally:
+            were_sent, drawing.unexpanded = drawing.unexpanded, None
+        if were_sent:
+            prompt = _Prompt(Hashed(made.prompt), made.prompt.count(b","))
+            sequence = _Sequence(prompt, made.token_ids, conversation.framing, rows.ids_text(ids))
+            self._recent[rows.tokens_digest(made)] = sequence
+        return made
+
+    async def _unexpanded(
+        self, server: Server, conversation: Conversation, parent: _Sequence
+    ) -> list[int] | None:
+        """The parent's tokens and the new turns, with a placeholder for each medium. Only vLLM takes that."""
+
+        async def rendered(part: Conversation) -> list[int] | None:
+            return await split_chat.unexpanded(server, part.to_render() | ASK_FOR)
+
+        # With a presence penalty, a continuation takes a request for each token.
+        if parent.framing != conversation.framing or parent.framing is None or conversation.penalises:
+            return None
+        if not await split_chat.settled(server, {"model": conversation.model, "max_tokens": 1}, [0]):
+            return None
+        earlier = conversation.before_reply()
+        if parent.unexpanded or not any(map(has_media, earlier.to_render()["messages"])):
+            start: list[int] | None = rows.prompt_ids(parent.unexpanded or parent.prompt.text)
+        else:
+            start = await rendered(earlier)
+        turns = after_stand_in(self._format, await rendered(conversation.stand_in()) or [])
+        return start + closed_by(parent.reply, turns) if start and turns else None
 
     async def _parent(self, rollout: str, call: str, basis: bytes, parent: str) -> _Sequence:
         if known := self._recent.get(digest := rows.tokens_digest_of(basis)):

@@ -39,6 +39,9 @@ class Drawing:
     """The one that its last tokens were asked for under, if that has replaced it since."""
     strict: bool = False
     """One of its tools is."""
+    unexpanded: tuple[bytes, list[int]] | None = None
+    """A history with media, and the ids to send for it, with one placeholder for each medium. It is cleared
+    if the engine's own rendering has to be used after all."""
     saves: Saves | None = None
     inherits: bool = False
     """An earlier generation, which is not among the `draws`, may have saved tokens. Going on clears this."""

@@ -111,6 +111,7 @@ class Conversation:
         ]
         self.keeps_stop = keeps_stop(body)
         self.never_ends = bool(body.get("ignore_eos")) and not body.get("stop_token_ids")
+        self.penalises = bool(body.get("presence_penalty"))
         self.shows_special_tokens = body.get("skip_special_tokens") is False
         self.options, effort = _options(body), body.get("reasoning_effort")
         self.framing = framing_of(body)
@@ -119,13 +120,14 @@ class Conversation:
         """The fields that say how to render it. vLLM's `/tokenize` takes an effort only among the options."""
         roles = [message["role"] for message in self._messages]
         self._quoted = len(roles) - roles[::-1].index("assistant") if "assistant" in roles else 0
-        self.needs_engine = self._needs_engine()
+        self.needs_engine = (for_settings := self._needs_engine()) or not self.seen.only_text
+        self.needs_only_media = self.needs_engine and not for_settings
         self.rewritten, self.lists_logprobs = False, True
 
     def _needs_engine(self) -> bool:
         """Only the chat endpoint knows what to do with it.
 
-        Token ids cannot carry an image or continue a turn. A grammar, such as a strict tool's, has to wait
+        Token ids cannot continue a turn. A grammar, such as a strict tool's, has to wait
         for the reasoning to end. And servers differ on whether to show tools that may not be called.
         """
         body = self._body
@@ -136,7 +138,6 @@ class Conversation:
             or any(mapping(tool, "function").get("strict") for tool in self.tools or ())
             or body.get("response_format") not in (None, {"type": "text"})
             or self._quoted == len(self._messages)
-            or not self.seen.only_text
         )
 
     def _read(self, *, whole: bool) -> list[Message]:
@@ -214,6 +215,12 @@ class Conversation:
             *self._messages[self._quoted :],
         ]
         other._quoted, other._unread = len(before) + 1, None
+        return other
+
+    def before_reply(self) -> "Conversation":
+        """As it was when the last reply was asked for."""
+        other = copy(self)
+        other._messages, other._quoted = other._read(whole=True)[: other._quoted - 1], 0
         return other
 
     def opening(self) -> "Conversation":

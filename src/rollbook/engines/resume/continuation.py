@@ -94,10 +94,12 @@ class Continuation:
         chat: bool,
         name: Callable[[], str | None],
         experts: bool = False,
+        unexpanded: list[int] | None = None,
     ) -> None:
         """The last of the `pieces` was aborted. With `experts`, the reply must have its routed experts.
 
         `name` gives the model to ask for now. The weights that began the reply may have been unloaded.
+        `unexpanded` is the prompt with one placeholder for each medium, unless the server rendered it.
         """
         self._name = name
         self._body, self._aborted, self._habits = body, pieces[0].made, habits
@@ -117,7 +119,7 @@ class Continuation:
         """The engine was not asked to look for stop strings in the latest piece."""
         self._grammar = has_grammar(self._request)
         self._media = chat and any(map(has_media, self._request.get("messages", ())))
-        self._unexpanded: list[int] | None = None
+        self._unexpanded = unexpanded
         self._penalty_checked = self._text_is_parsed = self._plain = False
         self._steps_s = self._longest_step_s = 0.0
         self.save_every_s = 0.0

@@ -79,6 +79,13 @@ def media_of(request: Json) -> list[Json] | None:
     ]
 
 
+async def with_media(server: Server, request: Json, ids: list[int]) -> Json | None:
+    """What `GENERATE` takes for `request`, with these unexpanded `ids` for its prompt."""
+    if not (media := media_of(request)) or not (body := await settled(server, request, ids)):
+        return None
+    return for_generate(body, ids) | {"content_parts": media}
+
+
 async def unexpanded(server: Server, request: Json) -> list[int] | None:
     """The prompt with one placeholder for each medium, which `GENERATE` expands.
 
