@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster import claims, notice
 from rollbook.core.cluster.run import Checkpoint, Holding, Pause, Run, join
+from rollbook.protocol.control.notice import is_awaited
 
 HOSTS = tuple("abcde")
 SHARDS = [SimpleNamespace(voters=tuple(voters)) for voters in ("abc", "cde")]
@@ -54,3 +55,8 @@ def test_a_cluster_that_starts_again_has_no_notice_and_can_have_another():
         again = join(before, list(RUN.roster)).run
         assert not notice.present(again) and not notice.present(stop(again, "a"))
         assert notice.left_s(stop(again, HOSTS), at=10) == 20
+
+
+def test_a_process_that_has_yet_to_hear_of_the_resume_still_awaits_a_last_checkpoint():
+    assert is_awaited(replace(RUN, heir_to="/archive"), 30, "/archive")
+    assert not is_awaited(RUN, 30, None) and not is_awaited(RUN, 0, "/archive")

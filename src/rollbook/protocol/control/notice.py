@@ -23,8 +23,11 @@ NO_STORE_S = 20.0
 
 
 def is_awaited(run: Run, notice_s: float, archive: str | None) -> bool:
-    """Whether anyone would take a last checkpoint, or have a use for it."""
-    return notice_s > 0 and bool(run.holding or (archive and not run.unresumed))
+    """Whether anyone would take a last checkpoint, or have a use for it.
+
+    `run` may be from before a resume, so it cannot show that an archive has no use yet.
+    """
+    return notice_s > 0 and bool(run.holding or archive)
 
 
 async def serve_out(process: Process, notice_s: float, archive: str | None) -> None:
@@ -77,7 +80,7 @@ async def _is_over(
         return True
     if run.holding and not (run.holding.asked and answer_due):
         return False
-    if not archive:
+    if not archive or run.unresumed:
         return True
     if run.epoch <= found.epoch:
         return False
