@@ -36,6 +36,8 @@ Only etcd was started again. In a new cluster, all 500 went on exactly.
 
 Saving in time made a new fault under Slurm 22.05. A job that exits within its grace has failed, and is not requeued. So the example's script requeues a job that has a `PreemptTime`.
 
+A keeper at first gave its workers 3 s to note the signal. etcd once took that long to stop, and the keeper's one read waited it out and succeeded just before their writes. It now counts reads.
+
 ## What is left
 
 A save that is already waiting for safe points keeps the last one waiting. SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.

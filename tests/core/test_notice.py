@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster import claims, notice
 from rollbook.core.cluster.run import Checkpoint, Holding, Pause, Run, join
-from rollbook.protocol.control.notice import is_awaited
+from rollbook.protocol.control import notice as waits
+from rollbook.protocol.control.notice import has_reached_workers, is_awaited
 
 HOSTS = tuple("abcde")
 SHARDS = [SimpleNamespace(voters=tuple(voters)) for voters in ("abc", "cde")]
@@ -60,3 +61,16 @@ def test_a_cluster_that_starts_again_has_no_notice_and_can_have_another():
 def test_a_process_that_has_yet_to_hear_of_the_resume_still_awaits_a_last_checkpoint():
     assert is_awaited(replace(RUN, heir_to="/archive"), 30, "/archive")
     assert not is_awaited(RUN, 30, None) and not is_awaited(RUN, 0, "/archive")
+
+
+async def test_a_keeper_stays_though_a_slow_read_came_just_before_its_workers_notes(monkeypatch):
+    clock, runs = [0], iter([RUN, RUN, stop(RUN, HOSTS)])
+
+    async def read():
+        clock[0] += 10
+        return SimpleNamespace(run=next(runs))
+
+    monkeypatch.setattr(waits, "now", lambda: clock[0])
+    monkeypatch.setattr(waits, "LOOK_S", 0)
+    keeper = SimpleNamespace(host="a", view=SimpleNamespace(run=RUN, read=read))
+    assert await has_reached_workers(keeper, 30, "/archive")

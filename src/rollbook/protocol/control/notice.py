@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 GATHER_S = 1.0
 """How long a worker waits to see whether other hosts are told to stop too."""
 LOOK_S = 0.25
+KEEPER_LOOKS = 20
+"""In a row, with no note. It is no time, since one read may last as long as the workers' writes wait."""
 NO_STORE_S = 20.0
 """etcd stops at its own SIGTERM, and is started again. After this long, its hosts have gone instead."""
 
@@ -91,16 +93,16 @@ async def _is_over(
 
 async def has_reached_workers(process: Process, notice_s: float, archive: str | None) -> bool:
     """For a keeper that has had SIGTERM. If its host's workers have too, they need it until they leave."""
-    view, reached, unnoted = process.view, now(), now()
+    view, reached, looks = process.view, now(), 0
     while is_awaited(view.run, notice_s, archive) and now() < reached + NO_STORE_S:
         try:
             run, reached = (await view.read()).run, now()
         except ControlUnavailable:
-            unnoted = now()
+            looks = 0
         else:
             if process.host in map(host_of, notice.told(run)):
                 return True
-            if now() > unnoted + 3 * GATHER_S:
+            if (looks := looks + 1) == KEEPER_LOOKS:
                 break
         await asyncio.sleep(LOOK_S)
     return False
