@@ -172,7 +172,8 @@ class Shard:
         self.change(timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None)
 
     def save(self, scope):
-        return self.ask(commands.ReadBlock(scope, 0)).items + self.ask(commands.ReadGraves(scope)).items
+        groups = self.ask(commands.ReadGraves(scope)).items.values()
+        return self.ask(commands.ReadBlock(scope, 0)).items + [each for group in groups for each in group]
 
     def load(self, saved, epoch):
         scope = Scope(-next(_serials), epoch)
