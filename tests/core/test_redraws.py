@@ -78,6 +78,16 @@ def test_a_generation_that_passes_through_several_calls_counts_once(shard):
     assert (order.adopts.call, order.draws) == ("a", 1)
 
 
+def test_a_checkpoint_that_lacks_a_rollout_keeps_none_of_its_lost_generations(shard):
+    """No archive would have them. The second request came by a worker that had not heard of the pause."""
+    shard.checkpoint()
+    shard.order("a", request=b"first", epoch=2)
+    shard.order("b")
+    shard.lose("b", 1)
+    branch = shard.book.branch("r")
+    assert (branch.restored(1).lost, "b" in branch.restored(2).lost) == ({}, True)
+
+
 def test_a_rollout_keeps_its_first_salt_out_of_memory(shard):
     shard.order("a", salt="first")
     shard.lose("a", 1)

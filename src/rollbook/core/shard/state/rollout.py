@@ -375,7 +375,7 @@ class Branch:
 
     def lost_in(self, epoch: int) -> dict[str, LostDraws]:
         """The generations that began before the checkpoint, and that none of its calls counts."""
-        if self.ended_by(epoch):
+        if self.ended_by(epoch) or not (self.begun_by(epoch) or self.kept_in(epoch)):
             return {}
         own = {
             id: LostDraws(call.request, call.draws, call.redrawn_in)
