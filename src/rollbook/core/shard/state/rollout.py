@@ -458,7 +458,7 @@ class Branch:
                 left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,
-                resent=call.resent and call.held_in(epoch),
+                resent=call.resent and call.held_in(epoch) and not call.unconfirmed_in(epoch),
                 replayed_in=0,
                 replayed_before=call.replayed_by(epoch),
                 asked=call.asked_by(epoch),
