@@ -63,3 +63,23 @@ So that late calls still get 410, each deleted or discarded rollout leaves about
 a three-hundredth of what its rows took. It takes no memory, and no listing reads it. Archives carry it too, so each save reads all of it.
 
 If you call `abandon` on an id that never has a call or an ending, there is nothing to delete. The id is forgotten once its shard has seen 1,000 more rollouts.
+
+## What each save spent on them
+
+"Each save reads all of it" was worse than it looked. A large run deletes 200,000 rollouts in four hours. With that many and nothing else, on three hosts that shared three cores, `benchmarks/deleted_ids.py` gave these seconds for a commit that waits for its save. The background save runs beside it, so each figure is of two saves.
+
+| Change | First save of a cluster | Each later one |
+| --- | --- | --- |
+| Every save reads, sends and writes every id | 10.5 | 9.3 to 10.8 |
+| Groups by epoch. One pass for their digests, and one for the groups that have changed | 12.1 | 17.5 to 19.2 |
+| And 1,000 graves in each reading of the index, not 32 | 5.7 | 3.5 to 4.1 |
+| And one pass, with a second only if an old group has changed | 5.8 | 2.0 to 2.2 |
+
+The groups alone made it slower. The time had never been in the sending: each reading of the index goes through all of its changes since the last snapshot, which after a load were all 33,000 of a shard's graves. So two passes took twice as long.
+A cluster that has run for a while has fewer such changes, and this benchmark overstates that part.
+
+A group's digest is of the graves as the index has them, so it holds only within one timeline, and the first save after a restore writes everything. Groups double in span with age, up to 64 epochs, so a week has about 20 for each shard. The last 16 epochs are written every time, since a rollout is buried only once the checkpoints that have it are gone.
+Using the last save's parts and adding the ids deleted since would need no digest, but would lose just those late ones.
+
+What is left is one pass, at about 15 µs of a core for each id: 135 s over all keepers for a week's 9 million. Ending that needs digests in the shard's summary and an order by epoch in the index.
+A resume on a new cluster still takes them all in. It took 7 to 13 s here, which is up to 200 µs of a core for each id over three copies.
