@@ -32,13 +32,10 @@ Each was measured once, on three cores of a busy machine.
 | 17.3 | 8.1 | 1.0 |
 
 What is left is the wait for a turn: a rollout is paused for 11 s on average until its own snapshot is done. Only more snapshots at once, or a roll, shortens that.
-`generate_ahead` stays, since it is all that a trainer has if its sandboxes are snapshotted together.
+By calculation, that wait is 7.8 of the 8.1 s: the time from the end of the generation that the close met, to the rollout's turn. Taking first those whose replies are ready could not go below 7.5, so it was not built.
 
-## What is not done
-
-A client that goes silent as its held reply is sent delays no other rollout. But the commit still waits up to 10 s for it, counted from that rollout's own reopening.
-Letting the block return before the commit looks easy, and is wrong as it stands: a pause takes its weight version at the decision, so the next step's `set_weights` would be stored in this checkpoint.
-The version would first have to be fixed at the reopening.
+`generate_ahead` stays. It is all that a trainer has if its sandboxes are snapshotted together, and the only thing that serves a rollout which is born in the pause.
+A silent client's wait has [an entry of its own](going-on.md).
 
 ## What each change gains
 

@@ -85,7 +85,7 @@ async def a_rollout_is_rewound_while_a_commit_waits_for_another(stage):
 
 
 @script(Plant(Coordinator._objection, "self._naming and", "False and"), "There was a roll call")
-@script(Plant(Coordinator._objection, " and self._session.untroubled", ""), "A gate was closed")
+@script(Plant(Coordinator._objection, "self._session.untroubled", "True"), "A gate was closed")
 async def a_prepare_that_names_looks_ahead_only_after_trouble(stage):
     async def prepare(name):
         worker = stage.program(stage.workers[0])
@@ -106,6 +106,24 @@ async def a_prepare_that_names_looks_ahead_only_after_trouble(stage):
     assert (refused.reason, "close" in rounds) == ("worker_unreachable", False), "A gate was closed."
     stage.cluster.start(stage.workers[1])
     await stage.health()
+
+
+@script(Plant(Coordinator._objection, "[] if untroubled else ", ""), "The shards were asked twice")
+async def a_plain_prepare_asks_the_shards_beforehand_only_after_trouble(stage):
+    asked = []
+    for name, end in (
+        ("first", stage.requests.commit),
+        ("second", stage.requests.abort),
+        ("third", stage.requests.abort),
+    ):
+        with recording() as rounds:
+            prepared = await stage.prepare(stage.workers[0], name)
+        stage.world.history.pauses[prepared.epoch].prepared_at = stage.world.now
+        asked.append(sum(each.name == "doubts" for each in rounds))
+        await end(name, prepared.epoch)
+        await asyncio.sleep(1)
+    assert asked[1] == 1, "The shards were asked twice."
+    assert asked == [2, 1, 2]
 
 
 @script.each()

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
+from rollbook.protocol.hush import Step
 from rollbook.protocol.messages import (
     Broadcast,
     Declined,
@@ -121,6 +122,8 @@ def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[
             return Outdated()
         view.learn((whole := found).run)  # The asker's next question is for the shards here.
         _tell_other_keepers(process, whole, share)
+    elif whole.closing:
+        process.rush.note(whole.closing, Step.CALLED)
     gathered: Deferred[Reply] = Deferred()
     replies: dict[str, Any] = {}
     expected: dict[str, Expected] = {}
