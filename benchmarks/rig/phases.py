@@ -137,6 +137,18 @@ def show(folder):
         if phases:
             print(f"\n{name}, {len(phases)} times. In ms, the median and the worst:")
             _show_phases(run, phases, speeds, has_end=name != "steady")
+    _show_collections(folder, run)
+
+
+def _show_collections(folder, run):
+    took, seconds = defaultdict(list), run.times.stop - run.times.start
+    for path in folder.rglob("collections.jsonl"):
+        for kind, generation, began, ended in map(json.loads, path.open()):
+            took[kind, generation] += [ended - began] * (run.times.start < began < run.times.stop)
+    print(f"\nCollections of garbage that took over 5 ms, in {seconds:.0f} s on all hosts:")
+    for (kind, generation), each in sorted(took.items()):
+        spread = f"p50 {quantile_ms(each, 0.5):.0f} ms, worst {quantile_ms(each, 1):.0f}"
+        print(f"  {kind}s, generation {generation}: {len(each)}, {spread}")
 
 
 def _show_phases(run, phases, speeds, *, has_end):
