@@ -37,10 +37,14 @@ async def reopen(
     began, batches, failed = time.time(), settings.early_batches, await snapshot
     done = sorted(set(await snapshotted(pause.name)).difference(failed))
     random.Random(pause.name).shuffle(done)
-    for batch in range(batches - 1):
+
+    async def reopen_batch(batch: int) -> None:
         await asyncio.sleep(began + settings.hold_s * (batch + 1) / batches - time.time())
         rollouts, sent = done[batch::batches], time.time()
         with contextlib.suppress(CheckpointRefused):  # The commit will say so again.
             await book.reopen(pause.name, rollouts, epoch=epoch, admit=settings.early == "calls")
         pause.reopened |= dict.fromkeys(rollouts, (sent, time.time()))
+
+    # As in the client, no batch waits for the answer to another.
+    await asyncio.gather(*map(reopen_batch, range(batches - 1)))
     return failed
