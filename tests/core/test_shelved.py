@@ -5,6 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
+from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.shard.storage import branch_pool, upkeep
 from rollbook.core.tally import Tally
 from tests.core.story import Story
@@ -253,3 +254,16 @@ def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(mo
     assert story.decide(lambda _: len(story.book.discarded("r"))) == 19
     story.restore(middle)
     assert calls_in(story, None) == 101
+
+
+def test_a_reader_of_endings_looks_only_at_rollouts_that_have_changed_or_ended_since(monkeypatch):
+    story, looked, places = Story(), set(), Rollout.places
+    for number in range(50):
+        story.call(f"r{number}")
+    story.finish("r1")
+    cursor = story.ask(commands.ListEndings(0, lazy=False)).next
+    story.finish("r2")
+    story.call("r3")
+    monkeypatch.setattr(Rollout, "places", lambda self: looked.add(self.id) or places(self))
+    endings = story.ask(commands.ListEndings(cursor, lazy=False)).items
+    assert [ended.rollout for _, ended in endings] == ["r2"] and looked == {"r2", "r3"}

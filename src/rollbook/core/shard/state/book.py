@@ -77,6 +77,7 @@ class Book(Lookup):
 
     def _resume_rollout(self, rollout: Rollout) -> None:
         self.rollouts[rollout.id] = rollout
+        self._changed.add(rollout.id)
         for id in self._unsettled_ids.pop(rollout.id, ()):
             self.unsettled[id] = self.branch(rollout.id).calls[id]
 
@@ -217,6 +218,8 @@ class Book(Lookup):
         shard = self.summary
         shard.live_bytes -= (fact.was or self.rollouts.pop(fact.rollout)).size
         self.shelf.replace(fact.was, fact.card, position)
+        self._last_places.pop(fact.rollout, None)
+        self._changed.discard(fact.rollout)
         self._cards.pop(fact.rollout, None)
         self._borrowed.pop(fact.rollout, None)
         if fact.card:
@@ -260,6 +263,7 @@ class Book(Lookup):
         id = fact.card.rollout
         borrowed = self._borrowed.pop(id, None)
         rollout = self.rollouts[id] = borrowed or self.unpack(fact.card, fact.record)
+        self._changed.add(id)
         self.summary.live_bytes += rollout.size - fact.card.size
         self.shelf.replace(fact.card, None, position)
 
@@ -277,6 +281,7 @@ class Book(Lookup):
             self._block(rollout.number).rollouts += 1
             self.summary.numbered += 1
         rollout.touched, rollout.buried = position, 0
+        self._changed.add(id)
         return rollout
 
     def _end(self, timeline: Timeline, number: int, branch: Branch, ended: facts.Ended) -> None:
