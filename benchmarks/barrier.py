@@ -211,7 +211,7 @@ def main():
     )
     parser.add_argument("--hosts", type=int, default=16)
     parser.add_argument("--workers", type=int, default=4, help="On each host.")
-    parser.add_argument("--shards", type=int, help="By default, two for each host.")
+    parser.add_argument("--shards", type=int, help="By default, as in any new cluster.")
     parser.add_argument("--control", choices=("etcd", "sqlite"), default="etcd")
     parser.add_argument("--worker-processes", type=int, default=4)
     parser.add_argument("--keeper-processes", type=int, default=4)

@@ -127,7 +127,6 @@ class Fleet:
         self.count, self.racks, self.cores, self.spare = hosts, racks, cores, spare
         self.settings = {"workers": workers, "keepers": keepers, "certificates": "tls"} | settings
         self.settings["engine"] = {"save_every_s": 0}  # The cheap model cannot go on from saved tokens.
-        self.shards = settings.get("shards", 2 * hosts)
         self.samples, self.pauses, self.marks, self._calls, self._players = [], [], [], [], []
         self._over, self._names, self._oldest, self.avoid = False, 0, {}, ()
 
@@ -291,7 +290,7 @@ class Fleet:
         ]
         for number in range(2):
             ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
-            more = self.token, self.workers, self.health, self.homes, style, self.shards
+            more = self.token, self.workers, self.health, self.homes, style, len(self.homes)
             file = self.folder / f"calls{number}"
             file.touch()
             player = checkouts.apart(

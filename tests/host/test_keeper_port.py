@@ -15,7 +15,7 @@ from rollbook.adapters.net import local_door
 from rollbook.adapters.net.keeper_port import Acceptor, SharedPort, bind, preamble
 from rollbook.adapters.net.local_door import LocalDoor
 from rollbook.adapters.net.rpc import TcpNetwork, serve_share
-from rollbook.core.cluster.placement import Share, first_placement, usual_keepers
+from rollbook.core.cluster.placement import Share, first_placement, usual_keepers, usual_shards
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.messages import Declined, Inspect
 from rollbook.protocol.ports import Unreachable
@@ -110,6 +110,10 @@ def test_a_hosts_copies_are_divided_evenly_and_its_leads_are_apart(hosts, worker
         copies = Counter(share.keeper_of(shard) for shard, at in placements.items() if host in at.voters)
         assert len(copies) == share.keepers > 1 and len(set(copies.values())) == 1
         assert len({share.keeper_of(shard) for shard, at in placements.items() if at.home == host}) == 2
+
+
+def test_a_new_cluster_has_as_many_shards_for_each_host_and_a_copy_for_each_of_64():
+    assert [usual_shards(hosts) for hosts in (1, 3, 5, 12, 16, 64)] == [24, 24, 25, 24, 32, 128]
 
 
 def test_a_host_with_few_cores_gets_few_keepers():

@@ -48,6 +48,8 @@ class Cluster:
         self.folder, self.dir, self.revived = folder, folder / "cluster", []
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
         self.command += ["--upstream", upstream] * bool(upstream) + ["--tls"] * tls
+        if not self.dir.exists():  # Few, so that each gets enough calls to be compacted.
+            self.command += ["--shards", 2 * hosts]
         self.size, self.hosts, self.up = (hosts, workers), [], None
         self.draining, self.wrapper, self.hurried, self.env = [], [], False, {}
 

@@ -162,6 +162,8 @@ class Cluster:
 def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=()):
     with port_block() as port:
         options = ["--quarantine", 0, *options]  # Tests share clusters, and one's faults must not outlast it.
+        if "--shards" not in options and not Path(directory).exists():  # Few, so that each gets some calls.
+            options += ["--shards", 2 * hosts]
         options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers, *options]
         cluster = Cluster(directory, [*options, *(f"--upstream={url}" for url in upstreams)])
         try:

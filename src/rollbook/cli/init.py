@@ -38,7 +38,9 @@ def init(
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
     shards: Annotated[
         int | None,
-        typer.Option(help="Parts of the ledger, which is fixed for good.", show_default="2 for each host"),
+        typer.Option(
+            help="Parts of the ledger, which is fixed for good.", show_default="2 a host, 24 at least"
+        ),
     ] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
     https: Annotated[

@@ -29,7 +29,7 @@ def up(
         int | None, typer.Option(min=1, help="Keepers on each host.", show_default="by the workers")
     ] = None,
     shards: Annotated[
-        int | None, typer.Option(min=1, help="Parts of the ledger.", show_default="2 for each host")
+        int | None, typer.Option(min=1, help="Parts of the ledger.", show_default="2 a host, 24 at least")
     ] = None,
     port: Annotated[
         int | None, typer.Option(min=1, help="The first of 1,000 ports.", show_default="8400")

@@ -75,6 +75,7 @@ class LocalCluster:
                     f"--control={settings.control}",
                 ),
                 *([f"--racks={settings.racks}"] if settings.racks else ()),
+                *([f"--shards={2 * settings.hosts}"] if settings.few_shards else ()),
                 f"--disk-quota={settings.quota_mib}",
                 f"--move-mib-s={settings.move_mib_s}",
                 f"--quarantine={settings.quarantine_s}",

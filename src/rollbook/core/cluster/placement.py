@@ -1,5 +1,6 @@
 """Which shard has a rollout, which hosts have a shard, and what the processes are called."""
 
+import math
 from functools import lru_cache
 from hashlib import blake2b
 from typing import Literal, NamedTuple
@@ -12,6 +13,8 @@ from rollbook.racks import Racks
 
 COPIES = 3
 SHARDS_PER_HOST = 2
+_LEAST_SHARDS = 24
+"""Each of 64 hosts then gets a copy. More would cost a small cluster too much: see journal/many-shards.md."""
 Unfitness = Literal["cramped", "silent", "dying"]
 
 
@@ -58,6 +61,11 @@ class Share(NamedTuple):
 
     def has(self, shard: int) -> bool:
         return self.keeper_of(shard) == self.keeper
+
+
+def usual_shards(hosts: int) -> int:
+    """For a new cluster: enough to spread over the hosts that it may grow to, and as many for each host."""
+    return hosts * max(SHARDS_PER_HOST, math.ceil(_LEAST_SHARDS / hosts))
 
 
 def usual_keepers(workers: int, hosts: int, cores: int) -> int:

@@ -16,7 +16,9 @@ from rollbook.drill.traffic.profile import Profile
 from rollbook.drill.trainer import Action, Trainer
 
 _BUSY = Profile(rollouts=80, first_kb=2, last_kb=12, reply_tokens=40, latency_s=0.25, think_s=0.4)
-LIGHT = Settings(replace(_BUSY, max_latency_s=3, busy=0), processes=1, play_s=1.5, hold_s=0.6)
+LIGHT = Settings(
+    replace(_BUSY, max_latency_s=3, busy=0), processes=1, play_s=1.5, hold_s=0.6, few_shards=True
+)
 _SHIMMED = replace(LIGHT, disk_shim=True)
 _SEGMENTED = replace(_SHIMMED, segment_kib=128)
 _PEAK = Settings(FULL_SIZE, hosts=16, workers=4, play_s=8, hold_s=1)
