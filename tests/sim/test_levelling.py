@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -76,5 +77,19 @@ def test_two_slow_keepers_do_not_swamp_the_third():
         await p99_s(await calls_for(stage, 3))
         assert 4 < leads(stage)["h0"] < 10 and terms(stage) == settled
         slow_down(stage)
+
+    assert perform_with_rows(script, 0, **SHAPE) is None
+
+
+def test_time_that_the_kernel_does_not_see_counts_as_load():
+    """A virtual machine loses half of its time, in slices too short for its keeper to count as starved."""
+
+    async def script(stage):
+        await asyncio.sleep(8)
+        slow_down(stage, h1=2)
+        end = stage.faults._pulse(partial(stage.faults.freeze, "h1/k"), 0.023, 0.019)
+        await p99_s(await calls_for(stage, 5))
+        assert leads(stage)["h1"] < 3
+        end()
 
     assert perform_with_rows(script, 0, **SHAPE) is None

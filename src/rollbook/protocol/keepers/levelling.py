@@ -9,7 +9,8 @@ See journal/load-goes-where-there-is-room.md.
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
+from statistics import fmean
 from typing import NamedTuple
 
 from rollbook.core.cluster.placement import keeper_name
@@ -32,8 +33,9 @@ _MARGIN = 0.15
 """A hand-over stops its shard for a moment, so the taker must end up this far below the giver's load."""
 _FOLLOWING = 0.4
 """What a follower spends on a call, as a share of what its leader does."""
-_HALF_LOADED_S = 0.02
-"""Timers that run this late count as half a load. The kernel may not see a virtual machine's stolen time."""
+_BLOCKED_S = 0.006
+"""A timer that runs this late has found the loop unable to take up work. A virtual machine's stolen time
+counts neither as running nor as waiting for a core, and shows only so."""
 _AFTER_PAUSE_S = 2.0
 _LONGEST_RESTS = 32
 
@@ -46,12 +48,12 @@ class _Rest(NamedTuple):
 
 
 class Levelling:
-    def __init__(
-        self, process: Process, replicas: Mapping[int, Replica], late_s: Callable[[], float]
-    ) -> None:
-        self._process, self._replicas, self._late_s = process, replicas, late_s
+    def __init__(self, process: Process, replicas: Mapping[int, Replica]) -> None:
+        self._process, self._replicas = process, replicas
         self._load = 0.0
-        """The share of the time for which its loop runs or waits for a core, with the latest hand-overs."""
+        """The share of the time for which its loop can take up no work, with the latest hand-overs."""
+        self._rising = 0.0
+        """How far the last sample was above that. Load that comes to all at once must not pass for one's."""
         self._calls_per_s: dict[int, float] = {}
         self._rests: dict[int, _Rest] = {}
 
@@ -59,14 +61,16 @@ class Levelling:
         process, calm_from = self._process, -math.inf
         while process.quarantine_s:
             began, taken_s, arrivals = now(), self._taken_s(), self._arrivals()
-            await asyncio.sleep(until_tick(SAMPLE_S))
+            blocked = await self._time_ticks(until_tick(SAMPLE_S))
             if process.view.run.pause:  # It has no load then, and a wave of it afterwards.
                 calm_from = now() + _AFTER_PAUSE_S
             if began < calm_from:
                 continue
-            took_s, late_s = now() - began, self._late_s()
-            load = max(min(1, (self._taken_s() - taken_s) / took_s), late_s / (late_s + _HALF_LOADED_S))
+            took_s = now() - began
+            room = max(0, 1 - (self._taken_s() - taken_s) / took_s)
+            load = 1 - room * (1 - blocked)
             self._load += (load - self._load) / 2
+            self._rising = max(0, load - self._load)
             self._calls_per_s = {
                 shard: (self._calls_per_s.get(shard, 0) + (count - arrivals.get(shard, count)) / took_s) / 2
                 for shard, count in self._arrivals().items()
@@ -76,6 +80,15 @@ class Levelling:
                 await self._give_one()
             else:
                 self._take_one_back()
+
+    async def _time_ticks(self, seconds: float) -> float:
+        """Returns the share of them that found the loop blocked."""
+        until, delays = now() + seconds - timing.HEARTBEAT / 2, list[float]()
+        while not delays or now() < until:
+            due = now() + until_tick(timing.HEARTBEAT)
+            await asyncio.sleep(due - now())
+            delays.append(max(0, now() - due - 0.001))  # Loops round timers to the millisecond.
+        return fmean(min(1, each / _BLOCKED_S) for each in delays)
 
     def _taken_s(self) -> float:
         return self._process.cpu_s() + self._process.queued_s()
@@ -98,7 +111,7 @@ class Levelling:
     def load_with(self, shard: int) -> float:
         """What its load would be if it took this lead too, or 1 if it would not."""
         resting = now() < self._rests.get(shard, _Rest()).until
-        return 1 if resting else self._load + self._cost(shard)
+        return 1 if resting else self._load + self._rising + self._cost(shard)
 
     async def _give_one(self) -> None:
         process, led = self._process, [shard for shard in self._calls_per_s if self._leads(shard)]
@@ -146,7 +159,7 @@ class Levelling:
         able = request.term == replica.term and not self._leads(request.shard) and not replica.unreadiness
         if not able or is_burdened(process, replica) or load >= request.load - _MARGIN:
             return Declined(replica.term)
-        self._load = load
+        self._load += self._cost(request.shard)
         process.handed_over.discard(request.shard)
         replica.invite()
         return Done()
@@ -154,7 +167,7 @@ class Levelling:
     def _take_one_back(self) -> None:
         """It only stops standing aside. A shard's home then takes over as it always does."""
         for shard in sorted(self._process.handed_over):
-            if (load := self.load_with(shard)) < _HIGH - _MARGIN:
+            if self.load_with(shard) < _HIGH - _MARGIN:
                 self._process.handed_over.remove(shard)
-                self._load = load
+                self._load += self._cost(shard)
                 return
