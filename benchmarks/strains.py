@@ -102,7 +102,7 @@ def slow_host(open_fleet, scale):
         fleet.play(int(3000 * scale))
         spans = {"calm": span(fleet, 5)}
         fleet.hosts[3].limit(fleet.cores / 3)
-        report(fleet, spans | {"the first 25 s": span(fleet, 25), "later": span(fleet, 50)})
+        report(fleet, spans | {"the first 25 s": span(fleet, 25), "later": span(fleet, 45)})
 
 
 @strain
@@ -119,25 +119,41 @@ def uneven(open_fleet, scale):
         report(fleet, spans | {"the save": (began, span(fleet, 1)[1])})
 
 
+def with_two_slower_hosts(fleet, scale):
+    fleet.play(int(2400 * scale), ramp_s=12)
+    fleet.cores = min(0.9, sum(fleet.busy(fleet.now() - 4, fleet.now() - 1)) / 6 / 0.55)
+    for host in fleet.hosts:
+        host.limit(fleet.cores * {2: 0.7, 4: 0.8}.get(host.number, 1))
+
+
 @strain
 def lost_rack(open_fleet, scale):
-    """Two hosts of six are slower. A rack is cut off beside a first save, and then it returns."""
+    """Two hosts of six are slower. A rack is cut off, so every shard has two copies, beside a first save."""
     with open_fleet(hosts=6, racks=3, cores=0.7, kb=250) as fleet:
-        fleet.play(int(2400 * scale))
-        fleet.cores = min(0.9, sum(fleet.busy(fleet.now() - 5, fleet.now() - 1)) / 6 / 0.55)
-        for host in fleet.hosts:
-            host.limit(fleet.cores * {2: 0.7, 4: 0.8}.get(host.number, 1))
-        unsaved = fleet.checkpoint(hold_s=2, after_s=4)
-        spans = {"calm": span(fleet, 5)}
+        with_two_slower_hosts(fleet, scale)
+        unsaved = fleet.checkpoint(hold_s=1, after_s=2)
+        spans = {"calm": span(fleet, 3)}
         fleet.cut_off(fleet.rack(0))
         loss = span(fleet, 6)
         saving = fleet.beside(fleet.save, unsaved)
-        spans["the minute after"] = loss[0], span(fleet, 54)[1]
+        spans["the minute after"] = minute = loss[0], span(fleet, 54)[1]
         saving.join()
         fleet.layout()
-        fleet.checkpoint(hold_s=4, after_s=4)
+        fleet.checkpoint(hold_s=1, after_s=0)
+        report(fleet, spans)
+        moved = {call.slot for call in fleet.calls() if call.error == "connection"}
+        fleet.figures("other racks' agents", *minute, lambda call: call.slot not in moved)
+
+
+@strain
+def returning_rack(open_fleet, scale):
+    """The same rack comes back after 40 s, and its copies are filled."""
+    with open_fleet(hosts=6, racks=3, cores=0.7, kb=250) as fleet:
+        with_two_slower_hosts(fleet, scale)
+        fleet.cut_off(fleet.rack(0))
+        spans = {"its loss": span(fleet, 25), "without it": span(fleet, 15)}
         fleet.mend()
-        spans["its return"] = span(fleet, 20)
+        spans["its return"] = span(fleet, 25)
         fleet.layout()
         report(fleet, spans)
 
