@@ -14,7 +14,6 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -73,7 +72,8 @@ class Host:
             "--log",
             self.out / "node.log",
         ]
-        command = ["sh", "-c", join + 'exec "$@"', "-", sys.executable, "-m", "rollbook", *words]
+        python = checkouts.python_of(fleet.checkout)
+        command = ["sh", "-c", join + 'exec "$@"', "-", python, "-m", "rollbook", *words]
 
         def begin():
             fleet.network._enter(self.namespace)
@@ -85,7 +85,8 @@ class Host:
         """In place. Returns once it is healthy."""
         words = ["node", "--config", self.fleet.folder / "rollbook.toml", "--host", self.name, "--restart"]
         env = checkouts.environment(self.fleet.checkout)
-        subprocess.run([sys.executable, "-m", "rollbook", *words], env=env, check=True)
+        python = checkouts.python_of(self.fleet.checkout)
+        subprocess.run([python, "-m", "rollbook", *words], env=env, check=True)
 
     def processes(self):
         """{name: pid}, with names such as w0, k0, etcd and node."""
