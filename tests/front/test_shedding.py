@@ -1,6 +1,7 @@
 """A worker that is behind sends rollouts to workers that have room, and takes them back in steps."""
 
 import asyncio
+import math
 from random import Random
 from types import SimpleNamespace
 
@@ -18,10 +19,10 @@ ROLLOUTS = [f"r{number}" for number in range(200)]
 SOUND = Run("c", ("h0", "h1", "h2"), 1, roster={"h0/w0": 1, "h1/w0": 2, "h2/w0": 3})
 
 
-def worker_beside(*with_room):
+def worker_beside(*with_room, waits_s=0.005):
     def call(peer, request):
         answer = asyncio.get_running_loop().create_future()
-        answer.set_result(Effort(0, 0, 0, has_room=peer in with_room))
+        answer.set_result(Effort(0, 0, 0, waits_s=waits_s if peer in with_room else math.inf))
         return answer
 
     view, network = SimpleNamespace(run=SOUND, listeners=[]), SimpleNamespace(call=call)
@@ -56,13 +57,21 @@ async def test_one_that_slows_down_keeps_about_what_it_can_serve_until_it_recove
     waits, kept = await serve(worker, 60, 60)
     assert max(waits) < 0.7 and 0.3 < kept < 0.6
     await serve(worker, 180, 20)
-    assert (await serve(worker, 180, 5))[1] == 1 and worker.shedding.has_room
+    assert (await serve(worker, 180, 5))[1] == 1 and worker.shedding.waits_s < 0.05
 
 
 @in_virtual_time
 async def test_it_keeps_all_and_falls_far_behind_if_no_other_has_room():
     waits, kept = await serve(worker_beside(), 60, 20)
     assert kept == 1 and max(waits) > 10
+
+
+@in_virtual_time
+async def test_beside_busy_workers_it_sheds_only_if_it_is_far_later_than_they_are():
+    waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 115, 20)
+    assert kept == 1 and max(waits) > 0.1
+    waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 50, 20)
+    assert kept < 0.55 and max(waits) < 1.5
 
 
 @in_virtual_time

@@ -1,14 +1,15 @@
-"""A worker that falls behind while others have room keeps only a share of its rollouts.
+"""A worker that falls behind the others keeps only a share of its rollouts.
 
-An agent's URL names one worker, so load does not leave a slow host by itself. While requests wait to start,
-the share falls quickly, and the other rollouts' calls are sent to workers that have said that theirs do not.
-Once requests hardly wait, it grows slowly. If no other worker has room, all calls stay, since sending them on
-would only add uploads. journal/load-goes-where-there-is-room.md has the measurements.
+An agent's URL names one worker, so load does not leave a slow host by itself. While its requests wait to
+start for several times as long as most workers' do, the share falls quickly, and the other rollouts' calls
+are sent to the workers that wait least. Otherwise it grows slowly. If all are as late, all calls stay, since
+sending them on would only add uploads. journal/load-goes-where-there-is-room.md has the measurements.
 """
 
 import asyncio
 import math
 from hashlib import blake2b
+from statistics import median_low
 
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
@@ -20,10 +21,11 @@ from rollbook.protocol.waiting import ask, every, now
 _LEAST, _GROWTH_PER_S, _FALL = 0.05, 0.05, 0.7
 _STEP_S, _STEP_REQUESTS, _LONGEST_STEP_S = 0.2, 4, 2.0
 """A step has at least the first two. If that takes longer than the third, its calls are not the trouble."""
-_LATE_S = 0.04
-"""The mean wait of a step's requests before they start."""
+_LATE_S, _TIMES_USUAL = 0.05, 4
+"""A step is late if its requests' mean wait is over the first, and so many times the other workers'."""
 _AFTER_PAUSE_S = 2.0
 """Every worker is late for a moment when a pause ends."""
+_HALF_LIFE_S = 0.5
 _ASKED, _ASK_EVERY_S = 8, 0.5
 
 
@@ -38,18 +40,19 @@ class Shedding:
         self.share = 1.0
         """Of its rollouts, how many it keeps."""
         self.takers: list[str] | None = None
-        """The workers that have room, or None if none has been asked."""
+        """The workers that have most room, or None if none has been asked."""
         self._began, self._total_s, self._count = -math.inf, 0.0, 0
-        self._late_s = 0.0
-        """The mean wait in the last step."""
+        self._late_s = self._lately_s = self._usual_s = 0.0
+        """The mean wait in the last step, the longest of late, and that of the middle one of the others."""
         self._epoch, self._calm_from = 0, -math.inf
         self._asking = False
         process.view.listeners.append(self._observe)
 
     @property
-    def has_room(self) -> bool:
+    def waits_s(self) -> float:
+        """What it tells the others. One that is prompt because it sheds has no room either."""
         self._step()
-        return self.share == 1 and self._late_s < _LATE_S
+        return max(self._lately_s, max(_LATE_S, 2 * self._usual_s) * (self.share < 1))
 
     @property
     def under_way(self) -> bool:
@@ -85,12 +88,13 @@ class Shedding:
             return
         judged, before_s = self._began >= self._calm_from, self._late_s
         self._late_s = self._total_s / self._count if judged and took_s < _LONGEST_STEP_S else 0
+        self._lately_s = max(self._late_s, self._lately_s * math.exp2(-took_s / _HALF_LIFE_S))
         self._began, self._total_s, self._count = now(), 0.0, 0
-        if self._late_s < _LATE_S:
+        if self._late_s < (most_s := max(_LATE_S, _TIMES_USUAL * self._usual_s)):
             self.share = min(1, self.share + _GROWTH_PER_S * min(took_s, _LONGEST_STEP_S) * judged)
-        elif self.takers and before_s >= _LATE_S and self._late_s > _FALL * before_s:
+        elif self.takers and before_s >= most_s and self._late_s > _FALL * before_s:
             # A queue that is already draining quickly needs no further fall.
-            self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * _LATE_S)))
+            self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * most_s)))
         if not self._asking and self._process.quarantine_s and (self.share < 1 or self._late_s >= _LATE_S):
             self._asking = True
             self._process.crew.spawn(self._ask_for_room())
@@ -102,8 +106,12 @@ class Shedding:
         others = sorted(others, key=lambda each: _draw(process.name + each))[:_ASKED]
         replies = await every(ask(process.network, each, Feel(), timing.PING_REPLY / 2) for each in others)
         answers = zip(others, replies, strict=True)
-        self.takers = [each for each, reply in answers if isinstance(reply, Effort) and reply.has_room]
+        waits = {each: reply.waits_s for each, reply in answers if isinstance(reply, Effort)}
+        waits = {each: waits_s for each, waits_s in waits.items() if waits_s < math.inf}
+        self._usual_s = median_low(waits.values()) if waits else 0
+        most_s = max(_LATE_S / 2, 1.5 * self._usual_s)
+        self.takers = [each for each, waits_s in waits.items() if waits_s <= most_s]
         await asyncio.sleep(_ASK_EVERY_S)
         self._asking = False
-        if self.has_room and not self._asking:
+        if self.share == 1 and self._late_s < _LATE_S:
             self.takers = None
