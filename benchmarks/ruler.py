@@ -36,6 +36,8 @@ TOLERANCE, ON_ANOTHER_BUILD = 1.05, 1.15
 ROLLOUTS, CYCLE_S, BOOT_S, WARM_TURNS, TURNS = 16, 0.2, 4, 3, 5
 CALLS = ROLLOUTS * TURNS
 LIMIT_S = 1200
+SHARDS = 6
+"""Two a host, as in a large cluster. journal/many-shards.md has what a small one's 24 cost."""
 FIXED = {
     "PYTHONHASHSEED": "0",
     "OPENBLAS_NUM_THREADS": "1",
@@ -101,7 +103,7 @@ def measure(kind, port, options):
     """The figures of one call, and its bytecodes by function."""
     with tempfile.TemporaryDirectory(prefix="ruler-", dir="/dev/shm") as name:
         folder, (ours, theirs) = Path(name), socket.socketpair()
-        config = checkouts.on_loopback(folder, kind, port)
+        config = checkouts.on_loopback(folder, kind, port, shards=SHARDS)
         command = [checkouts.python_of(options.checkout), "-m", "rig.measured", folder, "bytecodes"]
         if options.instructions:
             command = [*_callgrind(folder / "profile"), "--instr-atstart=no", *command[:-1], "instructions"]

@@ -54,7 +54,7 @@ def configure(folder, kind, sites, model_port, **settings):
     return config
 
 
-def on_loopback(folder, kind, port, *, tls=False):
+def on_loopback(folder, kind, port, *, tls=False, **more):
     """Three hosts of one worker and one keeper, on 31 ports. The model has the last."""
     sites = {f"h{number}": ("127.0.0.1", port + 10 * number) for number in range(3)}
     settings = {
@@ -63,6 +63,7 @@ def on_loopback(folder, kind, port, *, tls=False):
         "listen": "127.0.0.1",
         "control": "sqlite",
         "sqlite": "control.db",
+        **more,
     }
     config = configure(folder, kind, sites, port + 30, **settings, **({"certificates": "tls"} if tls else {}))
     if tls:
