@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from rollbook.protocol.keepers.levelling import Levelling
+from rollbook.protocol.keepers.levelling import LATE_S, Levelling
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
 
@@ -38,7 +38,7 @@ async def a_slow_keeper_is_one_of_two(stage):
     await asyncio.sleep(8)
     slow_down(stage, h1=4)
     mend = stage.faults.crash("h2/k")
-    await p99_s(await calls_for(stage, 6))
+    await p99_s(await calls_for(stage, 8))
     assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
     mend()
     slow_down(stage)
@@ -71,11 +71,10 @@ def test_no_lead_moves_if_all_keepers_are_as_loaded():
 def test_two_slow_keepers_do_not_swamp_the_third():
     async def script(stage):
         await asyncio.sleep(8)
-        slow_down(stage, h0=2, h1=4, h2=4)
-        await p99_s(await calls_for(stage, 6))
-        settled = terms(stage)
-        await p99_s(await calls_for(stage, 3))
-        assert 4 < leads(stage)["h0"] < 10 and terms(stage) == settled
+        slow_down(stage, h0=2, h1=7, h2=7)
+        await p99_s(await calls_for(stage, 12))
+        assert leads(stage)["h0"] > 4 and max(terms(stage)) == 2  # None has moved twice.
+        assert stage.program("h0/k")._levelling.late_s < LATE_S
         slow_down(stage)
 
     assert perform_with_rows(script, 0, **SHAPE) is None
@@ -86,10 +85,24 @@ def test_time_that_the_kernel_does_not_see_counts_as_load():
 
     async def script(stage):
         await asyncio.sleep(8)
-        slow_down(stage, h1=2)
-        end = stage.faults._pulse(partial(stage.faults.freeze, "h1/k"), 0.023, 0.019)
-        await p99_s(await calls_for(stage, 5))
+        slow_down(stage, h1=3)
+        end = stage.faults._pulse(partial(stage.faults.freeze, "h1/k"), 0.033, 0.019)
+        await p99_s(await calls_for(stage, 7))
         assert leads(stage)["h1"] < 3
         end()
 
     assert perform_with_rows(script, 0, **SHAPE) is None
+
+
+def test_a_busy_keeper_whose_calls_hardly_wait_keeps_its_leads():
+    """On a large cluster all are so busy, and leads that went by load alone went back and forth."""
+
+    async def script(stage):
+        await asyncio.sleep(8)
+        before = terms(stage)
+        slow_down(stage, h0=4, h1=2, h2=2)
+        await p99_s(await calls_for(stage, 8))
+        assert terms(stage) == before
+        slow_down(stage)
+
+    assert perform_with_rows(script, 0, **SHAPE | {"shards": 1}) is None

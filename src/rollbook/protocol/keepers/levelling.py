@@ -9,6 +9,7 @@ See journal/load-goes-where-there-is-room.md.
 import asyncio
 import logging
 import math
+from collections import deque
 from collections.abc import Mapping
 from statistics import fmean
 from typing import NamedTuple
@@ -28,9 +29,13 @@ logger = logging.getLogger(__name__)
 SAMPLE_S = 1.0
 LEAST_CALLS_PER_S = 20
 """A keeper whose shards have fewer is loaded by something else."""
-_HIGH = 0.6
-_MARGIN = 0.15
-"""A hand-over stops its shard for a moment, so the taker must end up this far below the giver's load."""
+LATE_S, _SAMPLES = 0.01, 3
+"""A keeper gives nothing away unless its timers were so late on average, in so many samples in a row.
+A hand-over stops its shard for a moment and takes it from its rollouts' home, so load is not enough."""
+_HIGH, _MARGIN, _TIMES_LATER = 0.8, 0.15, 4
+"""Its load must be above the first too. The taker must end up so much lower, and be so much prompter."""
+_HALF_LIFE_SAMPLES = 7
+"""A keeper that was late offers no room for about so long."""
 _FOLLOWING = 0.4
 """What a follower spends on a call, as a share of what its leader does."""
 _BLOCKED_S = 0.006
@@ -54,21 +59,28 @@ class Levelling:
         """The share of the time for which its loop can take up no work, with the latest hand-overs."""
         self._rising = 0.0
         """How far the last sample was above that. Load that comes to all at once must not pass for one's."""
+        self._delays_s = deque([0.0] * _SAMPLES, maxlen=_SAMPLES)
+        self.late_s = 0.0
+        """The mean delay of its timers in each of the last samples, and over a longer time."""
         self._calls_per_s: dict[int, float] = {}
         self._rests: dict[int, _Rest] = {}
+        self._kept_until: dict[int, float] = {}
+        """A lead that it was given is not passed on at once."""
 
     async def run(self) -> None:
         process, calm_from = self._process, -math.inf
         while process.quarantine_s:
             began, taken_s, arrivals = now(), self._taken_s(), self._arrivals()
-            blocked = await self._time_ticks(until_tick(SAMPLE_S))
+            delays_s = await self._time_ticks(until_tick(SAMPLE_S))
             if process.view.run.pause:  # It has no load then, and a wave of it afterwards.
                 calm_from = now() + _AFTER_PAUSE_S
             if began < calm_from:
                 continue
             took_s = now() - began
             room = max(0, 1 - (self._taken_s() - taken_s) / took_s)
-            load = 1 - room * (1 - blocked)
+            load = 1 - room * (1 - fmean(min(1, each / _BLOCKED_S) for each in delays_s))
+            self._delays_s.append(delay_s := fmean(min(each, 10 * LATE_S) for each in delays_s))
+            self.late_s = max(self.late_s * math.exp2(-1 / _HALF_LIFE_SAMPLES), (self.late_s + delay_s) / 2)
             self._load += (load - self._load) / 2
             self._rising = max(0, load - self._load)
             self._calls_per_s = {
@@ -76,19 +88,19 @@ class Levelling:
                 for shard, count in self._arrivals().items()
                 if count >= arrivals.get(shard, 0)
             }
-            if min(load, self._load) > _HIGH:
+            if min(load, self._load) > _HIGH and min(self._delays_s) > LATE_S:
                 await self._give_one()
             else:
                 self._take_one_back()
 
-    async def _time_ticks(self, seconds: float) -> float:
-        """Returns the share of them that found the loop blocked."""
+    async def _time_ticks(self, seconds: float) -> list[float]:
+        """Returns how late each was."""
         until, delays = now() + seconds - timing.HEARTBEAT / 2, list[float]()
         while not delays or now() < until:
             due = now() + until_tick(timing.HEARTBEAT)
             await asyncio.sleep(due - now())
             delays.append(max(0, now() - due - 0.001))  # Loops round timers to the millisecond.
-        return fmean(min(1, each / _BLOCKED_S) for each in delays)
+        return delays
 
     def _taken_s(self) -> float:
         return self._process.cpu_s() + self._process.queued_s()
@@ -124,7 +136,10 @@ class Levelling:
         options = [
             (max(reply.load, self._load - self._cost(shard)), reply.load, shard, host, reply.term)
             for (shard, host), reply in zip(asked, replies, strict=True)
-            if isinstance(reply, Standing) and reply.willing and reply.load < self._load - _MARGIN
+            if isinstance(reply, Standing)
+            and reply.willing
+            and reply.load < self._load - _MARGIN
+            and reply.lately_late_s * _TIMES_LATER < fmean(self._delays_s)
         ]
         if not options:
             return
@@ -146,7 +161,7 @@ class Levelling:
     def _successors(self, shard: int) -> list[str]:
         """None while a copy is being filled, which a new leader would have to begin again."""
         leader = self._replicas[shard].leading
-        if not leader or not self._calls_per_s[shard]:
+        if not leader or not self._calls_per_s[shard] or now() < self._kept_until.get(shard, -math.inf):
             return []
         placement, own = leader.placement, self._process.host
         if placement.learner and leader.silence(placement.learner) < timing.PEER:
@@ -161,13 +176,14 @@ class Levelling:
             return Declined(replica.term)
         self._load += self._cost(request.shard)
         process.handed_over.discard(request.shard)
+        self._kept_until[request.shard] = now() + process.quarantine_s
         replica.invite()
         return Done()
 
     def _take_one_back(self) -> None:
         """It only stops standing aside. A shard's home then takes over as it always does."""
         for shard in sorted(self._process.handed_over):
-            if self.load_with(shard) < _HIGH - _MARGIN:
+            if self.load_with(shard) < _HIGH and self.late_s < LATE_S / 2:
                 self._process.handed_over.remove(shard)
                 self._load += self._cost(shard)
                 return

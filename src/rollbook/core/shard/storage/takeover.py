@@ -57,6 +57,8 @@ class Standing(Message):
     """How late its keeper's timers have lately been."""
     load: float = 0.0
     """The share of the time for which its keeper would be busy if it led this shard too."""
+    lately_late_s: float = 0.0
+    """The most that its keeper's timers have been late on average, in the last several seconds."""
     keeper: int = 0
     """Which of its host's keepers it is."""
 
