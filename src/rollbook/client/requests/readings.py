@@ -23,9 +23,14 @@ from rollbook.client.requests.base import (
 )
 from rollbook.client.samples import Completer, Cursors, Ending, Sample, Unproven
 from rollbook.client.transcript import Transcript, Turn
-from rollbook.client.transport import Listing, Rows, parse
+from rollbook.client.transport import Listing, Rows, Transport, parse
 
 LISTED_AT_ONCE = 1000
+Share = tuple[int, int] | None
+
+
+def _spelled(share: Share) -> str | None:
+    return f"{share[0]}/{share[1]}" if share else None
 
 
 class Readings(Requests):
@@ -34,10 +39,15 @@ class Readings(Requests):
         path = f"/v1/checkpoints{query(metadata=None if metadata else 'false')}"
         return Listing(self._transport, path, Checkpoint)
 
-    def checkpoint_calls(self, name: str, *, reply: bool = False, tokens: bool = False) -> Listing[Call]:
-        """A committed checkpoint's rows."""
-        path = f"{checkpoint_path(name)}/calls{query(include=_include(reply, tokens))}"
-        return Listing(self._transport, path, Call)
+    def checkpoint_calls(
+        self, name: str, *, reply: bool = False, tokens: bool = False, share: Share = None
+    ) -> Listing[Call]:
+        """A committed checkpoint's rows. With `share=(rank, world)`, each rank has a worker list its own."""
+        path = f"{checkpoint_path(name)}/calls{query(include=_include(reply, tokens), share=_spelled(share))}"
+        return Listing(self._lister(share), path, Call)
+
+    def _lister(self, share: Share) -> Transport:
+        return self._transport.shifted(share[0] / share[1]) if share and share[1] else self._transport
 
     def checkpoint_rollouts(self, name: str) -> Listing[CheckpointRollout]:
         """The unended rollouts of a committed checkpoint: those to resume after restoring it."""
@@ -55,15 +65,16 @@ class Readings(Requests):
         tokens: bool = False,
         timeline: int | None = None,
         released: bool = False,
+        share: Share = None,
     ) -> Rows[Call]:
         """The present timeline's rows of every fate: one rollout's, or all. Or all the `released` ones."""
         prefix = "/v1" if rollout is None else rollout_path(rollout)
 
         async def batches() -> AsyncGenerator[list[Call], None]:
             named = timeline if rollout is None else await self._timeline.resolve(self._transport, timeline)
-            which = {"timeline": named, "released": "true" if released else None}
+            which = {"timeline": named, "released": "true" if released else None, "share": _spelled(share)}
             path = f"{prefix}/calls{query(include=_include(reply, tokens), **which)}"
-            async with aclosing(Listing(self._transport, path, Call).batches()) as listing:
+            async with aclosing(Listing(self._lister(share), path, Call).batches()) as listing:
                 async for batch in listing:
                     self._timeline.named(timeline)
                     yield batch
@@ -93,11 +104,18 @@ class Readings(Requests):
         routed_experts: bool = False,
         unproven: Unproven = "mask",
         released: bool = False,
+        share: Share = None,
     ) -> Listing[Sample]:
         """Those of a committed checkpoint, the run, or its `released` rollouts. `state` chooses rollouts."""
         prefix = "/v1" if checkpoint is None else checkpoint_path(checkpoint)
-        options = samples_query(routed_experts, unproven, state=state, released="true" if released else None)
-        return Samples(self._transport, f"{prefix}/samples{options}", Sample)
+        options = samples_query(
+            routed_experts,
+            unproven,
+            state=state,
+            released="true" if released else None,
+            share=_spelled(share),
+        )
+        return Samples(self._lister(share), f"{prefix}/samples{options}", Sample)
 
     def follow(
         self,

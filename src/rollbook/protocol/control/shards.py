@@ -23,6 +23,10 @@ class Shards:
         self.numbers = session.ledger.shards
         self.shard_of = session.ledger.shard_of
 
+    def keep_to(self, rank: int, world: int) -> None:
+        """For a listing that several workers share, since one lists fewer rows than a large run makes."""
+        self.numbers = self.session.ledger.shards[rank::world]
+
     async def require_timeline(self, timeline: int | None) -> None:
         if not timeline:
             return

@@ -1,6 +1,5 @@
 """The feed of ended rollouts."""
 
-import re
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Annotated, Any
@@ -10,7 +9,6 @@ from msgspec import Meta
 
 from rollbook.core import limits
 from rollbook.core.batches import batches
-from rollbook.core.errors import ApiError
 from rollbook.core.parts import Part
 from rollbook.protocol.control import feed
 from rollbook.server.control_api import forms, sample_forms
@@ -32,13 +30,7 @@ class FeedQuery(sample_forms.Query):
     group_until: GroupUntil = ""
 
     def own_part(self) -> Part:
-        match = re.fullmatch("([0-9]{1,4})/([0-9]{1,4})", self.part)
-        if not match or not int(match[1]) < int(match[2]) <= limits.WORLD:
-            message = (
-                f"`part` is RANK/WORLD, such as 0/8: ranks count from 0, among at most {limits.WORLD:,}."
-            )
-            raise ApiError(400, "invalid_request", message)
-        return Part(int(match[1]), int(match[2]), self.group_until)
+        return Part(*forms.rank_and_world("part", self.part), self.group_until)
 
 
 class Repartition(forms.Timeless, kw_only=True):

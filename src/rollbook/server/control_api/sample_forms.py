@@ -21,7 +21,7 @@ from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import checked_name
 from rollbook.core.worker.kept import KINDS, Candidates
 from rollbook.core.worker.samples import TOKEN_BYTES, UNRECORDED, Builder, LeftOut, Sample, Span, sift
-from rollbook.server.control_api.forms import Released, experts_json
+from rollbook.server.control_api.forms import Released, Share, experts_json
 from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
@@ -61,7 +61,11 @@ class SamplesQuery(Query):
         return self.unproven == "train"
 
 
-class RunSamplesQuery(SamplesQuery):
+class SharedQuery(SamplesQuery):
+    share: Share = "0/1"
+
+
+class RunSamplesQuery(SharedQuery):
     rollouts: str | None = None
     released: Released = False
 
