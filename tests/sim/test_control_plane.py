@@ -117,3 +117,17 @@ def test_a_watch_that_shows_an_earlier_record_of_a_shard_is_not_believed():
                 await view.refresh()
 
     assert perform(script, 0) is None
+
+
+def test_a_listing_of_many_small_shards_does_not_wait_for_each_in_turn():
+    async def script(stage):
+        async def timed(rollout):
+            began = stage.world.now
+            await stage.requests.calls(rollout)
+            return stage.world.now - began
+
+        rollout = (await stage.call(stage.workers[0])).prompt.rollout
+        await asyncio.sleep(1)
+        assert await timed(None) < 8 * await timed(rollout)
+
+    assert perform(script, 0, shards=32, sync_s=0.02, latency_s=0.002) is None

@@ -80,8 +80,8 @@ async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> Asyn
             parents.add(row.id)
         return True
 
-    for shard in [shards.shard_of(rollout)] if rollout else shards.numbers:
-        async for page in shards.pages(shard, query):
+    async for _, pages in shards.in_turn(query, shards.shard_of(rollout) if rollout else None):
+        async for page in pages:
             assert isinstance(page, commands.CallPage)
             yield list(filter(follows_its_parent, page.items))
 
@@ -91,9 +91,9 @@ async def checkpoint_calls(
 ) -> AsyncIterator[list[commands.Row]]:
     """Raises at the end of any shard whose rows are not the ones that it sealed."""
     query = commands.ListCalls(checkpoint.scope, None, with_data)
-    for shard in shards.numbers:
+    async for shard, pages in shards.in_turn(query):
         seen = Tally()
-        async for page in shards.pages(shard, query):
+        async for page in pages:
             assert isinstance(page, commands.CallPage)
             seen = sum((Tally.of(row.id, row.parent, held=row.held) for row in page.items), seen)
             yield page.items

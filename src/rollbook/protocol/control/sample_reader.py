@@ -62,9 +62,9 @@ class SampleReader:
         query = commands.ListOutlines(
             checkpoint.scope if checkpoint else None, train_unproven=self._train_unproven
         )
-        for shard in self._shards.numbers:
+        async for shard, pages in self._shards.in_turn(query):
             seen = Tally()
-            async for page in self._shards.pages(shard, query):
+            async for page in pages:
                 assert isinstance(page, commands.OutlinePage)
                 if checkpoint:
                     steps = (step for outline in page.items for step in outline.steps)

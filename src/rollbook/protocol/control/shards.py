@@ -1,5 +1,7 @@
 """One control request's way to the shards, which stays in one timeline."""
 
+import asyncio
+from collections import deque
 from collections.abc import AsyncIterator
 
 from msgspec.structs import replace
@@ -7,11 +9,13 @@ from msgspec.structs import replace
 from rollbook.core import commands
 from rollbook.core.cluster.run import require_timeline
 from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import ahead
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.shard_client import TimelineEnded
 
 ANY_TIMELINE = 0
 """For a question about a checkpoint, which no restore changes."""
+_WIDER, _MOST_AHEAD = 4, 16
 
 
 class Shards:
@@ -55,6 +59,36 @@ class Shards:
             if not page.cursor:
                 return
             query = replace(query, cursor=page.cursor)
+
+    async def in_turn(
+        self, query: commands.PagedQuery, only: int | None = None
+    ) -> AsyncIterator[tuple[int, AsyncIterator[commands.Page]]]:
+        """Each shard with its pages. While shards have only one, the next are asked ahead, more and more.
+
+        Each answer takes a round of its log, and a small run would otherwise wait for them one by one.
+        """
+
+        async def from_first(shard: int, page: commands.Page) -> AsyncIterator[commands.Page]:
+            yield page
+            if page.cursor:
+                async for later in self.pages(shard, replace(query, cursor=page.cursor)):
+                    yield later
+
+        left, width = deque(self.numbers if only is None else [only]), 1
+        asked = deque[tuple[int, asyncio.Task[commands.Answer]]]()
+        try:
+            while left or asked:
+                while left and len(asked) < width:
+                    shard = left.popleft()
+                    asked.append((shard, ahead(self.ask(shard, query, self.timeline_for(query.scope)))))
+                shard, asking = asked.popleft()
+                first = await asking
+                assert isinstance(first, commands.Page)
+                width = 1 if first.cursor else min(_WIDER * width, _MOST_AHEAD)
+                yield shard, from_first(shard, first)
+        finally:
+            for _, asking in asked:
+                asking.cancel()
 
     def timeline_for(self, scope: commands.Scope | None) -> int:
         return ANY_TIMELINE if scope else self.timeline
