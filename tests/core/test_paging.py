@@ -14,12 +14,13 @@ from tests.core.shard import Run
 class Pages:
     """Stands for the shards, and lets something happen after the first page."""
 
-    numbers = (0,)
-
     def __init__(self, run, meanwhile):
         self._run, self._meanwhile = run, meanwhile
 
-    async def pages(self, _, query):
+    async def in_turn(self, query, _):
+        yield 0, self.pages(query)
+
+    async def pages(self, query):
         while query.cursor:
             page = self._run.ask(query)
             for row in page.items:

@@ -44,7 +44,7 @@ class Successions:
 
 
 async def _ask(line: socket.socket) -> tuple[bool, socket.socket | None]:
-    """Whether the worker lives, and its port if it is ready. A frozen one is soon killed by its timer."""
+    """Whether the worker lives, and its port if it is ready."""
     with suppress(OSError):
         line.send(b"?")
         while True:

@@ -26,10 +26,10 @@ class Succession:
         """Whether its node restarts, and has no call here to wait for."""
         if not self._worker.has_successor:
             return False
-        spent_s, open_calls = now() - self._began, self._open_calls()
-        if spent_s < self._drain_s:
-            return not open_calls
-        return spent_s > timing.RESTART or self._earlier.isdisjoint(open_calls) or not self._can_redirect()
+        if (spent_s := now() - self._began) < self._drain_s:
+            return not self._worker.is_needed
+        have_ended = self._earlier.isdisjoint(self._open_calls())
+        return have_ended or spent_s > timing.RESTART or not self._can_redirect()
 
     def _open_calls(self) -> set[str]:
         return set(self._worker.session.attempts) if self._worker.session else set()
