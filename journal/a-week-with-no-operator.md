@@ -20,6 +20,15 @@ Only the last of these was built.
 The file has the shard's two answers about the rollout, its outline and its rows. So the same code makes samples, rows and transcripts of it, and no shard had to change.
 An id picks its host and worker, so the disks fill evenly and a second release after a restore replaces the first. If keeping them takes over 20 s, or no host has room, the rollouts are deleted all the same: a full ledger stops the run, and these were released.
 
+On three hosts that shared three cores, with rollouts of 33 calls and 0.5 MB, one run gave these. Today's run releases 15 a second.
+
+| | Deleted, or in the ledger | Released |
+| --- | --- | --- |
+| Removing one | 9 ms | 24 ms |
+| Removing a batch | 39 ms for 64 | 625 ms for 128 |
+| Reading a transcript | 26 ms | 20 ms |
+| Reading all samples, for each rollout | 7 ms | 9 ms |
+
 "Sooner if a disk is low" cannot mean the host's `low` level. Every long run would sit at that level, with its warnings and its short segments. They take at most half of the room above it instead, which also leaves a trainer on the same disk as much again.
 
 ## Checkpoints

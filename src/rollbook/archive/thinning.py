@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from functools import partial
 
 from rollbook.archive import pins, upkeep
 from rollbook.archive.custody import Custody
@@ -32,12 +33,15 @@ async def keep_thinning(worker: Worker, location: str | None, count: int | None)
     def state() -> object:
         return view.run.committed_at, view.run.autosaved, view.run.deletions
 
+    def differs(earlier: object) -> bool:
+        return state() != earlier
+
     def due() -> bool:
         run = view.run
         acts = worker.session and run.first_worker == worker.process.name and not (run.pause or run.unresumed)
-        return bool(acts and state() != done)
+        return bool(acts and differs(done))
 
-    owed = False
+    owed, wait_s = False, _RETRY_S
     while True:
         await view.changed.until(due)
         seen = state()
@@ -48,6 +52,10 @@ async def keep_thinning(worker: Worker, location: str | None, count: int | None)
                 owed = await _thin_archive(worker, Archive(location), count)
             done = None if unread or owed else seen
         await asyncio.sleep(trouble.pause_s(_RETRY_S, _LONGEST_RETRY_S))
+        # The marker of a save that has died lasts for two minutes.
+        wait_s = min(2 * wait_s, _LONGEST_RETRY_S) if done is None and not differs(seen) else _RETRY_S
+        if wait_s > _RETRY_S:
+            await view.changed.until(partial(differs, seen), wait_s)
 
 
 async def _thin_cluster(worker: Worker, location: str | None, count: int) -> bool:
