@@ -19,7 +19,7 @@ ROLLOUTS = [f"r{number}" for number in range(200)]
 SOUND = Run("c", ("h0", "h1", "h2"), 1, roster={"h0/w0": 1, "h1/w0": 2, "h2/w0": 3})
 
 
-def worker_beside(*with_room, waits_s=0.005):
+def worker_beside(*with_room, waits_s=0.005, longest_wait_s=float):
     def call(peer, request):
         answer = asyncio.get_running_loop().create_future()
         answer.set_result(Effort(0, 0, 0, waits_s=waits_s if peer in with_room else math.inf))
@@ -29,7 +29,7 @@ def worker_beside(*with_room, waits_s=0.005):
     process = SimpleNamespace(
         name="h0/w0", host="h0", view=view, network=network, crew=Crew(), quarantine_s=30
     )
-    return SimpleNamespace(process=process, draining=False, shedding=Shedding(process))
+    return SimpleNamespace(process=process, draining=False, shedding=Shedding(process, longest_wait_s))
 
 
 def tell(worker, run):
@@ -75,6 +75,15 @@ async def test_beside_busy_workers_it_sheds_only_if_it_is_far_later_than_they_ar
 
 
 @in_virtual_time
+async def test_one_so_slow_that_it_starts_no_request_sheds_within_two_seconds():
+    shedding = worker_beside("h1/w0", longest_wait_s=now).shedding
+    while now() < 2:
+        await asyncio.sleep(0.02)
+        shedding.keeps("r")
+    assert sum(map(shedding.keeps, ROLLOUTS)) < 20
+
+
+@in_virtual_time
 async def test_the_wave_after_a_checkpoint_sends_nobody_away():
     tell(worker := worker_beside("h1/w0"), replace(SOUND, epoch=SOUND.epoch + 1))
     assert (await serve(worker, 60, 2))[1] == 1
@@ -105,4 +114,9 @@ async def test_only_first_tries_are_sent_on_and_only_to_workers_with_room():
     tell(worker, SOUND)
     assert sent_on("0") == 0
     await serve(worker, 20, 6)
-    assert sent_on("1") == 0 and 150 < sent_on("0") < len(ROLLOUTS)
+    assert sent_on("1") == 0 and not worker.shedding.is_catching_up
+    assert 150 < sent_on("0") < len(ROLLOUTS) and worker.shedding.is_catching_up
+    for _ in range(3):  # If it stays late, it is quarantined after all.
+        await serve(worker, 2, 5)
+        assert sent_on("0")
+    assert not worker.shedding.is_catching_up

@@ -8,6 +8,7 @@ sending them on would only add uploads. journal/load-goes-where-there-is-room.md
 
 import asyncio
 import math
+from collections.abc import Callable
 from hashlib import blake2b
 from statistics import median_low
 
@@ -26,6 +27,7 @@ _LATE_S, _TIMES_USUAL = 0.05, 4
 _AFTER_PAUSE_S = 2.0
 """Every worker is late for a moment when a pause ends."""
 _HALF_LIFE_S = 0.5
+_GRACE_S = 12.0
 _ASKED, _ASK_EVERY_S = 8, 0.5
 
 
@@ -35,8 +37,9 @@ def _draw(name: str) -> float:
 
 
 class Shedding:
-    def __init__(self, process: Process) -> None:
-        self._process = process
+    def __init__(self, process: Process, longest_wait_s: Callable[[], float] = float) -> None:
+        """Replies go first, so a very slow worker starts no request. Only `longest_wait_s` shows that."""
+        self._process, self._longest_wait_s = process, longest_wait_s
         self.share = 1.0
         """Of its rollouts, how many it keeps."""
         self.takers: list[str] | None = None
@@ -46,6 +49,7 @@ class Shedding:
         """The mean wait in the last step, the longest of late, and that of the middle one of the others."""
         self._epoch, self._calm_from = 0, -math.inf
         self._asking = False
+        self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
 
     @property
@@ -56,13 +60,23 @@ class Shedding:
 
     @property
     def under_way(self) -> bool:
-        if self.share < 1:
+        if self.share < 1 or self._longest_wait_s() > _LATE_S:
             self._step()
         return self.share < 1 and self.takers != []
 
     def keeps(self, rollout: str) -> bool:
         """A rollout that it has taken back stays until the share falls."""
         return not self.under_way or _draw(rollout) < self.share
+
+    def note_redirect(self) -> None:
+        if now() > self._redirected_at + _GRACE_S:
+            self._grace_until = now() + _GRACE_S
+        self._redirected_at = now()
+
+    @property
+    def is_catching_up(self) -> bool:
+        """It has just begun to redirect, and must first end its open calls. A quarantine would cut them."""
+        return now() < self._grace_until
 
     def note(self, waited_s: float) -> None:
         """A request waited this long between reaching the host and starting."""
@@ -84,10 +98,14 @@ class Shedding:
 
     def _step(self) -> None:
         took_s = now() - self._began
-        if took_s < (_STEP_S if self._count >= _STEP_REQUESTS else _LONGEST_STEP_S):
+        if took_s < _STEP_S:
+            return
+        queued_s = self._longest_wait_s() / 2  # About the mean of those that wait.
+        if self._count < _STEP_REQUESTS and queued_s < _LATE_S and took_s < _LONGEST_STEP_S:
             return
         judged, before_s = self._began >= self._calm_from, self._late_s
-        self._late_s = self._total_s / self._count if judged and took_s < _LONGEST_STEP_S else 0
+        counts = self._count >= _STEP_REQUESTS and took_s < _LONGEST_STEP_S
+        self._late_s = max(queued_s, self._total_s / self._count if counts else 0) * judged
         self._lately_s = max(self._late_s, self._lately_s * math.exp2(-took_s / _HALF_LIFE_S))
         self._began, self._total_s, self._count = now(), 0.0, 0
         if self._late_s < (most_s := max(_LATE_S, _TIMES_USUAL * self._usual_s)):
@@ -104,7 +122,7 @@ class Shedding:
         process = self._process
         others = [each for each in quarantine.serving(process.view.run) if host_of(each) != process.host]
         others = sorted(others, key=lambda each: _draw(process.name + each))[:_ASKED]
-        replies = await every(ask(process.network, each, Feel(), timing.PING_REPLY / 2) for each in others)
+        replies = await every(ask(process.network, each, Feel(), timing.PEER) for each in others)
         answers = zip(others, replies, strict=True)
         waits = {each: reply.waits_s for each, reply in answers if isinstance(reply, Effort)}
         waits = {each: waits_s for each, waits_s in waits.items() if waits_s < math.inf}

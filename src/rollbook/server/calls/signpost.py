@@ -80,6 +80,7 @@ class Signpost:
             stays = not redirects or retry not in ("", "0") or auth.has_pass(target)
             if stays or self._worker.shedding.keeps(rollout):
                 return None
+            self._worker.shedding.note_redirect()
             return self._redirect(WorkerBehind(), headers, target, rollout)
         if receipts.HEADER in headers:  # It knows the other workers.
             return stopping()
