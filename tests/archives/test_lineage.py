@@ -281,3 +281,17 @@ async def test_a_cluster_whose_directories_were_put_back_goes_on_after_its_aband
     for act in story.commit, story.save:
         await act()
     assert (await story.archived("")).newest.name == story.head
+
+
+async def test_an_earlier_release_s_marks_keep_their_meaning_and_come_before_the_journal(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    for epoch, name in enumerate(["a_1", "good", "bad"], 1):
+        old = Checkpoint(name, "committed", epoch, 1, id=name, committed_at=4e9 + epoch, format=5)
+        await story.archive.store.write(manifest_file(name), encode(Manifest(old, "old", 0, [], format=9)))
+    await story.archive.store.write("checkpoints/4000000009.5_4000000002.0_good.restored", b"")
+    story.parents, story.head = {"a_1": None, "good": "a_1"}, "good"
+    for act in story.check, story.next_job, story.commit, story.save, story.check:
+        await act()
+    for expected in "good", "a_1":
+        await upkeep.prune(story.archive, None, [(await story.archived("")).newest.name])
+        assert (await story.archived("")).newest.name == expected
