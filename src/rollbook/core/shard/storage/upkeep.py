@@ -33,7 +33,7 @@ _CARD_BYTES = 220
 """With the id three times and the `pasts` twice, what moving a record adds.
 
 If that were waste, moving might never end."""
-_GRAVES_READ, _SMALL_GRAVES_READ, _SMALL_GRAVE_BYTES = 32, 1000, 2**11
+_GRAVES_READ, _SMALL_ONES_READ, _SMALL_BYTES = 32, 1000, 2**11
 """At a time. The grave of the longest rollout has 400 KB, but each reading scans the recent changes."""
 
 Seal = tuple[int, int]
@@ -215,8 +215,8 @@ def graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
     most = _GRAVES_READ
     while page := book.shelf.graves(after, most):
         yield from page
-        small = sum(len(each.echoes) for each in page) < len(page) * _SMALL_GRAVE_BYTES
-        after, most = page[-1].rollout, _SMALL_GRAVES_READ if small else _GRAVES_READ
+        small = sum(len(each.echoes) for each in page) < len(page) * _SMALL_BYTES
+        after, most = page[-1].rollout, _SMALL_ONES_READ if small else _GRAVES_READ
 
 
 def strike(decision: Entry, id: str, epoch: int) -> None:
