@@ -22,7 +22,7 @@ ids = st.lists(st.sampled_from([0, 1, 11, 111, 2**32 - 1]), max_size=24)
 @settings(derandomize=True, deadline=None, database=None, max_examples=200)
 @given(st.data())
 def test_a_chain_of_rows_gives_back_every_token_and_logprob(data):
-    basis, parent, seen = None, None, []
+    basis, parent, seen, line = None, None, [], []
     for _ in range(4):
         prompt = seen[: len(seen) - data.draw(st.integers(0, len(seen)))] + data.draw(ids) or [7]
         tokens = data.draw(ids)
@@ -31,6 +31,7 @@ def test_a_chain_of_rows_gives_back_every_token_and_logprob(data):
         basis, row = record(generation(None, prompt, tokens, logprobs), basis)
         parent, seen = rows.tokens_of(row, parent), prompt + tokens
         assert parent == (prompt, tokens, logprobs)
+        assert rows.last_sequence(line := [row, *line]) == rows.ids_text(seen)
         assert json.loads(dumps(parent.logprobs)) == logprobs
 
 

@@ -26,10 +26,8 @@ def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
 
     def observe() -> None:
         nonlocal timeline, reading
-        if not worker.session:
-            return
         before, timeline = timeline, process.view.run.timeline
-        if 0 < before < timeline:
+        if 0 < before < timeline and worker.session:
             if reading:
                 reading.cancel()
             reading = process.crew.spawn(read())

@@ -1,8 +1,8 @@
 """Finding in the ledger the pieces that a request lacks, as after a restore. See journal/restore-wave.md.
 
-Rows keep long texts as they were written, so cutting a row as clients cut a request gives many of the same
-pieces. One is used only if its digest is the one that the client named. So a row can save an upload, and
-can never change a request.
+Rows keep token ids, and long texts as they were written. So cutting them as clients cut a request gives many
+of the same pieces. One is used only if its digest is the one that the client named. So a row can save an
+upload, and can never change a request.
 """
 
 import asyncio
@@ -54,13 +54,25 @@ class Recovery:
 
 def pieces_in(stored: list[bytes]) -> Iterator[tuple[bytes, memoryview]]:
     """Of these rows, each with its digest."""
-    room = limits.BODY_BYTES  # A small row may hold a huge text.
+    for text in _texts_in(stored):
+        for piece in cut(text, native.split):
+            yield digest_of(piece), piece
+
+
+def _texts_in(stored: list[bytes]) -> Iterator[bytes]:
+    room, of_tokens = limits.BODY_BYTES, list[bytes]()
     for row in stored:
-        if (room := room - rows.opened_size(row)) < 0:
-            return
+        if (room := room - rows.opened_size(row)) < 0:  # A small row may hold a huge text.
+            break
         request, reply = rows.texts_of(row)
-        for text in request, *_parts_of(reply):
-            yield from ((digest_of(piece), piece) for piece in cut(text, native.split))
+        if b'"messages":' in request:
+            yield request
+            yield from _parts_of(reply)
+        else:
+            of_tokens.append(row)
+    if ids := rows.last_sequence(of_tokens):
+        yield b"[%b" % ids
+        yield b"[%b" % ids.replace(b",", b", ")  # As Python's own JSON has it.
 
 
 def _parts_of(reply: bytes) -> Iterator[bytes]:
