@@ -58,6 +58,8 @@ def test_a_count_bounds_the_cluster_and_the_archive_but_spares_what_a_resume_nee
     archive = tmp_path / "archive"
     book = client(scene := new_scene(hosts=3, options=["--archive", archive, "--keep-checkpoints", 2]))
     book.resume(prefix="step-")
+    (archive / "busy").mkdir(exist_ok=True)
+    (archive / "busy/another.save").write_text("save")  # As if one save followed another without a gap.
     for name in "step-1", "step-2", "a", "b", "c":
         (agent := scene.agent()).tell("finish", last_call=agent.turn()).ok()
         commit(book, name)
