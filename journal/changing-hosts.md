@@ -54,7 +54,7 @@ link. It has not been measured between separate machines.
 
 One host confirms on one copy. Growing it would change the quorum of every shard in the middle of a term, and a takeover
 among two voters trusts either one. That needs a state of its own in each placement, for a cluster with two shards that
-should be saved and loaded into a larger one anyway. It is refused, as is shrinking below three, so the quorum never changes.
+should be saved and loaded into a larger one anyway. It was refused, as was shrinking below three, [until later](from-one-host.md).
 
 ## etcd
 

@@ -32,10 +32,29 @@ A worker that dies twice within 10 s has its port closed. Its successor may neve
 | 0.3.0, SIGTERM and a new start | 1,187 | 2,519 | 3,982 |
 | `--restart` | **0** | 295, for the calls that the drain cut | 1 |
 
+## Waiting for the open calls
+
+| For a call that outlasts `drain_s` | Verdict |
+| --- | --- |
+| A redirect | The ledger would see [two tries with one count](quarantine.md#a-redirect-for-agents-with-one-url), and the generation is still lost |
+| The old worker finishes it beside its successor | Two lives of one name in the roster, two peer ports, and keepers that restart under it. Not built |
+| **Wait for it, up to ten minutes** | `drain_s` is for a stop, where a scheduler is waiting to kill. Nothing waits for a restart, and new calls go elsewhere |
+
+Calls that cannot be redirected are served meanwhile, so a host may never be idle. Only those that were open at the start are waited for.
+
+Workers used to leave together by all staying for `drain_s`. The node now asks each over a socket pair until all are ready, so an idle host restarts at once. A ready worker's answer has its listening socket, so no connection is refused in between.
+
+The same strain, one run each:
+
+| | 503s | Failed connections | Three restarts took |
+| --- | --- | --- | --- |
+| Cut after `drain_s` | 321 | 4 | About 42 s |
+| Waited for | **0** | **0** | About 170 s |
+
 ## What is left
 
 - Calls wait while the new processes start. That took 3 s with cores to spare, and about 10 s on those hosts of 0.75 of a core. An old worker could go on redirecting until its successor accepts, but it would then have to refuse the clients that now wait.
-- A call that is still open when the drain ends gets a 503. A redirect would show the ledger [two tries with one count](quarantine.md#a-redirect-for-agents-with-one-url).
+- A call that came during the drain and could not be redirected gets a 503 if it is open at the end. That is every open call of a lone host, and those of stock SDKs behind a `dns_name`.
 - SIGTERM and a new start close the port in between. The worker stays for 2 s after it has cut calls, to redirect their retries.
 
 ## Versions
