@@ -41,6 +41,7 @@ A worker that dies twice within 10 s has its port closed. Its successor may neve
 | **Wait for it, up to ten minutes** | `drain_s` is for a stop, where a scheduler is waiting to kill. Nothing waits for a restart, and new calls go elsewhere |
 
 Calls that cannot be redirected are served meanwhile, so a host may never be idle. Only those that were open at the start are waited for.
+Under a `dns_name` that would be every call, so there the worker refuses connections for as long as another host says that it is ready. An SDK then tries the next address, and spends no retry.
 
 Workers used to leave together by all staying for `drain_s`. The node now asks each over a socket pair until all are ready, so an idle host restarts at once. A ready worker's answer has its listening socket, so no connection is refused in between.
 
@@ -54,7 +55,7 @@ The same strain, one run each:
 ## What is left
 
 - Calls wait while the new processes start. That took 3 s with cores to spare, and about 10 s on those hosts of 0.75 of a core. An old worker could go on redirecting until its successor accepts, but it would then have to refuse the clients that now wait.
-- A call that came during the drain and could not be redirected gets a 503 if it is open at the end. That is every open call of a lone host, and those of stock SDKs behind a `dns_name`.
+- A call that came during the drain and could not be redirected gets a 503 if it is open at the end. That is every open call of a lone host.
 - SIGTERM and a new start close the port in between. The worker stays for 2 s after it has cut calls, to redirect their retries.
 
 ## Versions

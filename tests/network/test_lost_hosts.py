@@ -9,6 +9,7 @@ import pytest
 from rollbook import RequestRejected
 from tests.network.fleet import running_fleet
 from tests.network.rig import running_rig
+from tests.support.cluster import ROLLBOOK
 from tests.support.tools import missing
 from tests.support.waiting import until
 
@@ -54,6 +55,17 @@ def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_drained(tmp_pa
             time.sleep(8)  # Several times as long as an SDK's retries last.
         fleet.wait_for_calls_begun_after(time.time())
         assert_the_ledger_has_what_the_agents_got(fleet)
+
+
+def test_a_restart_cuts_no_call_of_unmodified_agents_behind_the_name(tmp_path):
+    with running_fleet(tmp_path, stub_options=["--latency", 1, "--latency-p99", 3]) as fleet:
+        fleet.start(6, sdk="openai", failover=False, tool_s=0)  # So that its host is never idle.
+        fleet.wait_for_calls_begun_after(0)
+        host = host_of_the_agents(fleet)
+        words = ["node", "--config", tmp_path / f"{host.name}.toml", "--host", host.name, "--restart"]
+        subprocess.run([*host.inside, ROLLBOOK, *words], check=True)
+        fleet.wait_for_calls_begun_after(time.time())
+        assert {call.id for call in fleet.book.calls()} <= assert_the_ledger_has_what_the_agents_got(fleet)
 
 
 def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_cut_off_and_it_returns(tmp_path):

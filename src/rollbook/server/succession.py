@@ -6,18 +6,27 @@ hosts meanwhile. Those that cannot are served here, so there may always be some,
 
 import asyncio
 import socket
+import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
+import aiohttp
+
+from rollbook import tls
+from rollbook.config import Config
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
+from rollbook.server.http.port import Door
+
+_LOCK_S = 3.0
 
 
 class Succession:
     def __init__(self, worker: Worker, drain_s: float, can_redirect: Callable[[], object]) -> None:
         self._worker, self._drain_s, self._can_redirect = worker, drain_s, can_redirect
         self._began = 0.0
+        self.begun = asyncio.Event()
         self._earlier: set[str] = set()
         """The calls that were open when the restart began."""
 
@@ -42,6 +51,26 @@ class Succession:
                 if not self._worker.has_successor:
                     self._worker.has_successor = self._worker.draining = True
                     self._began = now()
+                    self.begun.set()
                 if now() < self._began + timing.PEER:  # Some had been accepted, and were yet to start.
                     self._earlier |= self._open_calls()
                 socket.send_fds(node, [b"."], [port.fileno()] if self.is_ready else [])
+
+
+async def shut_out_while_others_serve(
+    config: Config, others: Callable[[], list[list[str]]], door: Door
+) -> None:
+    """Under a `dns_name` nobody is redirected, but a client that is refused goes on to the next address.
+
+    Should every host be restarting at once, the door opens again.
+    """
+    trust = ssl.create_default_context(cafile=tls.https_ca(config))
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(timing.PING_REPLY)) as http:
+        while True:
+            for urls in others():
+                with suppress(aiohttp.ClientError, TimeoutError):
+                    async with http.get(f"{urls[0]}/readyz", ssl=trust) as answer:
+                        if answer.ok:
+                            door.lock_for(_LOCK_S)
+                            break
+            await asyncio.sleep(_LOCK_S / 6)
