@@ -36,3 +36,17 @@ Once each, with the stub, one worker and agents of one call, all on two busy cor
 | 4,000 | 38 s | 2.3 s | 1.3 s | 54 s |
 
 `examples/trainers/grpo.py` trained SmolLM2-135M-Instruct on vLLM 0.36 for six steps through three kills, with each prompt once. The server ran on a CPU, with `VLLM_RELOAD_MODE=layerwise`.
+
+CI now takes two of its steps through two kills, on the vLLM that it starts anyway, in about 70 s of CPU. That the loop ended would not show that the server got the weights.
+So the server must then score a text within 0.001 of the trainer's last weights, and otherwise than before.
+
+## A limit on a sample's length
+
+A reply may have the room that its prompt leaves. In chat mode only the engine can count that prompt.
+
+| Option | |
+| --- | --- |
+| Go by the request's bytes | A guess: templates and images add tokens |
+| Draw, and draw again if it is too long | That favours short replies |
+| `/tokenize` | It renders otherwise than the chat endpoint in places, and a router may lack it |
+| **Draw one token first** | Chosen. It is exact, and the engine then has the prompt cached. It doubles such a rollout's requests, unless the model's context is no longer than the limit |

@@ -56,5 +56,27 @@ The stub's masks have 4.5 ids on average. Real ones had 1 to 50 at top-p 0.95 an
 | SGLang | 128,000, 500 | 8.7 (5.3) | 10.1 (24.4) | 11.7 (85.8) |
 | SGLang | 1,000, 20,000 | 20 (177) | 36 (655) | 89 (2,409) |
 
-SGLang's base64 is stored nearly as it comes. vLLM's JSON takes about 7 µs a token for masks and 70 for top logprobs, and the largest reply held the event loop for 0.2 s. Nothing of that has been tuned.
-The next steps would be to read its lists in the C module, and to render a text completion without its prompt, which now crosses the network twice each way.
+SGLang's base64 is stored nearly as it comes. vLLM's JSON took about 7 µs a token for masks and 70 for top logprobs. [The heavy load](heavy-load.md) has what was then done:
+the same benchmark on a quieter machine now gives 13 ms for the longest reply with nothing, 26 with masks, and 710 with both.
+
+## On to the trainers
+
+Recording was not enough. Two adapters passed a top-p on and gave the loss no mask, and `Runner` said nothing when a reply had none.
+
+| Option | |
+| --- | --- |
+| Warn | Every ratio would still be wrong |
+| Add a `top_k` where there is only a top-p | It changes the sampling, unasked |
+| Mask the replies that lack one | A server without the flags would train on nothing, for days |
+| **Refuse at the start what can never have a mask, and fail a try whose reply has none** | Chosen. It goes by the settings that the engine got. `without_masks` accepts the bias |
+
+`Runner` has no option for what to fetch. Whatever the cluster records, someone asked for, so results have it.
+
+| Trainer | What its loss takes | So |
+| --- | --- | --- |
+| TRL 1.21.1 | Padded lists, though not from the hook that we use | They are put into its result, and taken apart with a row's samples. A test compares its scores with a plain pass inside each mask |
+| verl 0.10.0 | No masks. With score centering, top logprobs that end in minus infinity stand for one | Truncation is taken only so. It refuses top logprobs of several turns, for lack of a tool's rows, which we supply |
+| slime | Flat ids and offsets, only if its top-p is below 1 | A top-k alone is refused. Its score centering forbids a top-k, so that works only with no truncation |
+
+A list of top logprobs that is shorter than the loss wants would pass for a whole mask. So it is taken only if its probabilities sum to 1.
+verl's score centering needs its own vLLM, and slime a GPU. We ran verl's conversion of our outputs, and stand-ins for slime, but neither loss.
