@@ -88,7 +88,7 @@ class Levelling:
                 for shard, count in self._arrivals().items()
                 if count >= arrivals.get(shard, 0)
             }
-            if min(load, self._load) > _HIGH and min(self._delays_s) > LATE_S:
+            if min(load, self._load) > _HIGH and min(self._delays_s) >= LATE_S:
                 await self._give_one()
             else:
                 self._take_one_back()
@@ -139,7 +139,7 @@ class Levelling:
             if isinstance(reply, Standing)
             and reply.willing
             and reply.load < self._load - _MARGIN
-            and reply.lately_late_s * _TIMES_LATER < fmean(self._delays_s)
+            and reply.lately_late_s * _TIMES_LATER <= fmean(self._delays_s)
         ]
         if not options:
             return
@@ -183,7 +183,7 @@ class Levelling:
     def _take_one_back(self) -> None:
         """It only stops standing aside. A shard's home then takes over as it always does."""
         for shard in sorted(self._process.handed_over):
-            if self.load_with(shard) < _HIGH and self.late_s < LATE_S / 2:
+            if self.load_with(shard) < _HIGH and self.late_s <= LATE_S / 2:
                 self._process.handed_over.remove(shard)
                 self._load += self._cost(shard)
                 return
