@@ -6,7 +6,10 @@ from functools import partial
 
 import pytest
 
+from rollbook.protocol import timing
+from rollbook.protocol.keepers import election, log, reading
 from rollbook.protocol.keepers.levelling import LATE_S, Levelling
+from rollbook.protocol.pace import Pace
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
 
@@ -106,3 +109,29 @@ def test_a_busy_keeper_whose_calls_hardly_wait_keeps_its_leads():
         slow_down(stage)
 
     assert perform_with_rows(script, 0, **SHAPE | {"shards": 1}) is None
+
+
+def test_a_slow_keeper_hands_over_while_a_copy_is_filled_and_its_followers_are_behind(monkeypatch):
+    """In a cold start, a slow leader cannot feed its third copy, drops it, and is far ahead of the second."""
+    monkeypatch.setattr(election, "CHUNK_BYTES", -1)
+
+    async def script(stage):
+        await asyncio.sleep(8)
+        mend = stage.faults.crash("h2/k")
+        await p99_s(await calls_for(stage, 7))
+        mend()
+        before = leads(stage)["h1"]
+        slow_down(stage, h1=5)
+        await p99_s(await calls_for(stage, 8))
+        assert all(each.learner for each in stage.cluster.store.placements.values())
+        assert leads(stage)["h1"] < before - 1, "It kept its leads."
+        slow_down(stage)
+        for host in stage.cluster.hosts:
+            stage.program(f"{host}/k")._process.pace = Pace()
+        stage.faults.crash("h2/k")()
+        await stage.health()
+
+    monkeypatch.setattr(log, "SENT_BYTES", 2000)
+    monkeypatch.setattr(reading, "CHUNK_BYTES", 2000)
+    monkeypatch.setattr(timing, "YIELD_TO_BETTER", 0.25)
+    assert perform_with_rows(script, 3000, **SHAPE | {"move_bytes_per_s": 1000}) is None

@@ -117,8 +117,9 @@ class Candidate:
         near = [
             host for host, each in standings.items() if each.willing and best.end - each.end <= CHUNK_BYTES
         ]
-        favoured = self._home == self._process.host or self._home not in near or self._replica.is_invited
-        if not (favoured and self._process.host in near) and self._replica.silence <= timing.YIELD_TO_BETTER:
+        favoured = self._process.host in near and (self._home == self._process.host or self._home not in near)
+        # A leader that invites is jammed, so it is always well ahead of its followers.
+        if not (favoured or self._replica.is_invited) and self._replica.silence <= timing.YIELD_TO_BETTER:
             return False
         if placement.floor:
             self._reached = placement.serial, await self._process.view.reached(self._replica.shard)

@@ -19,6 +19,7 @@ from rollbook.core.commands import Done
 from rollbook.core.shard.storage.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.election import is_burdened
+from rollbook.protocol.keepers.quorum import LAG_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Declined, Reply, Survey, TakeLead
 from rollbook.protocol.process import Process
@@ -57,8 +58,10 @@ class Levelling:
         self._process, self._replicas = process, replicas
         self._load = 0.0
         """The share of the time for which its loop can take up no work, with the latest hand-overs."""
+        self._taken = 0.0
+        """The part of that which grows with its calls."""
         self._rising = 0.0
-        """How far the last sample was above that. Load that comes to all at once must not pass for one's."""
+        """How far the last sample was above its load. Load that comes to all is not one keeper's."""
         self._delays_s = deque([0.0] * _SAMPLES, maxlen=_SAMPLES)
         self.late_s = 0.0
         """The mean delay of its timers in each of the last samples, and over a longer time."""
@@ -82,6 +85,7 @@ class Levelling:
             self._delays_s.append(delay_s := fmean(min(each, 10 * LATE_S) for each in delays_s))
             self.late_s = max(self.late_s * math.exp2(-1 / _HALF_LIFE_SAMPLES), (self.late_s + delay_s) / 2)
             self._load += (load - self._load) / 2
+            self._taken += (1 - room - self._taken) / 2
             self._rising = max(0, load - self._load)
             self._calls_per_s = {
                 shard: (self._calls_per_s.get(shard, 0) + (count - arrivals.get(shard, count)) / took_s) / 2
@@ -118,7 +122,7 @@ class Levelling:
         """The load that leading this shard adds to following it."""
         rates = self._calls_per_s
         work = sum(rate * (1 if self._leads(each) else _FOLLOWING) for each, rate in rates.items())
-        return work and self._load * (1 - _FOLLOWING) * rates.get(shard, 0) / work
+        return work and min(self._load, self._taken) * (1 - _FOLLOWING) * rates.get(shard, 0) / work
 
     def load_with(self, shard: int) -> float:
         """What its load would be if it took this lead too, or 1 if it would not."""
@@ -159,14 +163,13 @@ class Levelling:
         self._rests[shard] = _Rest(now() + rest_s, rest_s)
 
     def _successors(self, shard: int) -> list[str]:
-        """None while a copy is being filled, which a new leader would have to begin again."""
+        """Also while a copy is being filled, since a leader that is too slow to feed a copy drops it."""
         leader = self._replicas[shard].leading
         if not leader or not self._calls_per_s[shard] or now() < self._kept_until.get(shard, -math.inf):
             return []
-        placement, own = leader.placement, self._process.host
-        if placement.learner and leader.silence(placement.learner) < timing.PEER:
-            return []
-        return [host for host in placement.voters if host != own and leader.silence(host) < timing.SURVEY]
+        others = (host for host in leader.placement.voters if host != self._process.host)
+        near = (host for host in others if leader.confirmed - leader.durable(host) <= LAG_BYTES)
+        return [host for host in near if leader.silence(host) < timing.SURVEY]
 
     def take_lead(self, request: TakeLead, replica: Replica) -> Reply:
         """Several keepers may ask at once. Each lead that it accepts counts toward its load from then on."""
