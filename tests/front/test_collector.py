@@ -24,6 +24,7 @@ def show(monkeypatch):
         watcher.observe()
         return gc.get_threshold()[0]
 
+    show.watcher = watcher
     yield show
     gc.set_threshold(*before)
 
@@ -40,3 +41,15 @@ async def test_a_restore_raises_the_threshold_for_a_while_and_starting_in_a_late
     assert (show(5), show(6)) == (OWN[0], collector.IN_A_CROWD)
     await asyncio.sleep(0.01)
     assert gc.get_threshold() == OWN
+
+
+@pytest.mark.parametrize(("pause", "limit_mib"), [(False, 600), (True, 1000)])
+async def test_a_worker_collects_only_once_its_memory_has_grown(show, monkeypatch, pause, limit_mib):
+    sizes, collected_at = iter(range(400, 2000, 10)), asyncio.Future()
+    monkeypatch.setattr(collector, "WEIGH_S", 0)
+    monkeypatch.setattr(collector, "resident_bytes", lambda: next(sizes) * 2**20)
+    monkeypatch.setattr(gc, "collect", lambda: collected_at.done() or collected_at.set_result(next(sizes)))
+    show(1, pause=pause)
+    collecting = asyncio.create_task(show.watcher.collect_by_memory())
+    assert await collected_at == limit_mib + 20 and gc.get_threshold()[0] == collector.IN_A_CROWD
+    collecting.cancel()

@@ -1,21 +1,27 @@
-"""Keeping the upkeep of memory out of a reopening, and out of the crowd after a restore.
+"""Keeping the upkeep of memory out of a checkpoint's rounds, and out of the crowd after a restore.
 
-Python's cycle collector runs when the count of objects has grown by its threshold. Under a steady load that
-hardly happens, so nearly every open call stays in the youngest generation. A reopening's queue would then set
-it off, and it would walk them all while the held replies wait.
+Python's cycle collector runs when the count of objects has grown by its threshold, and stops the loop
+while it walks the young ones. In a worker those are all the open calls, which leave hardly any garbage.
+A round waits for the slowest worker, so among a hundred it would nearly always meet such a stop.
+See journal/collector.md.
 """
 
 import asyncio
 import gc
 
-from rollbook.memory import give_back_memory
+from rollbook.core.limits import MIB
+from rollbook.memory import give_back_memory, resident_bytes
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import running_loop
 
 IN_A_CROWD = 300_000
 """The threshold meanwhile, which still bounds the garbage."""
 AFTER_PAUSE_S, AFTER_RESTORE_S = 3.0, 12.0
-GIVE_BACK_S = 10.0
+GIVE_BACK_S, WEIGH_S = 10.0, 0.5
+LEAST_GROWTH = 64 * MIB
+"""Memory may grow by this much between a worker's collections, or by half if that is more."""
+CROWDS_GROWTH = 3
+"""And by so many times that in a crowd."""
 
 
 class Collector:
@@ -23,21 +29,39 @@ class Collector:
         self._view, self._timeline, self._paused = view, 0, False
         self._usual = gc.get_threshold()[0]
         self._timer: asyncio.TimerHandle | None = None
+        self._in_a_crowd = False
 
     def observe(self) -> None:
         run = self._view.run
         restored, self._timeline = 0 < self._timeline < run.timeline, run.timeline
         changed, self._paused = self._paused != bool(run.pause), bool(run.pause)
         if restored or changed:
+            self._in_a_crowd = True
             gc.set_threshold(IN_A_CROWD)
             if self._timer:
                 self._timer.cancel()
             if not run.pause:
                 seconds = AFTER_RESTORE_S if restored else AFTER_PAUSE_S
-                self._timer = running_loop().call_later(seconds, gc.set_threshold, self._usual)
+                self._timer = running_loop().call_later(seconds, self._calm_down)
+
+    def _calm_down(self) -> None:
+        self._in_a_crowd = False
+        gc.set_threshold(self._usual)
+
+    async def collect_by_memory(self) -> None:
+        """For a worker. What its failed calls leave is few objects, which hold large bodies."""
+        self._usual, size = IN_A_CROWD, resident_bytes()
+        gc.set_threshold(IN_A_CROWD)
+        while True:
+            await asyncio.sleep(WEIGH_S)
+            growth = max(LEAST_GROWTH, size // 2) * (CROWDS_GROWTH if self._in_a_crowd else 1)
+            if resident_bytes() > size + growth:
+                gc.collect()
+                give_back_memory()
+                size = resident_bytes()
 
     async def give_back(self) -> None:
         while True:
             await asyncio.sleep(GIVE_BACK_S)
-            if gc.get_threshold()[0] != IN_A_CROWD:
+            if not self._in_a_crowd:
                 give_back_memory()

@@ -209,7 +209,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._retire()
-        self._request = None
+        self._request = self._unencrypted = None  # Each leads back here, and a cycle is seldom collected.
         self._later.clear()
         if self._task:
             self._task.cancel()

@@ -29,7 +29,7 @@ class Leftovers:
         self._bytes, self._planned, self._rests_until = 0, False, 0.0
 
     def add(self, size: int) -> None:
-        """Small calls make enough objects to bring on a collection themselves."""
+        """Small ones are collected once memory has grown by them."""
         self._bytes += size * (size > MIB)
         if self._bytes >= BODY_BYTES and not self._planned:
             self._planned = True
