@@ -53,3 +53,19 @@ so 46 workers in one process have little left for handshakes. Only separate mach
     rollbook init --config run64/rollbook.toml --host $(seq -s, -f node%g 0 63) --upstream http://127.0.0.1:12999/v1 --workers 16 --shards 128
     rollbook node --config run64/rollbook.toml --host node$N                          # on each
     python benchmarks/barrier.py --config run64/rollbook.toml --askers 1 --rounds     # on another
+
+## On 64 separate machines
+
+One run of those commands, with the changes above. Half of the machines had four cores for their 16 workers and their keepers.
+**Prepare and commit together took 551 ms at the median of 20, and 4.5 s at worst, so the target of 0.2 s is missed.** A restore took 339 ms. There is no run of this size from before the changes.
+
+| In the last three checkpoints, ms | The median host | The slowest |
+| --- | --- | --- |
+| The questions before the pause | 21 to 26 | 42 to 117 |
+| Closing | 38 to 71 | 116 to 130 |
+| Permissions | 18 to 22 | 42 to 74 |
+| The seal | 13 to 20 | 42 to 103 |
+
+Each round waits for the slowest of 64 hosts, which was late with all its workers and shards alike, so it is that machine and not the coordinator. The three writes took 10 to 29 ms each, and the coordinator about 140 ms of CPU.
+Median hosts alone would add up to about 0.2 s. So the target needs fewer rounds in a row, and not cheaper ones. The 4.5 s was not traced.
+After that run, the coordinator stopped putting every worker's time in words for the `Server-Timing` header. That was 6% of its profile, and more after the last round.

@@ -98,6 +98,11 @@ def checkpoint(book, name):
         return name
 
 
+def has_grown(found, added):
+    """A host that is killed again and again is kept out, and among many there is always such a one."""
+    return not any(found.until_added(name) for name in added if not found.find(name).quarantined)
+
+
 def grow_and_shrink(fleet, book, random, last, committed):
     """Returns the host that is left."""
     fleet.write([last, *(others := [name for name in fleet.ports if name != last])])
@@ -105,7 +110,7 @@ def grow_and_shrink(fleet, book, random, last, committed):
         insist(f"add {name}", lambda n=name: book.add_host(n, address="127.0.0.1", port=fleet.ports[n]))
         with fleet.turn:
             fleet.start(name)
-    insist("grown", lambda: not any(map(book.hosts().until_added, others)))
+    insist("grown", lambda: has_grown(book.hosts(), others))
     committed.append(insist("a checkpoint", lambda: checkpoint(book, f"c{len(committed)}")))
     last = random.choice(others)
     for name in (leaving := [name for name in fleet.ports if name != last]):

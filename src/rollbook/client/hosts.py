@@ -47,6 +47,8 @@ class Hosts(Record):
     def until_added(self, name: str) -> str | None:
         """What is left to happen before this host has its share. None once it has."""
         host = self.find(name)
+        if host and host.quarantined and not host.running:
+            return f"waiting for the quarantine of {name} to end"
         if not host or not host.running:
             return f"waiting for `rollbook node` to run on {name}"
         if host.unfit and not host.copies:

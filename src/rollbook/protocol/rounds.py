@@ -1,6 +1,6 @@
 """Where the time of a prepare or a commit went. Nothing is decided by it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -19,20 +19,24 @@ class Round:
     name: str
     began: float = field(default_factory=now)
     seconds: float = 0.0
-    _answers: dict[str, tuple[float, str]] = field(default_factory=dict)
+    _answered_at: dict[str, float] = field(default_factory=dict)
+    _notes: dict[str, str | Mapping[str, float]] = field(default_factory=dict)
 
-    def answered(self, who: str, note: str = "") -> None:
-        self._answers[who] = now() - self.began, note
+    def answered(self, who: str, note: str | Mapping[str, float] = "") -> None:
+        """`note` may be the times of its steps. Only the few answers that are shown are put in words."""
+        self._answered_at[who], self._notes[who] = now(), note
 
     def describe(self, since: float) -> str:
-        told = [
-            f"{who} {ms(seconds)}" + (f" ({note})" if note else "")
-            for who, (seconds, note) in sorted(self._answers.items(), key=lambda each: -each[1][0])
-        ]
         start = f"from {ms(self.began - since)}"
-        if not told:
+        if not (order := sorted(self._answered_at, key=self._answered_at.__getitem__, reverse=True)):
             return start
-        return f"{start}; median {told[len(told) // 2]}; slowest {', '.join(told[:_SLOWEST_SHOWN])}"
+        slowest = ", ".join(map(self._told, order[:_SLOWEST_SHOWN]))
+        return f"{start}; median {self._told(order[len(order) // 2])}; slowest {slowest}"
+
+    def _told(self, who: str) -> str:
+        if not isinstance(note := self._notes[who], str):
+            note = " ".join(f"{step} {ms(at)}" for step, at in note.items())
+        return f"{who} {ms(self._answered_at[who] - self.began)}" + (f" ({note})" if note else "")
 
 
 @dataclass
