@@ -66,6 +66,6 @@ One run of those commands, with the changes above. Half of the machines had four
 | Permissions | 18 to 22 | 42 to 74 |
 | The seal | 13 to 20 | 42 to 103 |
 
-Each round waits for the slowest of 64 hosts, which was late with all its workers and shards alike, so it is that machine and not the coordinator. The three writes took 10 to 29 ms each, and the coordinator about 140 ms of CPU.
-Median hosts alone would add up to about 0.2 s. So the target needs fewer rounds in a row, and not cheaper ones. The 4.5 s was not traced.
+Each round waits for the slowest of 64 hosts, which was late with all its workers and shards alike. We did not find out why. The three writes took 10 to 29 ms each, and the coordinator about 140 ms of CPU.
+Median hosts alone would add up to about 0.2 s. So the target needs fewer rounds in a row, and not cheaper ones. In the 4.5 s, one machine was 0.2 to 2.6 s late in every round, and lost a lead.
 After that run, the coordinator stopped putting every worker's time in words for the `Server-Timing` header. That was 6% of its profile, and more after the last round.
