@@ -5,8 +5,10 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec import msgpack
 
 from rollbook.core.cluster.placement import host_of
+from rollbook.core.errors import ApiError
 from rollbook.protocol import enrolment
 from rollbook.protocol.control import hosts
 from rollbook.protocol.keepers import membership
@@ -169,3 +171,29 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in (1, 2):
         assert perform(function, seed, **shape) is None, f"seed {seed}"
     assert any(symptom in str(perform(function, seed, undone, **shape)) for seed in (1, 2, 3))
+
+
+def test_a_lone_host_of_an_earlier_release_still_confirms_alone_and_then_grows():
+    async def upgrade(stage):
+        store, key = stage.cluster.store, "live/shard/0"
+        await stage.call("h0/w0")
+        await asyncio.sleep(1)
+        start_keeper = stage.faults.crash("h0/k")
+        earlier = msgpack.decode(store._items[key].value) | {"format": 2}
+        del earlier["quorum"]
+        store._items[key] = store._items[key]._replace(value=msgpack.encode(earlier))
+        for name in stage.cluster.processes:
+            if name != "h0/k":
+                stage.faults.crash(name)()
+        await asyncio.sleep(0.1)
+        with pytest.raises(
+            ApiError, match="Try again"
+        ):  # With two hosts, that record would demand two copies.
+            await add(stage, "h1")
+        start_keeper()
+        await stage.until(lambda: stage.program("h0/w0").session)
+        await served(stage)
+        await add(stage, "h1")
+        await within(stage, 20, lambda: store.placements[0].quorum == 2, "It has only one copy.")
+
+    assert perform(upgrade, 1, **ONE_OF_THREE) is None
