@@ -34,6 +34,10 @@ Surviving the signal made a new way to be wrong. The same signal reaches sandbox
 Once, on three cores: 500 agents, five hosts of two workers with etcd, and SIGTERM to every process. The job had saved and gone after 4.2 s, and the cluster after 7.5 s.
 Only etcd was started again. In a new cluster, all 500 went on exactly.
 
+Two runs of a loop on `groups` had 48 tasks twice each in `Processes` sandboxes, whose commands exit with 0 at SIGTERM. A sandbox was killed every 2 s, and the job was ended 31 times in all:
+8 by SIGKILL, 6 by SIGTERM, 8 with its sandboxes, and 9 with its cluster too. Each task was trained on once, and all 192 rollouts were whole and exact.
+From signal to exit took 0.5 to 19 s. The slow ones were not traced; a killed sandbox's receipt is awaited for 10 s. One run first met its time limit, since the kills starved its last sandbox.
+
 Saving in time made a new fault under Slurm 22.05. A job that exits within its grace has failed, and is not requeued. So the example's script requeues a job that has a `PreemptTime`.
 
 A keeper at first gave its workers 3 s to note the signal. etcd once took that long to stop, and the keeper's one read waited it out and succeeded just before their writes. It now counts reads.
