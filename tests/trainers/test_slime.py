@@ -10,12 +10,15 @@ from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from rollbook.client.samples import Candidates
 from rollbook.stub.kept import sampling_mask
 from rollbook.trainers import AgentFailed, InSandbox, Outcome
 from rollbook.trainers.sampling import UNCHANGED
 from rollbook.trainers.sandboxes import Processes
+from rollbook.trainers.sequences import Sequence
 from tests.support.waiting import PATIENCE_S
 from tests.trainers.agents import Chatter, ask, get_stuck, known, run
 
@@ -142,6 +145,21 @@ async def test_a_loss_that_needs_what_the_cluster_does_not_record_stops_the_job(
     vars(args).update(setting)
     with pytest.raises(AgentFailed, match=advice):
         await adapter.generate(args, prompt(), {})
+
+
+def test_top_logprobs_and_experts_take_slimes_shapes(slime):
+    adapter, args, _ = slime
+    vars(args).update(use_score_centering=True, score_centering_top_k=2, use_rollout_routing_replay=True)
+    vars(args).update(num_layers=3, moe_router_topk=2, num_experts=61)
+    top = Candidates(np.array([7, 3, 9]), np.array([-1, -2, -3], "f"), np.array([0, 3, 3]))
+    sequence = Sequence(
+        [1], [7, 4], [1, 0], [-1, 0], 1, False, [], False, None, top, np.arange(12).reshape(2, 6)
+    )
+    adapter._add_replay(args, sample := prompt(), sequence)
+    assert sample.rollout_topk_token_ids.tolist() == [[7, 3], [0, 1]]
+    assert sample.rollout_topk_log_probs == pytest.approx(np.array([[-1, -2], [-np.log(2)] * 2]))
+    assert sample.rollout_routed_experts.dtype == "uint8"
+    assert sample.rollout_routed_experts[1].tolist() == [[6, 7], [8, 9], [10, 11]]
 
 
 async def reward_one(_, sample):

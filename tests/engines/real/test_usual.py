@@ -8,6 +8,7 @@ import pytest
 
 from rollbook.config import Engine, Sampling
 from rollbook.core.errors import ApiError
+from rollbook.core.models import Overrides
 from rollbook.core.spots import Spot
 from rollbook.core.worker.drawing import Drawing
 from rollbook.core.worker.engines import Health
@@ -158,6 +159,18 @@ async def test_a_server_that_has_fewer_ranks_than_were_counted_answers_for_each(
             (visit := upstreams.pool.visit()).told(Spot(server.url, rank))
             with reaching_by(math.inf, 0, visit):
                 assert len((await ask(upstreams, STORY | {"max_tokens": 2})).token_ids) == 2
+
+
+@pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
+async def test_a_call_with_a_priority_ends_at_its_rollouts_length(server, token_in):
+    async with server.worker(token_in=token_in) as upstreams:
+        used = (await ask(upstreams, STORY | {"max_tokens": 1})).prompt.count(b",")
+        with drawing_for(Drawing(overrides=Overrides(priority=2, max_length=used + 3))):
+            made = await ask(upstreams, STORY)
+        with drawing_for(Drawing(overrides=Overrides(max_length=used))), pytest.raises(ApiError) as refusal:
+            await ask(upstreams, STORY)
+    assert (len(made.token_ids), made.completion["choices"][0]["finish_reason"]) == (3, "length")
+    assert f"maximum context length is {used} tokens" in refusal.value.reason
 
 
 async def check_masks(server):
