@@ -16,7 +16,7 @@ The count does not show that the pixels are equal. So an image is opened as vLLM
 Only `data:` URLs are opened. A link may show something else by then, and the usual loader also takes a file's path, so an agent could choose what the trainer reads.
 
 TRL keeps one list of images for a row, and our row may hold several samples. The list remembers which are whose.
-In `tests/engines/real/test_images.py`, TRL's logprob of every trained token is within 0.02 of the engine's, in rows of several samples and with one half-transparent image. verl's and slime's fields are from their sources, and were not run.
+In `tests/engines/real/test_images.py`, TRL's logprob of every trained token is within 0.02 of the engine's, in rows of several samples and with one half-transparent image. That holds within sampling masks too. verl's and slime's fields are from their sources, and were not run.
 
 ## Token-in mode
 

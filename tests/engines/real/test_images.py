@@ -11,6 +11,7 @@ import pytest
 from huggingface_hub import snapshot_download
 
 from rollbook import Rollbook
+from tests.engines.real.kept import VLLMS_MASKS
 from tests.engines.real.servers import running
 from tests.engines.real.support import MARKS
 from tests.support.cluster import running_cluster
@@ -35,24 +36,35 @@ def sized(folder, side):
     return folder
 
 
+@pytest.fixture(scope="module", params=[0, 5], ids=["plain", "masks"])
+def top_k(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def server(tmp_path_factory):
+def server(tmp_path_factory, top_k):
     folder = tmp_path_factory.mktemp("images")
-    options = "--enable-scale-out", "--max-model-len=2048", '--limit-mm-per-prompt={"image":3}'
+    options = (
+        *(VLLMS_MASKS if top_k else ["--enable-scale-out"]),
+        "--max-model-len=2048",
+        '--limit-mm-per-prompt={"image":3}',
+    )
     with running(
         folder, "vllm", *options, "--skip-mm-profiling", model=sized(folder / "model", SIDE)
     ) as root:
         yield root, folder / "model"
 
 
-def test_trl_scores_each_token_as_the_engine_did_and_stops_at_another_count(server, tmp_path):
+def test_trl_scores_each_token_as_the_engine_did_and_stops_at_another_count(server, top_k, tmp_path):
     root, model = server
     with running_cluster(tmp_path / "run", hosts=1, workers=1, upstreams=[f"{root}/v1"]) as cluster:
         job = Job(tmp_path, cluster, root, "trl", 1)
         try:
-            job.start("python", PROGRAMS / "trl_images.py", cluster.dir, model)
+            job.start("python", PROGRAMS / "trl_images.py", cluster.dir, model, top_k)
             job.wait()
-            job.start("python", PROGRAMS / "trl_images.py", cluster.dir, sized(tmp_path / "larger", 2 * SIDE))
+            job.start(
+                "python", PROGRAMS / "trl_images.py", cluster.dir, sized(tmp_path / "larger", 2 * SIDE), top_k
+            )
             job.wait(status=1)
         finally:
             job.kill()
@@ -77,7 +89,7 @@ def showing(*colour):
 
 
 @pytest.mark.parametrize("token_in", [False, True], ids=["chat", "token-in"])
-def test_only_token_in_mode_keeps_a_rollout_with_images_in_one_sample(server, tmp_path, token_in):
+def test_only_token_in_mode_keeps_a_rollout_with_images_in_one_sample(server, top_k, tmp_path, token_in):
     root, model = server
     more = {"role": "user", "content": "Go on."}
     plans = {
@@ -96,7 +108,8 @@ def test_only_token_in_mode_keeps_a_rollout_with_images_in_one_sample(server, tm
                     "model": "m",
                     "messages": (messages := [*messages, turn]),
                     "max_tokens": 5,
-                    "temperature": 0,
+                    "temperature": 1,
+                    "top_k": 1,
                 }
                 reply = cluster.post(f"/r/{rollout}/v1/chat/completions", **body).ok()
                 messages.append({"role": "assistant", "content": reply["choices"][0]["message"]["content"]})
@@ -111,4 +124,5 @@ def test_only_token_in_mode_keeps_a_rollout_with_images_in_one_sample(server, tm
         assert (len(samples[rollout]) == 1) == token_in, [each.split for each in samples[rollout]]
         last = samples[rollout][-1]
         assert len(last.images) == images and (last.token_ids == image).sum() == 64 * images
+        assert bool(last.sampling_mask) == bool(top_k)
         assert [span.restarts for span in last.spans] == [0] * len(last.spans)

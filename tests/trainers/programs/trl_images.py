@@ -1,4 +1,4 @@
-"""trl_images.py CLUSTER MODEL: one step of TRL on rollouts with images. It notes how each token is scored."""
+"""trl_images.py CLUSTER MODEL TOP_K: one step of TRL on rollouts with images. It notes each token's score."""
 
 import sys
 from base64 import b64encode
@@ -54,7 +54,7 @@ class Watched(RollbookGRPOTrainer):
         return loss
 
 
-cluster, model = sys.argv[1:]
+cluster, model, top_k = sys.argv[1:]
 settings = {"use_cpu": True, "bf16": False, "max_steps": 1, "save_strategy": "no", "max_completion_length": 6}
 settings |= {
     "num_generations": 2,
@@ -63,7 +63,7 @@ settings |= {
 }
 trainer = Watched(
     model,
-    args=GRPOConfig("checkpoints", **settings),
+    args=GRPOConfig("checkpoints", top_k=int(top_k), **settings),
     train_dataset=Dataset.from_list([{"prompt": [{"role": "user", "content": "Colours"}]}]),
     cluster=cluster,
     agent=agent,
