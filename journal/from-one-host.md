@@ -48,8 +48,10 @@ The token stays. Plain HTTP stays too, since running agents have its URLs, and t
 
 | | Result |
 | --- | --- |
-| The simulator, 280 seeds with process, network, store and disk-speed faults, and an operator who adds and drains at random | 633 steps up to two copies and 637 down to one, and no broken promise. Disks that lose data were left out |
+| The simulator, 520 seeds with process, network, store and disk-speed faults, and an operator who adds and drains at random | 1,157 steps up to two copies and 1,185 down to one, and no broken promise. Disks that lose data were left out |
 | The simulator, 24 shards, four agents with no retry: 1, 3, 64, 3 and 1 hosts | No failed call. The steps took 14, 37, 53 and 1 simulated seconds, with little data |
-| `python -m tests.host.resize_under_kills`, on etcd with TLS | Four runs with two, three and six hosts, in which a host was killed about every 9 s: no reply or checkpoint was lost. Three hosts grew in about 8 s and shrank in 2, or in up to 54 while a killed host sat out its quarantine |
+| `python -m tests.host.resize_under_kills`, on etcd with TLS | Four runs with two, three and six hosts, and 87 kills: all 29,182 replies and every checkpoint were kept. Three hosts grew in about 8 s and shrank in 2, or in up to 54 while a killed host sat out its quarantine |
+
+A first run with six hosts gave up: it waited for every added host to serve at once, and with so many kills one was always quarantined. It now passes over those, and was run again with the same seed.
 
 No run on separate machines, and none of real processes beyond six hosts. A lone host's shards stay as many, so at 64 hosts most lead none.
