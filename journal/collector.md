@@ -2,7 +2,7 @@
 
 ## The problem
 
-In every round of a checkpoint, [the slowest host took several times as long as the median one](where-the-time-goes.md), and it was seldom the same host twice. We had put all of that down to the VMs' neighbours.
+In every round of a checkpoint, [the slowest host took several times as long as the median one](where-the-time-goes.md), and often it was another host each time. We had put all of that down to the VMs' neighbours.
 Then a native profile of one worker showed a single long collection, so the rig now notes each one. In 143 s at 100,000 rollouts, with 128 workers and 96 keepers:
 
 | Collections over 5 ms | Count | Median, ms | Worst |

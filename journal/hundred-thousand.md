@@ -148,3 +148,30 @@ These are estimates from the second run, and from the barrier alone. We did not 
 
 **The question.** With a congestion control, leads that follow load, and pauses that end for each rollout, does the whole run pass at 100,000? This time the host that loses power has its ledger on a disk that drops unsynced writes.
 And where does a checkpoint's time go at that size, and on 64 idle hosts? The load needs 32 hosts and about 110 cores of agents, and the same machines make the 64 hosts.
+
+**It failed,** at `94020463`, on 32 VMs of 8 cores with 28 of 4 cores for the agents. Three faults were the rig's own:
+
+- The S3 store ran out of volumes in the first save, which was over 11 GB. So the run had no saves.
+- The drill sent its 39 reopenings one after another. Each answer took 0.7 s or more, so six pauses outlasted their limit, and the run never reached its roll. They now overlap, as the client's do.
+- The disk that can lose power has 8 GiB, and a host needed 11. It filled, and its shards went on with two voters.
+
+```sh
+rollbook drill scale reach --routing base-url --read-on READERS --warm 70 --ramp 30 --hold 20 --play 14 --checkpoints 5 --audit 80 --rewind 2000 --roll 60 --outside-faults --save-to s3://runs/reach --each
+```
+
+Promises 2, 3, 4 and 6 held over 3,771,365 replies, through a rewind, a restore, a power loss that dropped unsynced writes, and a rack's loss 35 s later. The other two did not.
+
+| Violation | What the record shows |
+| --- | --- |
+| Five calls were not in a checkpoint, though the model had finished them 2.1 to 2.5 s before their reopening | All were on one worker, just after a pause that outlasted its limit. Their clients got them only after their own reopening, as calls of the next epoch. We take it that the worker had not read them yet, and did not confirm that |
+| Two replies were sent 2.2 and 2.8 s after a retry or a cancel | Not traced |
+| 282 calls waited over 30 s | The five that were listed came in a pause, and were then held up for a shard. One shard had lost a voter to the full disk and another with the rack, and stalled for 50 s. We did not read the rest |
+
+| What else it showed | Since |
+| --- | --- |
+| Leads moved 337 times in nine minutes, back and forth among keepers that were all 60 to 70% busy | A lead moves only from a keeper that is late, to one that is far prompter |
+| That stalled shard's new copy had been filling for 105 s, giving way to calls | A shard that lacks a copy refills faster |
+| A sixth of a keeper's loop went to finding new endings among all its rollouts | It looks only at those that have changed |
+| A worker's profile had one very long collection of garbage | [The collector](collector.md) |
+| With no fault, p99 was 2.9 s, the first plain pause stalled for 12.5 s, and the restore's last call took 27 s. The busiest worker ran at 80% and the busiest machine at 83%, of which the VM's own networking took over a core. 443,803 requests got `worker_busy` in all | Open. These hosts have too little slack for a wave at this CPU a call |
+| Reading 1.9 million rows back took 240 s | Open |

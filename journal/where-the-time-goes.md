@@ -74,3 +74,27 @@ The stall was 826 ms at the median and 1,720 at worst. Steady calls added 92 ms 
 
 That is slower than the rig's, since the drill's stub takes 2.2 ms a call of the hosts' cores, and its readers more. And 3,400 calls were still queued at each commit, against 540.
 We take those to be of rollouts that began in the pause, which the drill names in no reopening. Reading the ledger's 656,455 rows back took 104 s.
+
+## At 100,000, and on 64 hosts
+
+The same on 32 hosts, with 28 machines of agents, at about `dc95dcee`. By then a prepare with `each` had lost a round, the commit's witness was a majority, and leads moved by load, too readily. Hosts' speeds were 0.53 to 1.29 of the median.
+
+| Phase | Took | Limit | Hosts done: half, 90%, last | Calls: p50, p99 | Computing, sending, waiting for a core, asleep | Disk busy | The last host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Plain.** Stall | 2,870 | 45 | | | | | |
+| Commit | 2,192 | 27 | 525, 810, 1,270 | 160, 664 | 56, 13, 14, 17% | 15% | Another each time, with 35 to 55% stolen |
+| A steady call | | 12 | | 66, 1,599 | 44, 7, 14, 35% | 24% | 25,171 requests got `ledger_busy`, most in the cold start |
+| **`each`.** Stall | 641 | 45 | | | | | |
+| Commit | 432 | 27 | 96, 143, 318 | 65, 166 | 62, 9, 10, 19% | 23% | 24 to 45% stolen, and up to twice the work, since its calls had queued |
+| Restore into new workers, pieces | 17,612 | 70 | 9,132, 12,235, 17,040 | 4,009, 11,588 | 54, 10, 15, 21% | 23% | 43% stolen. 41% of the first calls had to send pieces again, and 8,687 got `ledger_busy` |
+| A steady call | | 12 | | 37, 364 | 42, 6, 6, 45% | 24% | |
+
+`55e4f30f` ran between them, and its plain pause was **better**: 1,909 ms, with 1,188 `ledger_busy` and none in its cold start. That is one run each, but the leads' thrashing is a likely cause.
+These runs also showed that [the workers' collector](collector.md) stopped one of them 19 times a second.
+
+An idle checkpoint on 64 hosts of 16 workers took 551 ms at the median of 20, and 4,549 at worst, against a target of 200. Half of those VMs had 4 cores or fewer, and the one that we looked at had 17% of its time stolen.
+In the two that we read, the median host answered a round in 14 to 71 ms, and the slowest in 42 to 130.
+
+## After the changes
+
+**The question.** What do fewer rounds, a commit that the trainer need not wait for, leads that follow load and the collector's change gain on the same 16 hosts, beside `55e4f30f`? And does the drill pass on the commit whose figures are published?

@@ -11,6 +11,8 @@ from rollbook.drill.record import Pause
 from rollbook.drill.settings import Settings
 
 _LOOK_S = 0.02
+_LOOKS_FOR_NEW = 0.25, 0.5, 0.7, 0.85, 0.93
+"""As shares of the hold."""
 
 
 async def prepare(book: AsyncRollbook, settings: Settings, pause: Pause, name: str) -> Checkpoint:
@@ -38,13 +40,20 @@ async def reopen(
     done = sorted(set(await snapshotted(pause.name)).difference(failed))
     random.Random(pause.name).shuffle(done)
 
-    async def reopen_batch(batch: int) -> None:
-        await asyncio.sleep(began + settings.hold_s * (batch + 1) / batches - time.time())
-        rollouts, sent = done[batch::batches], time.time()
+    async def reopen_at(share: float, rollouts: list[str]) -> None:
+        await asyncio.sleep(began + settings.hold_s * share - time.time())
+        sent = time.time()
         with contextlib.suppress(CheckpointRefused):  # The commit will say so again.
             await book.reopen(pause.name, rollouts, epoch=epoch, admit=settings.early == "calls")
         pause.reopened |= dict.fromkeys(rollouts, (sent, time.time()))
 
-    # As in the client, no batch waits for the answer to another.
-    await asyncio.gather(*map(reopen_batch, range(batches - 1)))
+    async with asyncio.TaskGroup() as tasks:  # As in the client, no batch waits for the answer to another.
+        for batch in range(batches - 1):
+            tasks.create_task(reopen_at((batch + 1) / batches, done[batch::batches]))
+        known = {*done, *failed}
+        for share in _LOOKS_FOR_NEW:  # One that began in the pause needs no snapshot.
+            await asyncio.sleep(began + settings.hold_s * share - time.time())
+            if new := sorted(set(await snapshotted(pause.name)) - known):
+                known.update(new)
+                tasks.create_task(reopen_at(share, new))
     return failed
