@@ -42,7 +42,8 @@ _FOLLOWING = 0.4
 _BLOCKED_S = 0.006
 """A timer that runs this late has found the loop unable to take up work. A virtual machine's stolen time
 counts neither as running nor as waiting for a core, and shows only so."""
-_AFTER_PAUSE_S = 2.0
+_AFTER_PAUSE_S, _AFTER_RESTORE_S = 2.0, 10.0
+"""The waves of calls that follow these say little of a keeper's usual load."""
 _LONGEST_RESTS = 32
 
 
@@ -74,9 +75,12 @@ class Levelling:
         process, calm_from = self._process, -math.inf
         while process.quarantine_s:
             began, taken_s, arrivals = now(), self._taken_s(), self._arrivals()
+            timeline = process.view.run.timeline
             delays_s = await self._time_ticks(until_tick(SAMPLE_S))
-            if process.view.run.pause:  # It has no load then, and a wave of it afterwards.
-                calm_from = now() + _AFTER_PAUSE_S
+            if process.view.run.timeline != timeline:
+                calm_from = now() + _AFTER_RESTORE_S
+            elif process.view.run.pause:
+                calm_from = max(calm_from, now() + _AFTER_PAUSE_S)
             if began < calm_from:
                 continue
             took_s = now() - began
