@@ -68,3 +68,4 @@ An append waits for the answer to the one before. So where a follower's link or 
 
 In one run of `benchmarks/strains.py strays`, 66 workers on five cores of a busy machine stopped answering. The simulator has the same traffic for one shard, with no limit on CPU:
 200 calls a second, syncs of 30 ms, and one call in five sent to any of 66 workers. The p99 was 0.26 s before the calls scattered and 0.23 s after, so the windows do not cause it.
+On twelve cores of a quiet machine, six real runs all served 405 calls a second once scattered, with a p99 of 0.10 to 0.15 s and stalls of 0.5 to 0.7 s. The collapse was that machine's overload.

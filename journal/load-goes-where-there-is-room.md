@@ -15,15 +15,16 @@ Rollouts and leads were shared out by count, and background work ran as fast as 
 
 Three rules, each decided by the process that feels the load. None adds to the control store's records.
 
-**A worker that is behind sheds rollouts** (`workers/shedding.py`). It judges its requests' mean wait every 0.2 s. Above 40 ms twice in a row, it asks eight workers of other hosts whether they have room.
-If any has, the share of rollouts that it keeps falls by 30% a step, or by half above 160 ms, and otherwise grows by 5% a second. The others get the redirect that a quarantined worker gives, or `Rollbook-Behind`.
-This replaced the rule for the end of a quarantine, which is now the same rule started at 5%.
+**A worker that is behind sheds rollouts** (`workers/shedding.py`). Every 0.2 s it judges how long its requests have waited to start, and how long its queues are. Above 50 ms it asks eight workers of other hosts how long theirs wait.
+While it is four times as late as the middle one, the share of rollouts that it keeps falls by 30 to 50% a step. Otherwise that grows by 5% a second. The other rollouts get the redirect that a quarantined worker gives, to one of the prompter workers, or `Rollbook-Behind`.
+For the first 12 s of redirects it is not quarantined, which would cut its open calls. The end of a quarantine is now the same rule, started at 5%.
 
-**A loaded keeper hands over leads** (`keepers/levelling.py`). Its load is the share of the time for which its loop runs or waits for a core, or what its timers' lateness implies.
-Above 60%, it asks each voter what its load would be with the shard, and invites the one that leaves the worse of the two lowest, if that is 15 points below its own. The taker counts each accepted lead at once, so several givers cannot swamp it.
+**A loaded keeper hands over leads** (`keepers/levelling.py`). Its load is the share of the time for which its loop runs, waits for a core, or is found blocked by a timer.
+If that is over 80% and its timers have been 10 ms late for 3 s, it asks each voter what its load would be with the shard. It invites one that would have 15 points less and is four times as prompt.
+The taker counts each accepted lead at once, so several givers cannot swamp it, and neither moves that lead again for 30 s.
 
 **Background work has one budget in each process** (`protocol/budget.py`). Saves, compaction and new copies book their bytes, and the time for a byte grows with the lateness of the process's timers: nothing at 3 ms, and 4 MiB a second from 30 ms.
-A save books at its worker and at the shard's leader, and a new copy at both ends. What only keeps up with the log is free, so no job is outrun. With no calls, or in a pause, nothing is booked.
+A save books at its worker and at the shard's leader, and a new copy at both ends. What only keeps up with the log is free, so no job is outrun. A shard that lacks a copy books an eighth. With no calls, or in a pause, nothing is booked.
 
 | Not chosen. None was built | Why |
 | --- | --- |
@@ -32,3 +33,49 @@ A save books at its worker and at the shard's leader, and a new copy at both end
 | Choosing the least loaded voter at a failover | If that one cannot stand, the outage grows. A hand-over a second later costs less |
 | A budget by CPU use | A keeper that is 15% busy on a host that is 95% busy looks idle. Its timers do not |
 | Making a save's reads wait at the leader | 64 workers' reads would queue there for longer than a request may take |
+
+## What it gained
+
+`benchmarks/strains.py` has six hosts under CPU quotas, and agents that act as a stock SDK. A wait is one leg of a call, in seconds.
+
+These are single runs at `--scale 0.75`, on four cores of a busy machine.
+
+| Strain | p99 | 503s |
+| --- | --- | --- |
+| A host falls to a third of its speed, the first 25 s and later | 0.46 and 0.13 | None |
+| The minute after a rack's loss, with a first save: other racks' agents, and all | 0.60 and 1.22 | None |
+| That rack's return | 0.28 | None |
+
+## Each rule alone
+
+In the simulator, where only a keeper's CPU is limited:
+
+| | Without | With |
+| --- | --- | --- |
+| Hand-overs: p99 with two copies, one on a keeper four times as slow, in s | 0.30 to 0.65 | 0.09 to 0.14, by the first rule below. A test holds the present one under 0.25 |
+| The budget: steps of 1 MiB that three workers' saves take in 3 s from a late leader with calls | 78 | 12, against 495 with no calls |
+| The budget: a copy's move to a late host, with the floor at 20 KB/s, in s | 3 | 18 |
+
+Shedding was not run without the other two.
+
+## Wrong guesses
+
+The first version did well with hosts half busy: a p99 of 0.13 s and no 503 with a slow host. On hosts that were 75 to 90% busy it was no better than before, and worse after a rack's loss. These are three runs each, in turn:
+
+| p99 | Before | The first version |
+| --- | --- | --- |
+| The first 25 s of a slow host | 1.7, 9.8, 13.5 | 13.5, 11.2, 7.0 |
+| Other racks' agents, in the minute after a rack's loss | 2.8, 0.7, 1.8 | 5.2, 1.0, 3.3 |
+
+- **That a worker has room or has none.** It shed above a fixed 40 ms, to workers below that. On busy hosts all shed a little to each other, which cost uploads, and a really slow one then found no taker. It now compares itself with the others.
+- **That requests' waits show a slow worker.** Replies go first, so one at a third of its speed started no request at all, measured no wait, and shed nothing for 10 s. It now looks at its queues too, and is down to 5% in 1.5 s.
+- **That load alone says where a lead should be.** The bar was 60%. At 100,000 rollouts on 32 separate hosts every keeper was 60 to 70% loaded, and leads moved 65 to 97 times a minute. Each move stops a shard for a moment and takes it from its rollouts' home. So calls must really be waiting.
+- **That no lead should move while a copy is filled.** In a cold start of 100,000, which drew 20,810 `ledger_busy`, leaders with half their time stolen could not feed their third copies and dropped them. The learner then kept them leading.
+  Stolen time did not count as load either, and an invited follower was too far behind to stand. That these caused the refusals is an inference from the logs.
+- **That a new copy can yield like a save.** In that run one took 105 s for 1.4 GB. A rack was lost meanwhile, and its shard stalled for 50 s.
+
+## What stands in the way
+
+- A call's reply must leave on the connection that it came on. So the generations that are open when a host slows down still wait for it, for up to 3 s here.
+- A lost rack's agents all come back at once. In these runs that is over 2 s of the whole cluster's work, and retries go first, so it sets the minute's p99.
+- Agents behind a balancer or a name, and those that follow no redirect, are not moved.

@@ -22,6 +22,9 @@ Each more shard costs twice: its own timers and heartbeats, and rounds and syncs
 | The same, saturated | 510 to 590 | 3.97 | 4.36, +10% | |
 | **With pulses and unhurried entries,** beside the second row | 85 | 7.68 | **8.51, +9%** of 7.81 | |
 
+The ruler, at 80 calls a second with pulses, counted 12% over its budget with 24 shards, and within its 5% with six.
+It, most test clusters and the fault matrix keep two shards a host.
+
 `benchmarks/barrier.py --hosts 3 --workers 4` has no calls. These are the medians of 15 checkpoints, in ms, from two runs each in turn, with pulses.
 
 | | 6 shards | 24 | 96 |
