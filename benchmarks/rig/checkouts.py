@@ -11,6 +11,7 @@ import random
 import re
 import secrets
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -165,6 +166,19 @@ def router(config, routing, spare=0):
     if routing == "random":
         return lambda _: random.choice(workers)
     return lambda name: workers[shard_of(name, 2 * hosts) % hosts * each + crc32(name.encode()) % each]
+
+
+def home_router(config):
+    """As `base_url` would choose now."""
+    workers, each = workers_of(config), config["workers"]
+    homes = json.loads(ask(random.choice(workers), config["token"], "GET", "/v1/timeline")[1])["homes"]
+    firsts = [(socket.gethostbyname((url := urlsplit(home[0])).hostname), url.port) for home in homes]
+
+    def route(name):
+        address, port = firsts[shard_of(name, len(firsts))]
+        return address, port + crc32(name.encode()) % each
+
+    return route
 
 
 def with_shards(shards):

@@ -1,5 +1,6 @@
 """Requests that leave out what their rollout has sent before."""
 
+import asyncio
 import json
 import random
 from contextlib import suppress
@@ -9,7 +10,10 @@ import pytest
 
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, PIECES
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.relay.pieces import MISSED_CALLS, WHOLE_CALLS, Sent, Upload, cut
+from rollbook.server.calls import recovery
 from rollbook.server.calls.pieces import Missing, Pieces
 from rollbook.server.http.intake import Intake
 
@@ -189,6 +193,28 @@ def test_a_rollout_whose_requests_share_nothing_keeps_only_a_few():
     for number in range(30):
         deliver(body := chat(30, seed=100 * number), sent, lambda: worker)
         assert worker.room.kept < 5 * len(body)
+
+
+async def test_a_crowd_or_a_failing_ledger_leaves_the_rest_to_the_clients(monkeypatch):
+    monkeypatch.setattr(recovery, "_MOST_WAITING", 10)
+    asked, answer, room = [], asyncio.Event(), Intake()
+
+    async def latest_rows(rollout, most_bytes):
+        asked.append(rollout)
+        await answer.wait()
+        raise ApiError(503, "ledger_unavailable", "No leader.")
+
+    async def find(rollout):
+        with room.seat(rollout) as seat:
+            wanted = {bytes([n]) for n in range(recovery.FEWEST_PIECES)}
+            return await finder.find(rollout, wanted, seat, Scheduler().parsing(rollout), now() + 600)
+
+    finder = recovery.Recovery(latest_rows)
+    crowd = [asyncio.create_task(find(f"r{n}")) for n in range(12)]
+    assert await asyncio.gather(*crowd[10:]) == [{}, {}] and len(asked) < 10
+    answer.set()
+    assert [*await asyncio.gather(*crowd[:10]), await find("later")] == [{}] * 11
+    assert asked == [*(f"r{n}" for n in range(10)), "later"]
 
 
 @pytest.mark.parametrize("chunked", [None, True])

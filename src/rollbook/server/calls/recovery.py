@@ -23,10 +23,12 @@ from rollbook.wire.parsing.jsontext import loads
 
 FEWEST_PIECES = 8
 """Fewer cost less to upload. They are probably the request's new turn, which no row has."""
-PATIENCE_S = 5.0
+PATIENCE_S = 2.0
 """From the request's arrival. After that, its client is asked for the bytes."""
 _AT_ONCE = 8
 """This bounds the rows in memory, and what they take of a turn of the loop."""
+_MOST_WAITING = 128
+"""A row costs more CPU than an upload. So in a larger crowd the rest use the agents' link meanwhile."""
 _ROW_BYTES_A_PIECE = 2 * PIECE_BYTES
 """A row has its text's tokens too."""
 
@@ -35,20 +37,25 @@ class Recovery:
     def __init__(self, latest_rows: Callable[[str, int], Awaitable[list[bytes]]]) -> None:
         self._latest_rows = latest_rows
         self._turns = asyncio.Semaphore(_AT_ONCE)
+        self._waiting = 0
 
     async def find(
         self, rollout: str, wanted: set[bytes], seat: Seat, parsing: Parsing, reached: float
     ) -> dict[bytes, bytes]:
         """The pieces with these digests, as far as the rollout's latest rows have them."""
         found: dict[bytes, bytes] = {}
-        if len(wanted) < FEWEST_PIECES:
+        if len(wanted) < FEWEST_PIECES or self._waiting >= _MOST_WAITING:
             return found
-        with suppress(ApiError, TimeoutError), TimeLimit(reached + PATIENCE_S):
-            async with self._turns:
-                stored = await self._latest_rows(rollout, _ROW_BYTES_A_PIECE * len(wanted))
-                seat.grow(sum(map(len, stored)))
-                async with parsing:
-                    found = {digest: bytes(piece) for digest, piece in pieces_in(stored) if digest in wanted}
+        self._waiting += 1
+        try:
+            with suppress(ApiError, TimeoutError), TimeLimit(reached + PATIENCE_S):
+                async with self._turns:
+                    stored = await self._latest_rows(rollout, _ROW_BYTES_A_PIECE * len(wanted))
+                    seat.grow(sum(map(len, stored)))
+                    async with parsing:
+                        found = {digest: bytes(it) for digest, it in pieces_in(stored) if digest in wanted}
+        finally:
+            self._waiting -= 1
         return found
 
 
