@@ -23,10 +23,12 @@ from tests.independent.checks_rows import FAILURES, ROWS
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
+from tests.independent.early import Early
 from tests.independent.engine import Fleet
 from tests.independent.forgeries import try_forgeries
 from tests.independent.forgeries_rolls import try_forgeries_of_rolls
 from tests.independent.forks import Forks
+from tests.independent.growth import Growth
 from tests.independent.habits import AnyModel
 from tests.independent.lives import Lives
 from tests.independent.long_rolls import LongRolls
@@ -47,7 +49,10 @@ def running(options, folder, tls=False):
         cluster = Cluster(
             options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers, tls
         )
-        cluster.command += ["--move-mib-s", 16] * (options.only == "churn")  # So that faults meet moves.
+        cluster.command += ["--move-mib-s", 16] * (
+            options.only in ("churn", "growth")
+        )  # So faults meet moves.
+        cluster.command += ["--shards", 6] * (options.only == "growth")
         # Probes share a cluster and call any worker, so one's faults must not outlast it.
         cluster.command += ["--quarantine", 0] * (folder.name == "probes")
         cluster.hurried = options.hurried
@@ -61,7 +66,7 @@ def running(options, folder, tls=False):
 
 def under_faults(options, folder):
     with running(options, folder / "faults", options.tls) as (cluster, model):
-        kind = Churn if options.only == "churn" else Run
+        kind = {"churn": Churn, "early": Early, "growth": Growth}.get(options.only, Run)
         run = kind(cluster, options.seed, options.agents, options.chat_only, options.pace)
         run.play(options.duration, options.faults)
         record = json.dumps(run.record | {"generations": dict(model.generations)})
@@ -138,6 +143,9 @@ def line_by_line(options, folder):
         "rolling",
         "saved",
         "redirects",
+        "going_on",
+        "histories",
+        "jobs",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):
@@ -226,11 +234,25 @@ def main(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
         "--only",
-        choices=["faults", "api", "stories", "churn", "rolls", "long", "lives", "mixed", "forks"],
+        choices=[
+            "faults",
+            "api",
+            "stories",
+            "churn",
+            "rolls",
+            "long",
+            "lives",
+            "mixed",
+            "forks",
+            "early",
+            "growth",
+        ],
         help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts; "
         "lives: amid rewinds, old agents and power cuts; long: rolls with safe points, long holds and saved "
         "tokens; mixed: lives with a judge, budgets, ranks, racks and quarantine; "
-        "forks: lives on two model servers, with children and deleted parents",
+        "forks: lives on two model servers, with children and deleted parents; "
+        "early: faults with a trainer that waits for no client; "
+        "growth: that and churn, from --hosts 1 to three and back",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
     parser.add_argument("--rounds", type=int, default=9, help="checkpoints that the stories go through")

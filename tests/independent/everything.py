@@ -27,6 +27,7 @@ PROBES = [
     ("etcd", 2, "retention|hosts|verify|archives"),
     ("sqlite", 2, "retention|hosts|disks"),
     ("etcd", 2, "overtaking|batches|barrier"),
+    ("etcd", 2, "going on|histories|jobs"),
 ]
 NAMED = "|".join(["crowds", *(names for _, _, names in PROBES)])
 PARTS = [
@@ -46,6 +47,8 @@ PARTS = [
     [*MIXED, "--control", "sqlite", "--hurried"],
     [*FORKS, "--control", "etcd", *["--cuts"] * (not why_not())],
     [*FORKS, "--control", "sqlite", "--workers", "1", "--hurried"],
+    ["--only", "early", "--duration", "150", "--control", "etcd"],
+    ["--only", "growth", "--duration", "150", "--control", "etcd", "--hosts", "1", "--workers", "1"],
     *(
         ["--only", "api", "--control", control, "--workers", str(workers), "--probes", f"^({names}):"]
         for control, workers, names in PROBES

@@ -33,7 +33,10 @@ class Fault(threading.Thread):
         self.struck, self.mend = threading.Event(), threading.Event()
         self.pids, urls = self.choose(draw)
         self.note = {"kind": kind, "phase": phase, "host": self.host["name"], "urls": urls}
-        if self.how == "term":  # These workers are not lost, so no check makes allowances for them.
+        if self.how in (
+            "term",
+            "restart",
+        ):  # These workers are not lost, so no check makes allowances for them.
             self.note |= {"urls": [], "draining": urls}
         self.record = run.record
 
@@ -55,6 +58,9 @@ class Fault(threading.Thread):
     def run(self):
         time.sleep(self.delay)
         self.note["began"] = time.time()
+        if self.how == "restart":
+            self.restart()
+            return
         for pid in self.pids:
             send_signal(pid, SIGNALS[self.how])
         self.note |= {"struck": time.time(), "pids": self.pids}
@@ -74,6 +80,15 @@ class Fault(threading.Thread):
                     self.cluster.keep_disk(host)
                 self.cluster.revive(host, self.disk if host is self.host else "whole")
         self.note["mended"] = time.time()
+
+    def restart(self):
+        command = self.cluster.spawn([*self.host["command"], "--restart"])
+        self.note["struck"] = time.time()
+        self.record["faults"].append(self.note)
+        self.struck.set()
+        if command.wait() == 0:
+            self.note["exited"] = time.time()
+        self.note["mending"] = self.note["mended"] = time.time()
 
     def await_exit(self):
         def gone():

@@ -3,7 +3,7 @@
 from collections import Counter
 from itertools import islice
 
-from tests.independent import checks_churn  # noqa: F401
+from tests.independent import checks_churn, checks_early  # noqa: F401
 from tests.independent.checks import CHECKS, History
 
 FORGERIES = []
@@ -51,6 +51,19 @@ def keep_a_later_call(h):
 @forges("1 exact: a checkpoint never")
 def change_a_checkpoint(h):
     next(c for c in h.committed if c.get("later"))["later"][0]["epoch"] += 1
+
+
+@forges("early: a rollout")
+def reach_a_quiet_rollout(h):
+    c = next(c for c in h.pauses if c.get("quiet"))
+    receipt = next(a for a in h.receipts if h.requests[a["tag"]]["rollout"] not in c["quiet"][0][1])
+    receipt["at"] = receipt["earliest"] = (c["quiet"][0][0] + c["c0"]) / 2
+
+
+@forges("early: a checkpoint")
+def take_later_weights(h):
+    c = next(c for c in h.committed if "told" in c)
+    c["final"]["weight_version"] = "later"
 
 
 @forges("1 exact: in a pause")

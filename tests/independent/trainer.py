@@ -1,6 +1,7 @@
 """Checkpoints and restores under load, with a fault at one phase of each, and keeps the record."""
 
 import contextlib
+import itertools
 import random
 import re
 import threading
@@ -20,6 +21,8 @@ SIZES = [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1)]
 
 
 class Run:
+    kinds = KINDS
+
     def __init__(self, cluster, seed, agents, chat_only, pace):
         self.cluster, self.seed, self.random, self.chat_only = cluster, seed, random.Random(seed), chat_only
         self.dialects = ["chat"] if chat_only else ["chat", "responses", "messages"]
@@ -39,7 +42,7 @@ class Run:
         return turns
 
     def plan(self, seconds, wanted):
-        plan = [(kind, phase) for kind in KINDS for phase in PHASES if re.search(wanted, f"{kind} / {phase}")]
+        plan = [step for step in itertools.product(self.kinds, PHASES) if re.search(wanted, " / ".join(step))]
         self.random.shuffle(plan)
         plan.insert(0, ("kill worker", "pause"))
         if seconds >= 120 and not wanted:
@@ -140,6 +143,14 @@ class Run:
     def insist(self):
         until(lambda: self.checkpoint("commit"), "a committed checkpoint")
 
+    def prepare(self, note, **body):
+        answer = self.cluster.post(f"checkpoints/{note['name']}/prepare", **body)
+        note |= {"p1": answer.stamp, "prepare": answer.json, "final": answer.json}
+        return answer
+
+    def conclude(self, note, verb, **body):
+        return self.cluster.post(f"checkpoints/{note['name']}/{verb}", **body)
+
     def checkpoint(self, verb):
         cluster, draw, name = self.cluster, self.random, f"cp-{len(self.record['checkpoints'])}"
         path, on_doubt = f"checkpoints/{name}", draw.choice(["refuse", "refuse", "cancel", "keep"])
@@ -147,8 +158,7 @@ class Run:
         self.reach("in prepare")
         note = {"name": name, "timeline": self.timeline, "on_doubt": on_doubt, "p0": time.time()}
         self.record["checkpoints"].append(note)
-        answer = cluster.post(f"{path}/prepare", on_doubt=on_doubt, drain_s=draw.choice([0, 0, 0.5]))
-        note |= {"p1": answer.stamp, "prepare": answer.json, "final": answer.json}
+        answer = self.prepare(note, on_doubt=on_doubt, drain_s=draw.choice([0, 0, 0.5]))
         if answer.status == 200 and verb != "vanish":
             time.sleep(draw.choice([0, 0.3, 1, 1.5]))
             if not self.chat_only and draw.random() < 0.4:
@@ -160,7 +170,7 @@ class Run:
             self.reach(f"in {verb}")
             body = {"metadata": {"of": name}} if verb == "commit" else {}
             note["c0"] = time.time()
-            answer = cluster.post(f"{path}/{verb}", epoch=answer.json["epoch"], **body)
+            answer = self.conclude(note, verb, epoch=answer.json["epoch"], **body)
             note |= {"c1": answer.stamp, "final": answer.json}
             self.reach("after commit")
         if note["final"].get("state") == "committed":
