@@ -82,7 +82,8 @@ class Fault(threading.Thread):
         self.note["mended"] = time.time()
 
     def restart(self):
-        command = self.cluster.spawn([*self.host["command"], "--restart"])
+        where = "--config", self.cluster.dir / "rollbook.toml", "--host", self.host["name"]
+        command = self.cluster.spawn([self.cluster.command[0], "node", *where, "--restart"])
         self.note["struck"] = time.time()
         self.record["faults"].append(self.note)
         self.struck.set()
