@@ -1,6 +1,7 @@
 """A commit that its trainer does not wait for."""
 
 import logging
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -46,6 +47,22 @@ def test_the_next_checkpoint_sees_the_last_one_through(scene, book, kind):
         assert attempt.wait().snapshots[agent.rollout] == attempt.name
         rows = [row.id for row in book.checkpoint_calls(attempt.name) if row.rollout == agent.rollout]
         assert rows == calls[: number + 1]
+
+
+@pytest.mark.parametrize("begin", ["prepare", "open"])
+def test_a_bare_repeat_on_another_worker_keeps_what_was_answered(scene, begin):
+    reader, cluster, path = scene.agent(), scene.cluster, f"/v1/checkpoints/{scene.checkpoint().name}"
+    exchange, _ = reader.being_sent()
+    first, second = cluster.next_worker(), cluster.next_worker()
+    begun = cluster.post(f"{path}/{begin}", **({"name_sending": True} if begin == "prepare" else {})).ok()
+    live = Rollbook.from_dir(cluster.dir).uncut(begun["name"]) if begin == "open" else []
+    whole = {"metadata": {"kept": 1}, "without": [each.rollout for each in live] or [reader.rollout]}
+    assert cluster.post(f"{path}/commit", at=first, wait=False, **whole).ok()["state"] != "committed"
+    with ThreadPoolExecutor() as pool:
+        bare = pool.submit(cluster.post, f"{path}/commit", at=second, epoch=begun["epoch"])
+        exchange.answer()
+        done = bare.result().ok()
+    assert (done["metadata"], done["counts"]["without"]) == ({"kept": 1}, len(whole["without"]))
 
 
 def test_a_commit_that_fails_later_is_told_of(scene, book, caplog):

@@ -1,10 +1,12 @@
 """A pause that ends for some rollouts before its commit, or for the trainer before the decision."""
 
 import asyncio
+from functools import partial
 
 from rollbook.core.cluster import run
 from rollbook.core.shard import rewinding
 from rollbook.core.worker.gate import Gate
+from rollbook.protocol.control import going_on
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.rounds import recording
 from rollbook.protocol.workers.session import Session
@@ -56,6 +58,27 @@ async def a_silent_client_delays_only_the_decision(stage):
     await stage.requests.read_checkpoint(pause := stage.world.history.pauses[prepared.epoch])
     assert (list(pause.rows), list(pause.unconfirmed)) == ([other.exchange.call], [silent.exchange.call])
     assert later.read
+
+
+@script(Plant(going_on.require_as_promised, "raise PromisedOtherwise", "pass"), "The bare commit won")
+async def a_bare_commit_only_waits_for_one_that_was_answered_early(stage):
+    prepared, other, _ = await with_a_silent_client(stage)
+    first, second = (stage.program(name) for name in stage.workers[:2])
+    stage.world.history.pauses[prepared.epoch].commit_asked_at = stage.world.now
+    slow = Coordinator(first.process, first.session)
+    slow._release = partial(after, 11, slow._release)
+    whole = partial(slow.commit, "c", prepared.epoch, b'"kept"', [other.exchange.prompt.rollout], None, None)
+    assert (await stage.start(stage.workers[0], going_on.without_waiting(first.session, whole))).is_open
+    bare = Coordinator(second.process, second.session).commit("c", prepared.epoch, b"{}")
+    done = await stage.start(stage.workers[1], bare)
+    assert (done.state, done.metadata, done.counts.without) == ("committed", b'"kept"', 1), (
+        "The bare commit won."
+    )
+
+
+async def after(seconds, work, *given):
+    await asyncio.sleep(seconds)
+    return await work(*given)
 
 
 @script(Plant(Session.observe, "run.pause and run.pause.released", "False"), "It is still held")

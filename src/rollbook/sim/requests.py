@@ -64,6 +64,7 @@ class Requests:
         self.lives: dict[tuple[int, str], int] = {}
         """By timeline and rollout, once it has been rewound."""
         self._metadata: dict[int, list[bytes]] = {}
+        self._promised: set[int] = set()
 
     @property
     def rolling(self) -> bool:
@@ -194,6 +195,8 @@ class Requests:
         pause.without += [rollout for rollout in without if rollout not in pause.without]
         pause.commit_asked_at = min(pause.commit_asked_at, self._world.now)
         sent = self._metadata.setdefault(epoch, [])
+        if epoch in self._promised:  # The trainer has gone on, so none of these tries' may win.
+            sent = list(sent)
 
         def commit(worker: Worker, session: Session) -> Awaitable[Checkpoint]:
             """Each try has other metadata, of which one must win whole."""
@@ -202,7 +205,9 @@ class Requests:
             return whole() if wait else without_waiting(session, lambda then: whole(go_on=then))
 
         what = f"commit {name} {epoch} without {without}" + ", not waiting" * (not wait)
-        return await self._step(what, name, commit)
+        if (found := await self._step(what, name, commit)).is_open and not wait:
+            self._promised.add(epoch)
+        return found
 
     async def set_weights(self, version: str) -> None:
         timeline = self.timeline

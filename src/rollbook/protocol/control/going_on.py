@@ -5,9 +5,14 @@ The commit itself is unchanged, and runs to its end. See journal/going-on.md.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from hashlib import blake2b
 
-from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.control.metadata import metadata_digest
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import running_loop
 from rollbook.protocol.workers.session import Session
 
@@ -15,6 +20,28 @@ logger = logging.getLogger(__name__)
 
 GoOn = Callable[[Checkpoint], None]
 """A commit gives it the open attempt, once all that the trainer does belongs to the next checkpoint."""
+
+
+class PromisedOtherwise(Exception):
+    """A commit with other contents has been answered early, so this one may only wait for that."""
+
+
+async def contents_of(commit: Checkpoint, without: Sequence[str]) -> bytes:
+    return blake2b(
+        await metadata_digest(commit) + repr(sorted(set(without))).encode(), digest_size=16
+    ).digest()
+
+
+def require_as_promised(run: Run, epoch: int, contents: bytes) -> None:
+    if run.promised_in(epoch) not in (b"", contents):
+        raise PromisedOtherwise
+
+
+async def promised_outcome(view: View, attempt: Checkpoint) -> Checkpoint:
+    if not await view.changed.until(lambda: not view.run.attempt_in(attempt.epoch), timing.COMMIT):
+        what = "A commit with other `metadata` or `without` is undecided. Repeat that one, or abort."
+        raise ApiError(503, "committing", what)
+    return (await view.read(attempt.name)).latest(attempt.name)
 
 
 async def without_waiting(session: Session, commit: Callable[[GoOn], Awaitable[Checkpoint]]) -> Checkpoint:
