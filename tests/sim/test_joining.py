@@ -6,7 +6,7 @@ import pytest
 
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.ports import Progress
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import now, promised
 from rollbook.sim.history import NEVER
 from tests.sim.stage import perform
 
@@ -22,12 +22,12 @@ def test_one_that_joins_while_a_commit_waits_for_a_slow_reader_is_released_in_ti
         coordinator, poll, began = Coordinator(worker.process, worker.session), worker.session.poll, []
 
         async def with_a_slow_reader(asked):
-            report = await poll(asked)
+            polled = await promised(poll(asked))
             began.extend([now()] * asked.release)
             if began and now() < began[0] + 15:
                 await asyncio.sleep(0.5)
-                report.unsettled, report.awaits_clients = 1, True
-            return report
+                polled.report.unsettled, polled.report.awaits_clients = 1, True
+            return polled
 
         worker.session.poll = with_a_slow_reader
         prepared = await stage.start(first, coordinator.prepare("c", 0, 5, "refuse", None))
