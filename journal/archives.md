@@ -145,3 +145,16 @@ other cluster has used, so use the one that `restore` answers.
 - With no options, `prune` removes only what unfinished saves left. It works on a full disk, and is safe while a cluster saves.
 - `--keep` removes nothing if a checkpoint that it would keep is damaged.
 - Checkpoints are ordered by when they were committed. Whatever the clocks say, each is newer than the one that its run was restored from.
+
+## The files
+
+| File | Holds | Checked by |
+| --- | --- | --- |
+| `checkpoints/NAME.manifest` | The checkpoint's record and the list of its files. It is written last, so a save that is cut short is invisible | SHA-256 |
+| `data/DIGEST.index` | Up to 128 rollouts: their endings, and each call's link, state and place in a pack. Or about 10,000 deleted or discarded rollouts' ids | SHA-256 |
+| `data/DIGEST.pack` | About 8 MiB of rows, or less | A CRC-32 for each row |
+| `data/DIGEST.metadata` | A checkpoint's metadata, if it is over 1 KiB. Otherwise the manifest has it | SHA-256 |
+| `pruned/NAME.note` | The record of a checkpoint that a prune dropped, so that its cluster does not save it again | SHA-256 |
+| `checkpoints/*.restored`, `*.adopted`, `*.prefix`, `*.loaded`, `*.pinned`, `*.released`, `journal/*` | Empty marks of restores, resumes' prefixes, loads, pins and clusters' order | |
+| `damaged/*`, `busy/*`, `dropping/*` | Marks for damaged files, and for saves and prunes under way | |
+| `doomed/*.list`, `checkpoints/*.doomed`, `*.deleting` | The files that a prune may delete. A killed prune leaves its list, which you may delete once that process is gone for certain | SHA-256 |

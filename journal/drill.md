@@ -316,3 +316,16 @@ run `rollbook stub --processes 4` for its own workers.
 Each call goes to a random worker, which is the worst case, unless you give `--routing base-url`. Meanwhile `--readers` ranks read and delete the ended rollouts.
 `--rolling SECONDS` makes every checkpoint a roll, with snapshots of 2 s. The trainer leaves the merged record and `result.json` in `--out`.
 [The journal](drill.md#timed-runs-in-full) defines each field of that file.
+
+## The loads of timed runs
+
+| load | rollouts | traffic | steps |
+| --- | --- | --- | --- |
+| `today`, `tenfold`, `reach` | 4,000, 40,000, 100,000 | One call a second for every 8 rollouts. Requests grow from 50 to 450 KB | A restore, then 20 checkpoints of `--hold` |
+| `heavy` | 32,000 | Half that rate. 128,000 tokens, and masks | The same |
+| `saturated` | 64 a worker | No waits. 128 KB a request | 30 s of calls, then one checkpoint |
+
+With `--outside-faults`,
+the trainer probes every worker, and the checks allow only for the outages that it saw. Before it judges, it prints `chronicle.txt`, which has each checkpoint, fault and 5 s of calls, with the time of day.
+
+In any run, a stuck upload or a lost acknowledgement excuses a call only if [its client's own kernel shows it](lost-packets.md#the-drills-evidence).
