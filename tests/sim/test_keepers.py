@@ -118,6 +118,7 @@ async def a_store_loses_a_decision_that_one_shard_never_heard_of(stage):
         answer(asked, decision) if asked.serial <= old.serial else NotLeader()
     )
     await stage.requests.commit("c", prepared.epoch)
+    await stage.start(stage.workers[0], worker.process.view.read())  # Another may have coordinated.
     began = stage.world.now
     await stage.start(
         stage.workers[0], leave_evidence(worker.process, worker.session.ledger, of_a_commit=True)
