@@ -18,7 +18,7 @@ Calls flowed meanwhile, but the trainer stood still, forks and rewinds got 503, 
 The release fixes the checkpoint's weights. Everything else that a trainer can do was already dated by the epoch, but for forks and rewinds, which now go to the next one.
 Workers reopen when they see the release in the record, so the answer waits for none of them. A starved host then delays only its own calls, and the decision.
 
-**What we had wrong.** At first the release stored nothing of the commit's contents. A model testing from outside asked another worker for the outcome, by name alone, and that commit won with no metadata.
+**What we had wrong.** At first the release stored nothing of the commit's contents. [A bare commit could then win](bugs/bare-commit-overtakes-an-early-answer.md).
 The release now has a digest of `metadata` and `without`. A commit with other contents neither seals nor decides, and only waits.
 
 A roll has its weights from its opening. It answers once the shards have its `without`, since every rollout is then past its cut.
@@ -26,6 +26,11 @@ A roll has its weights from its opening. It answers once the shards have its `wi
 **It is off by default,** because a released program deletes its old snapshots once the block has ended. A commit that is waited for stores its release after 1.5 s, for the sake of forks and rewinds.
 
 `each` also no longer waits for the workers' answers to its last batch. Only a request that names no rollout is sent for its answer.
+
+## Measured
+
+With 1,200 rollouts on three hosts, two clients went silent just before each of three commits. The stall was 119 ms at the median and 145 at worst, and other calls waited 109 ms at p99 in the next 3 s.
+The checkpoints were durable after 1.4 s at the median and 10.2 s at worst. [Serial rounds](serial-rounds.md#all-together) has the figures with no silent client.
 
 ## `Runner`
 

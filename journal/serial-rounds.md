@@ -44,6 +44,26 @@ A coordinator that serves no calls was run apart, with 40% of every core stolen 
 With four hosts, the first round pays for the queues whichever it is, so leaving out the look ahead shows nothing. On 16 it had taken 25 to 90 ms of a prepare's 80 to 195.
 With one starved host there, a plain prepare's first doubts took 371 to 812 ms, beside roll calls of 159 to 213. **What that costs:** the first prepare that meets a stalled shard, or with `name_sending` a frozen worker, closes the gates for up to 8 s before it is refused. The next looks ahead.
 
+## All together
+
+`043ebffe` and `518bd19c` ran side by side on a quiet 32-core VM, with three hosts on five cores each and an 8 s hold. A pair is the median and the worst of ten stalls, in ms. The rig checks no promise.
+
+| A worker's share of | 4,000 | 40,000 | 40,000, with 30% stolen |
+| --- | --- | --- | --- |
+| A plain pause, before | 168, 204 | 870, 1,017 | 1,232, 1,407 |
+| Now | 184, 217 | 968, 1,151 | 1,412, 1,614 |
+| Now, going on | **116, 148** | **588, 664** | **782, 1,039** |
+| From that commit's request until it is durable | 140, 172 | 856, 1,113 | 1,392, 1,909 |
+| With `each`, before | 140, 154 | 394, 443 | 620, 823 |
+| Now | 150, 173 | 343, 668 | 716, 1,040 |
+| Now, going on | **98, 111** | **204, 450** | **328, 511** |
+| From that commit's request until it is durable | 112, 141 | 476, 716 | 722, 851 |
+
+**A trainer that waits gained nothing here, and mostly lost a tenth.** Three hosts now have 24 shards and not six, each with its own seal and syncs.
+In one run of 12 checkpoints each on a busy machine, at 4,000 with `each`, the stall was 263 before these changes and 216 after, both with six shards, and 263 with 24. Sixteen hosts have as many shards as before.
+
+Going on also takes the acknowledgements' tail out of a plain pause's stall. The wave itself is as it was.
+
 ## Most shards as witnesses
 
 [Witnesses](bugs/confirmed-commit-is-refused-after-a-restart.md) were all shards, because a keeper that starts trusts the control store on any one shard's word. But every shard has sealed before the decision.
