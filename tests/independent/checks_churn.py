@@ -125,15 +125,16 @@ def explained(h):
             yield told.get("padding_intact") and told["turns"] == new, e
 
 
-@check("hosts: each change ends even, with three copies of each shard")
+@check("hosts: each change ends even, with three copies of each shard, or one on each host")
 def even(h):
     for change in (change for change in h.changes if "ended" in change):
         hosts = change["hosts"]["hosts"]
         active = [host for host in hosts if host["state"] == "active"]
-        for key, total in (("copies", 18), ("leads", 6)):
+        for key, total in (("copies", 6 * min(3, len(active))), ("leads", 6)):
             shares = [host[key] for host in active]
             yield sum(shares) == total and max(shares) - min(shares) < 2, (key, change)
-        yield sum(host["etcd"] for host in active) == sum(host["etcd"] for host in hosts) in (0, 3), change
+        members = sum(host["etcd"] for host in hosts)
+        yield sum(host["etcd"] for host in active) == members in (0, 3 if len(active) > 2 else 1), change
 
 
 @check("hosts: with no fault, a change fails no call and refuses no checkpoint")
