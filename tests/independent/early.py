@@ -7,12 +7,12 @@ from tests.independent.trainer import Run
 
 
 class Early(Run):
-    kinds = (*KINDS, "restart node")
+    kinds = (*KINDS, "restart node", "slow keeper")
 
     def plan(self, seconds, wanted):
         plan = super().plan(seconds, wanted)
-        if restarts := [step for step in plan if step[0] == "restart node"]:
-            plan.insert(2, restarts[0])
+        for kind in ("restart node", "slow keeper"):
+            plan[2:2] = [step for step in plan if step[0] == kind][:1]
         return plan
 
     def reopen(self, note, rollouts, **body):

@@ -58,8 +58,8 @@ class Fault(threading.Thread):
     def run(self):
         time.sleep(self.delay)
         self.note["began"] = time.time()
-        if self.how == "restart":
-            self.restart()
+        if self.how in ("restart", "slow"):
+            getattr(self, self.how)()
             return
         for pid in self.pids:
             send_signal(pid, SIGNALS[self.how])
@@ -89,6 +89,20 @@ class Fault(threading.Thread):
         self.struck.set()
         if command.wait() == 0:
             self.note["exited"] = time.time()
+        self.note["mending"] = self.note["mended"] = time.time()
+
+    def slow(self):
+        """It runs a third of the time for 15 s, so that its leads move by load."""
+        self.note["struck"] = time.time()
+        self.record["faults"].append(self.note)
+        self.struck.set()
+        while time.time() < self.note["struck"] + 15:
+            for number, seconds in ((SIGSTOP, 0.06), (SIGCONT, 0.03)):
+                for pid in self.pids:
+                    send_signal(pid, number)
+                time.sleep(seconds)
+        leads = {host["name"]: host["leads"] for host in self.cluster.get("hosts").json["hosts"]}
+        print(f"{'':9}leads with {self.host['name']} slow: {leads}", flush=True)
         self.note["mending"] = self.note["mended"] = time.time()
 
     def await_exit(self):

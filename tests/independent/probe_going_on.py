@@ -1,11 +1,14 @@
 """A commit that is not waited for: nothing that the trainer does after its answer may enter it."""
 
+import sqlite3
 import time
+from contextlib import closing
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from tests.independent.cluster import send_signal, until
 from tests.independent.probe import probe
 from tests.independent.probe_control import ids
+from tests.independent.probe_rolling import Roll
 from tests.independent.wire import Exchange
 
 
@@ -182,3 +185,60 @@ def named(b):
         path = b.cluster.for_now(f"/v1/checkpoints/{b.fresh()}/prepare")
         told = Exchange(url, "POST", path, b.cluster.token, {"name_sending": True}).done().json
         b.equal((told.get("reason"), told.get("doubted")), ("in_doubt", [doubted]), f"a prepare at {url}")
+
+
+@probe("going on: a bare repeat learns the outcome of a roll, and of a pause whose control store was away")
+def bare(b):
+    cluster, wanted = b.cluster, ("committed", {"snapshots": "kept"})
+    for _ in range(5):
+        roll = Roll(b)
+        path = cluster.for_now(f"/v1/checkpoints/{roll.name}/commit")
+        without = [line["rollout"] for line in b.rows(f"checkpoints/{roll.name}/uncut?epoch={roll.epoch}")]
+        body = {"epoch": roll.epoch, "wait": False, "without": without, "metadata": wanted[1]}
+        b.equal(Exchange(cluster.urls[0], "POST", path, cluster.token, body).done().status, 200, "the answer")
+        final = Exchange(cluster.urls[-1], "POST", path, cluster.token, {"epoch": roll.epoch}).done().json
+        b.equal((final.get("state"), final.get("metadata")), wanted, f"a roll: {final}")
+    pause = Undecided(b)
+    pause.go_on(cluster.urls[-1], metadata=wanted[1])
+    pause.calls[1].done()
+    for number, seconds in ((SIGSTOP, 8), (SIGCONT, 0)):
+        for pid in cluster.control():
+            send_signal(pid, number)
+        pause.calls[0].close(reset=True)
+        time.sleep(seconds)
+    final = pause.decided()
+    if final["state"] != "refused":  # Safe, and the trainer has been told that it may be.
+        b.equal((final["state"], final["metadata"]), wanted, f"a pause: {final}")
+    print(f"{'':9}the pause was {final['state']}: {final['detail']}")
+
+
+@probe("going on: a control store from just before a decision is not trusted after every host is killed")
+def witnessed(b):
+    cluster = b.cluster
+    if "sqlite" not in cluster.command:  # The other members of etcd would make up for one old disk.
+        return
+    for _ in range(3):
+        pause, old = Undecided(b), cluster.folder / "old.db"
+        pause.go_on(cluster.urls[-1])
+        with (
+            closing(sqlite3.connect(cluster.dir / "control.db")) as db,
+            closing(sqlite3.connect(old)) as copy,
+        ):
+            db.backup(copy)
+        pause.calls[0].close(reset=True)
+        answer = pause.commit(cluster.urls[-1]).done()
+        for host in cluster.hosts:
+            send_signal(-host["pid"], SIGKILL)
+        b.equal(answer.json["state"], "committed", "the commit")
+        cluster.stop()
+        for file in cluster.dir.glob("control.db*"):
+            file.unlink()
+        old.rename(cluster.dir / "control.db")
+        logs = [cluster.folder / "output.log", *cluster.dir.glob("*/node.log")]
+        for log in logs:
+            log.write_text("")
+        cluster.up = cluster.spawn(cluster.command)
+        until(lambda logs=logs: any("is older than" in log.read_text() for log in logs), "its complaint", 40)
+        told = Exchange(cluster.urls[0], "GET", f"/v1/checkpoints/{pause.name}", cluster.token).done(10)
+        b.equal(told.status in (None, 503), True, f"what it says of the checkpoint: {told.body}")
+        cluster.replace(cluster.size)
