@@ -603,3 +603,27 @@ Not checked from outside: redirects while hosts fail, `"latest"` beside a reply 
 In seed 47310 at `9ed00a6`, one of 19 dropped calls of token ids was generated again. Its agent had left another prompt from the same parent in silence, just before the first try.
 That try was `verified`, since the other had no reply yet. The retry was `unresolved`, as a second branch is, and a shard names an orphan only to a request with the same parent.
 It cost one generation, and no row was wrong. It is a known issue, and the check still fails on it.
+
+## A trainer that does not wait, growth, histories and jobs
+
+    python -m tests.independent --only early --duration 150 --control etcd
+    python -m tests.independent --only growth --hosts 1 --workers 1 --duration 150 --control etcd
+
+`early` plays the faults against a trainer that uses `name_sending`, reopens in batches and sets new weights before its commit is decided. It adds restarts in place and a slow keeper.
+`growth` does that amid churn, from one host to three and back. For the older checks the gate has closed once nobody is sending, and a new one judges each rollout from the first answer that leaves it out.
+
+| Probes | What they stage |
+| --- | --- |
+| `going on` | A silent client keeps a commit undecided, while the trainer does all that it can. Its worker is killed or drained. The control store freezes, or comes back from before the decision |
+| `histories` | Requests in pieces after a restore into new workers and a new cluster: a rollout's own history, a discarded one and another rollout's |
+| `jobs` | A `Runner` is killed, terminated and preempted, beside a rival and prunes that keep one checkpoint |
+
+| Found | Outcome |
+| --- | --- |
+| After `wait: false`, a bare repeat on another worker committed with no metadata | [Fixed](going-on.md), with a test |
+| If the control store is away for 8 s meanwhile, the first commit ends, and a bare repeat only waits for `pause_limit` | Safe, and open |
+| With a ledger that is too slow, clients got no reply | The probe slows the cluster until its `prepare` is answered, which took the slow spell to 106 s, and clients give up after 90 s. With 250 s, all 780 had theirs |
+| In that run one call got its 503 after 36 s, from a worker that ran 3% of the time on two cores | Open. At `55e4f30f` it was 35 s |
+| In `forks` on two cores, 30 of 5,836 generations named no rank | The check's: it counts a worker's first seconds from its host's start. The 23 that we traced came within 2.3 s of their workers' joining |
+
+`older` and `older_kinds --later` opened what `55e4f30f` and `0bd8f45d` wrote. The latter reports four calls as not trained on, and so it does when `55e4f30f` opens its own data.
