@@ -329,3 +329,18 @@ With `--outside-faults`,
 the trainer probes every worker, and the checks allow only for the outages that it saw. Before it judges, it prints `chronicle.txt`, which has each checkpoint, fault and 5 s of calls, with the time of day.
 
 In any run, a stuck upload or a lost acknowledgement excuses a call only if [its client's own kernel shows it](lost-packets.md#the-drills-evidence).
+
+## Steering the stub
+
+These are the fields of a request's `stub` object.
+
+| Field | Effect |
+| --- | --- |
+| `latency_s` | The wait before the answer. |
+| `tokens` | Tokens in the text, counting the end token. Reasoning and tool calls come on top. |
+| `text` | The exact text. There is then no tool call or reasoning unless those fields ask for it. |
+| `tool_calls` | How many tool calls to make, whether or not tools are offered. |
+| `reasoning` | Whether to add reasoning. |
+| `vary` | Whether this reply [varies](../docs/contributing/stub.md#replies-that-vary), whatever `--vary` says. |
+| `status` | Fail with this HTTP status, after the wait. |
+| `finish_reason` | Reported in place of the true one. `"abort"` imitates an aborted generation. |

@@ -79,3 +79,12 @@ The first version did well with hosts half busy: a p99 of 0.13 s and no 503 with
 - A call's reply must leave on the connection that it came on. So the generations that are open when a host slows down still wait for it, for up to 3 s here.
 - A lost rack's agents all come back at once. In these runs that is over 2 s of the whole cluster's work, and retries go first, so it sets the minute's p99.
 - Agents behind a balancer or a name, and those that follow no redirect, are not moved.
+
+## The thresholds
+
+`base_url` gives fewer rollouts to a worker that is busier than most, by the percentage in its `/readyz`'s `Rollbook-Busy`.
+Among 32 workers or more, the first gets a quarter of its share, since it coordinates the checkpoints.
+
+A keeper that runs late for 3 s hands a lead each second to a much prompter copy, for at least `quarantine_s`. A `starved` one hands over all whose other copies are prompt, for four times that. Saves, compaction and new copies yield to calls.
+
+A reply that a quarantined worker passes on is `delivered` only once the agent's kernel has it, within 1 s.

@@ -100,3 +100,20 @@ SGLang with two generated each call on the rank that it named. vLLM was not run 
 So a request whose rank is refused is sent again with none, and a call that has failed twice names none.
 
 **What is left.** Load counts calls and not tokens, takes all ranks to be equally fast, and leaves out other clients. A rollout is never moved to even things out.
+
+## The rules in full
+
+Load is the cluster's own open calls, plus a quarter for each new rollout.
+`rollbook engine list` shows each server's `calls`,
+and in `ranks` those of each rank. They are a second or two old.
+
+| When | The rollout |
+| --- | --- |
+| Its server is [unwell](../docs/reference/#health) or not listed | Uses one other, picked by its id, until that server is back |
+| It is a [fork's child](../docs/forks.md) | Starts where its parent is, until that is about 8 calls above the least loaded |
+| It comes from an archive or an earlier release, or began while there was one server with one rank | Is placed at its next call |
+| A call is its client's second retry or later | Makes that call on another server, with no rank |
+| A call has failed twice, or its worker has just started | May get any rank |
+
+Ranks are counted every 30 s, from vLLM's `/metrics` or SGLang's `/server_info`, and named in `X-data-parallel-rank`.
+Rollouts that start within about two seconds of one another are spread by an estimate.

@@ -51,3 +51,16 @@ The first four changes do nothing for a calm stall. With stolen CPU their runs' 
 where the rounds are nearly all of the stall. It misses its targets of 100 and 250. No variant ran on separate machines.
 
 In the third run's second checkpoint, all three clusters with `each` had a p99 of over 4 s from a rollout's reopening, and the plain ones had their worst stalls too. They shared only the machine and its disk, so a stall of those is likely. It was not traced.
+
+## The rig on separate machines
+
+Copy the plan to each machine, and give every part the same `START`: a Unix time about 30 s ahead. Their clocks must agree.
+
+```sh
+python benchmarks/reopening.py plan run1 host0 host1 host2 --workers 4 --rollouts 7500 --players 4
+python benchmarks/reopening.py host run1 $START 0 .         # On each host, with its number and the checkout.
+python benchmarks/reopening.py agents run1 $START 0 1 2 3   # Divide the players among the agents' machines.
+python benchmarks/reopening.py trainer run1 $START .
+python benchmarks/reopening.py show results                 # A folder with every machine's run1/out in it.
+python benchmarks/reopening.py where results                # When each host ended each phase, and what it did.
+```

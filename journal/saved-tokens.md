@@ -160,3 +160,8 @@ A reply is interrupted only if it can go on from any token. Others that are not 
 | `no_abort` | A server that will not abort one request, for want of the options above |
 
 If an interrupted reply has to start again even so, that worker interrupts none of that model's for ten minutes.
+
+## When a worker stops saving
+
+On vLLM replies with a grammar, an image or a frequency penalty are streamed from their start, which costs a few more requests. After 16 short ones in a row a worker stops that, until one proves long. Those that began meanwhile are not saved.
+If three replies in a row cannot go on from a save at one server, that worker saves none there for ten minutes.

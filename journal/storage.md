@@ -106,3 +106,14 @@ the age of the run. Each job works by appending log entries, so the copies stay 
 - **Compaction frees the start of the log.** The leader copies whatever is still needed from the oldest segment to the end, and every copy deletes that segment.
 
 A checkpoint's metadata goes to the shards if it is over 1 KiB, so that the control store stays small. [The journal](storage.md#the-rules-as-built) has the sizes and timings.
+
+## A host's small files
+
+| What | Where | Version | Described in |
+| --- | --- | --- | --- |
+| The number of workers, and the version of the run's record, that an etcd member last had | `etcd/workers`, `etcd/member/seen.json` | None. One that cannot be parsed, or a `seen.json` that fails its CRC-32, counts as absent | `host/etcd_member.py`, `adapters/control_store/etcd_seen.py` |
+| The SQLite file that etcd replaces | `etcd.import` | None | `host/etcd_import.py` |
+| The running node's process id, for `--restart` | `node.pid` | None | `host/restart.py` |
+| The timeline that a worker last heard of | `timeline-N` | None. Any other text counts as absent | `server/last_timeline.py` |
+| The model servers that a node has vetted | `model-servers` | None. Without it, the node vets them again | `host/model_servers.py` |
+| Empty markers | `filling`, `etcd.joining`, `etcd.narrow`, `etcd.recovered`, `etcd/founding`, `etcd/survivor` | None | `server/filling.py`, `adapters/control_store/control.py`, `host/etcd_member.py` |
