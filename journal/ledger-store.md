@@ -50,3 +50,14 @@ Throughput decided nothing, since all four carry the load. The old disk did, alo
   out of order. Each frame therefore says how much of the log was confirmed when it was made, and only that counts.
 - A follower first became current on reaching the end named in any append. A delayed append from before its restart
   names too short an end. The goal is now tied to the follower's boot id.
+
+## A takeover, by example
+
+These follow [the steps of a takeover](../docs/protocol.md#takeover). A leads, and entry 3 is a row:
+
+| The copies | What happens |
+| --- | --- |
+| A has entries 1 to 3 and dies. B and C have 1 and 2 | Entry 3 was not confirmed, so no reply was sent. B takes over without it, and the worker sends the row again. A drops its entry 3 when it returns |
+| A and B have 1 to 3, and C has 1 and 2. A dies | The reply may have been sent. Whichever takes over adopts B's log |
+| The same, but B has also restarted, from an old disk with only entry 1 | B does not count, so the shard waits for A and the status says so. Going on with B and C would lose a reply that a client has |
+| A freezes, is replaced, and wakes | Its followers refuse its term, so it cannot answer a worker. It becomes a follower |

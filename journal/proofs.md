@@ -170,3 +170,11 @@ After a rollout's first life they must also have the same key. A memory image ke
 | The agent exited by itself, and you have no id | `last_call="latest"`. It gets 409 `latest_unknown` and changes nothing if that could be the wrong reply, as when the last calls overlapped, the last was not delivered, or two agents may have called. Then pass null |
 | The loop edits replies, makes each step one fresh prompt, or uses several draws or a side call | Their ids as `used`. A loop may instead send `Rollbook-Parent: ID` with each request |
 | At each restore or rewind the old agent was gone, and its copy went on from that checkpoint's snapshot | `one_agent=True`. All lives then count as one agent's. It is ignored if a life saw both an old key and a new one |
+
+## The rule, in short
+
+A request's proofs count only if it is known to be the rewarded agent's. Until a restore or a rewind, every request is,
+unless two keys open the rollout with an equal request. Those are two agents, and only the one that `last_call` names is trained on. After a restore or a rewind, an old agent may still be calling,
+so give each new agent a new key. A memory image keeps its old key, so without `one_agent` only the chain from its acked calls counts.
+With no `last_call`, the new agent counts unless an ack leads to a reply that it may lack, such as one that an old agent asked for.
+An ending's `key`, the API key of the agent that earned the reward, decides that instead, unless it was made for a later life than the last request's. The token and a bare key get 400 there.

@@ -53,3 +53,16 @@ Now a request names the run's serial as its sender last read it, and acts only i
 
 Ids stay, in one list for each kind, since a repeat must learn that its first try acted. An attempt and a timeline still name the request that began them, which says whose they are.
 A change with no `timeline` is for the first one, as a bare key is. That replaced a guess about which `finish` could only be an old trainer's.
+
+## What the clients do
+
+The Python client's repeat keeps the first try's id, and the attempt that a name stood for.
+
+| After an unknown outcome of | The client |
+| --- | --- |
+| `commit` | fills in what a repeat leaves out. Other `metadata`, `snapshots` or `without` raise `RequestRejected` |
+| `set_weights`, `set_engines`, or a host's change | drops it at the next change of that setting, after which a late copy cannot act |
+| `prepare` or `open` | aborts that attempt if it is in the way of another |
+
+In a shell, a repeated `restore` that names no timeline exits with 1, once, if the first took effect and the run has gone on since.
+If a `checkpoint commit` never learned its epoch, the next is told to give its arguments again.

@@ -119,3 +119,8 @@ A bare mount point is an empty directory, and so is a new run's archive. With se
 | Require a file that marks an archive | Every job that creates a directory and resumes would be refused. If the job writes that file itself, it does so on the bare mount point too |
 | Refuse a directory of the root file system | That is where a one-host run's archive is, and a container's |
 | Look for it in `/etc/fstab` | Mounts by a scheduler, an automounter or a container's runtime are not there |
+
+## The order, as built
+
+The archive's numbered journal, and no clock, orders clusters. A late save keeps its commit's place. A cluster that had never reached the archive comes last.
+A cluster with no `archive` setting notes a restore in the last four archives that it saved to, where that gives up its own checkpoints and no other cluster's. It notes no fresh start.
