@@ -109,7 +109,7 @@ and in `ranks` those of each rank. They are a second or two old.
 
 | When | The rollout |
 | --- | --- |
-| Its server is [unwell](../docs/reference/#health) or not listed | Uses one other, picked by its id, until that server is back |
+| Its server is [unwell](../docs/reference/engines.md#health) or not listed | Uses one other, picked by its id, until that server is back |
 | It is a [fork's child](../docs/forks.md) | Starts where its parent is, until that is about 8 calls above the least loaded |
 | It comes from an archive or an earlier release, or began while there was one server with one rank | Is placed at its next call |
 | A call is its client's second retry or later | Makes that call on another server, with no rank |

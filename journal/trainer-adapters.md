@@ -97,3 +97,7 @@ step's rollouts again. `--partial-rollout`, `--group-rm`, routing replay and a t
 An agent that sent no temperature passed for one at 1, though both engines then take the model's own, such as Qwen3's 0.6. Failing such a try was right, but stopped every unchanged agent.
 `start` now pins the trainer's settings. A pin leaves the others to the model's files, which often have a top-p and a top-k too, so in training all seven are pinned.
 `max_tokens` is not: TRL's default of 256 would have cut the replies of agents that rightly ignore it. A pin drops `logit_bias` and the like, so beside those nothing is pinned and the check remains.
+
+## The last save that reached the archive
+
+While the archive is away, `rollbook.json` also keeps the last save that reached it. A job that resumes from another directory's folder, or one whose checkpoint its cluster lacks, keeps its own file, and finds that if it resumes from the same folder again, unless the folder has changed.
