@@ -51,3 +51,31 @@ It leaves a note only for a checkpoint that the cluster still has, or notes woul
 An old report said that these keep a disk full, and it was true. They stayed, so that `explain` could show them, until every checkpoint from before the restore was deleted. But `keep_last` spares the restored one, and a deletion of such a rollout does nothing.
 On a quota of 40 MiB, the disks were still full a minute after the restore. A shard that is short of space now frees them, and keeps only what turns their agents away.
 The discarded calls of a rollout that the checkpoint *has* still stay for as long as that rollout does.
+
+## The soak
+
+`benchmarks/week.py` runs `Runner` on three hosts with a quota of 400 MiB and an archive. Each step ends in a save, and stands for ten minutes. Transcripts were kept for 100 s, in place of a day. The job resumed after every 144 steps, and in a new cluster after 576.
+The machine was busy, and each run ended at a time limit, short of the week's 1,008 steps. Sizes are in MB, of the fullest host.
+
+| Step | Archive before | Its checkpoints | Archive now | Its checkpoints | Ledger | Transcripts | A save, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 72 | 44 | 144 | 3.0 | 5 | 47 | 14 | 0.28 |
+| 144 | 89 | 288 | 3.2 | 5 | 94 | 20 | 0.31 |
+| 288 | | | 3.5 | 7 | 77 | 15 | 0.44 |
+| 576 | | | 3.3 | 5 | 63 | 13 | 0.51 |
+| 864 | | | 5.6 | 5 | 92 | 12 | 0.64 |
+
+That was with 6 shards and 16 rollouts a step. It showed two things that grew. Saves slowed, which led to [the deleted ids](graves.md#what-each-save-spent-on-them). And the archive had bumps, since a prune left its files while any save was under way, and here one nearly always was. It now frees those of the checkpoints that it has dropped.
+
+After both changes, with 12 rollouts a step and the 24 shards that had become the default:
+
+| Step | Archive | Its files | Its checkpoints | Ledger | Transcripts | A save, in s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 72 | 2.5 | 334 | 5 | 40 | 10 | 0.46 |
+| 288 | 3.1 | 504 | 5 | 155 | 8 | 0.67 |
+| 504 | 4.1 | 742 | 5 | 272 | 0.2 | 0.93 |
+| 576 | 4.3 | 794 | 5 | 90 | 4 | 0.97 |
+| 648 | 4.6 | 871 | 5 | 40 | 6 | 0.95 |
+
+Neither is quite flat. Each shard may keep 16 MiB of waste, so 24 of them filled so small a quota to its low mark before compaction cleared it. The transcripts gave way as they should, and no call was refused.
+The archive gains a file for each shard every 64 epochs, for the deleted ids. At this size each is mostly an empty block, and reading them back is probably why saves still slow down.
