@@ -136,7 +136,6 @@ A mark in a tool call's id tells these apart. Otherwise send `Rollbook-Parent`.
 | --- | --- | --- | --- | --- |
 | One agent searches a tree, or has a sub-agent | A clone shares its key, or it went back by itself | Replies that the other branch quoted are trained on | Rewind a rollout whose sandbox goes back, and give a clone its own | `test_a_second_branch_is_trained_on_just_if_it_is_the_rewarded_agents` |
 | An agent whose reply was acked is restored, and goes on with a fresh prompt | It is started afresh, or from an older snapshot | The acked reply is trained on | Cancel a rollout that lacks its snapshot, or ack only in `finish` | `test_an_acked_reply_is_not_trained_on_once_its_agent_has_started_afresh` |
-| A request that names no timeline is the present trainer's | It is from a trainer that outlived a restore | It acts on the restored run | Send `timeline`, as the Python client does | `test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout` |
 
 ### Disks keep what they have synced
 
