@@ -52,6 +52,16 @@ The same strain, one run each:
 | Cut after `drain_s` | 321 | 4 | About 42 s |
 | Waited for | **0** | **0** | About 170 s |
 
+## Dating a restore
+
+A call that waited in the port must not cross a restore, and a new worker cannot tell when the last one was. So in any run that had been resumed, such calls got a false 503 unless their key was new.
+
+| Option | Verdict |
+| --- | --- |
+| The restore's date, in the run's record | Hosts' dates may differ, so it is a guess |
+| A keeper says how long it has known the timeline | It fails when a cluster of one host restarts |
+| **Each worker leaves its timeline in a file** | All that waits in the port came after it ended. Only a restore while the port had no worker still costs a retry |
+
 ## What is left
 
 - Calls wait while the new processes start. That took 3 s with cores to spare, and about 10 s on those hosts of 0.75 of a core. An old worker could go on redirecting until its successor accepts, but it would then have to refuse the clients that now wait.

@@ -46,7 +46,7 @@ The uplink now drops nothing. A restore's 1,875 calls take about 12 ms of CPU ea
 
 With a random worker for each new connection, in one run each, the worse stall went from 691 to 598, that p99 from 1,353 to 822, and the restore's last call from 13,755 to 6,751. Nearly every restored agent missed once.
 
-Pieces are only in memory. A restore into restarted workers, or another cluster, gains nothing and pays a miss.
+Pieces are only in memory. Restarted workers and other clusters now [find them in the ledger](histories-from-the-ledger.md).
 
 ## What it does not gain
 
@@ -58,4 +58,4 @@ Pieces are only in memory. A restore into restarted workers, or another cluster,
 | Only what is new | 8.56 | 7.36 | 6.33 | 8.09 | 6.64 |
 
 There was little to save: a profile has the kernel's share of the worker falling only from 10.4% to 9.5%. Rebuilding 236 KB from 71 pieces takes 44 µs with warm caches, against a floor of 17 for one copy and the hash of what is new.
-A real saving needs the later passes over the history to know which bytes are unchanged. We left that out, so that nothing after the intake can tell how a request came. Over HTTPS there is also less to decrypt, which we did not measure.
+A real saving needs the later passes over the history to know which bytes are unchanged. That [came later](calls-through-our-clients.md). Over HTTPS there is also less to decrypt, which we did not measure.

@@ -197,6 +197,7 @@ def test_a_rollout_whose_requests_share_nothing_keeps_only_a_few():
 
 async def test_a_crowd_or_a_failing_ledger_leaves_the_rest_to_the_clients(monkeypatch):
     monkeypatch.setattr(recovery, "_MOST_WAITING", 10)
+    monkeypatch.setattr(recovery, "_AT_ONCE", 8)
     asked, answer, room = [], asyncio.Event(), Intake()
 
     async def latest_rows(rollout, most_bytes):

@@ -15,7 +15,7 @@ from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls.pieces import Pieces
 from rollbook.server.calls.recovery import pieces_in
 
-_AT_ONCE = 3
+_AT_ONCE = 8
 """Enough to keep an idle worker busy. A busy one takes no more than these in a turn of its loop."""
 
 

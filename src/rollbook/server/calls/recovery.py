@@ -1,4 +1,4 @@
-"""Finding in the ledger the pieces that a request lacks, as after a restore. See journal/restore-wave.md.
+"""Finding in the ledger the pieces that a request lacks. See journal/histories-from-the-ledger.md.
 
 Rows keep token ids, and long texts as they were written. So cutting them as clients cut a request gives many
 of the same pieces. One is used only if its digest is the one that the client named. So a row can save an
@@ -25,8 +25,8 @@ FEWEST_PIECES = 8
 """Fewer cost less to upload. They are probably the request's new turn, which no row has."""
 PATIENCE_S = 2.0
 """From the request's arrival. After that, its client is asked for the bytes."""
-_AT_ONCE = 8
-"""This bounds the rows in memory, and what they take of a turn of the loop."""
+_AT_ONCE = 32
+"""This bounds what rows take of a turn of the loop. A read lasts several turns, and a crowd's are long."""
 _MOST_WAITING = 128
 """A row costs more CPU than an upload. So in a larger crowd the rest use the agents' link meanwhile."""
 _ROW_BYTES_A_PIECE = 2 * PIECE_BYTES
