@@ -28,10 +28,11 @@ Strings under 1 KiB are not found, so a history of short messages is still uploa
 | A client that knows nothing sends its last turn, and what lies between long strings | Misses in a restore fell from 1,937 of 1,875 calls to 33 of 1,100. A rollout's first call has none |
 | A request is joined only at its turn | The join had 5% of the wave's samples, and the crowd held 156 MB of bodies. Not timed by itself |
 | A read of rows needs no log entry and no round | Not timed by itself |
+| 32 reads at a time, and 8 ahead, in place of 8 and 3 | A read lasts several turns of the loop, so 180 of 1,100 requests had waited out their patience. The last call went from 4.2 to 3.4 s, in one run each on three busy cores |
 
 ## On one machine
 
-Three hosts on five cores of an idle VM, behind the limited uplink. Every host was killed, and had 12 s to start. Seconds until the last first call, in three runs, before the last change above:
+Three hosts on five cores of an idle VM, behind the limited uplink. Every host was killed, and had 12 s to start. Seconds until the last first call, in three runs, before the last two changes above:
 
 ```sh
 python benchmarks/variants.py --all "--routing base-url --sending new --checkpoints 1 --hold 10 --play 1 --restore 20" \
@@ -46,8 +47,6 @@ python benchmarks/variants.py --all "--routing base-url --sending new --checkpoi
 | | No host is killed | 1.5, 1.6, 1.4 | 2.3, 2.2, 2.0 |
 | 4,000, with the link of 40,000 | After 2 s | 0.47, 0.48, 0.46 | 0.49, 0.51, 0.48 |
 | 100,000 on 32 hosts | After 2 s | 2.5, 2.2, 2.1 | 7.3, 6.4, 6.4 |
-
-RESULTS
 
 The rig flatters us in one way: a history is one large row and a few small ones. It is harsh in another: an agent that leaves in a hold is replaced by one with a made-up history, which no ledger has.
 
