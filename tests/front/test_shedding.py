@@ -84,6 +84,16 @@ async def test_one_so_slow_that_it_starts_no_request_sheds_within_two_seconds():
 
 
 @in_virtual_time
+async def test_one_that_sheds_offers_no_room_and_takes_its_load_back_quickly_from_late_takers():
+    worker = worker_beside("h1/w0", waits_s=0.1)
+    await serve(worker, 10, 3)
+    assert worker.shedding.waits_s == math.inf
+    await asyncio.sleep(40)  # Its queue drains.
+    await serve(worker, 1000, 4)
+    assert worker.shedding.share == 1
+
+
+@in_virtual_time
 async def test_the_wave_after_a_checkpoint_sends_nobody_away():
     tell(worker := worker_beside("h1/w0"), replace(SOUND, epoch=SOUND.epoch + 1))
     assert (await serve(worker, 60, 2))[1] == 1

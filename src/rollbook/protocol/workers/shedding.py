@@ -19,7 +19,7 @@ from rollbook.protocol.messages import Effort, Feel
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every, now
 
-_LEAST, _GROWTH_PER_S, _FALL = 0.05, 0.05, 0.7
+_LEAST, _GROWTH_PER_S, _HURRY, _FALL = 0.05, 0.05, 5, 0.7
 _STEP_S, _STEP_REQUESTS, _LONGEST_STEP_S = 0.2, 4, 2.0
 """A step has at least the first two. If that takes longer than the third, its calls are not the trouble."""
 _LATE_S, _TIMES_USUAL = 0.05, 4
@@ -56,7 +56,7 @@ class Shedding:
     def waits_s(self) -> float:
         """What it tells the others. One that is prompt because it sheds has no room either."""
         self._step()
-        return max(self._lately_s, max(_LATE_S, 2 * self._usual_s) * (self.share < 1))
+        return self._lately_s if self.share > _FALL else math.inf
 
     @property
     def under_way(self) -> bool:
@@ -109,7 +109,9 @@ class Shedding:
         self._lately_s = max(self._late_s, self._lately_s * math.exp2(-took_s / _HALF_LIFE_S))
         self._began, self._total_s, self._count = now(), 0.0, 0
         if self._late_s < (most_s := max(_LATE_S, _TIMES_USUAL * self._usual_s)):
-            self.share = min(1, self.share + _GROWTH_PER_S * min(took_s, _LONGEST_STEP_S) * judged)
+            # If the takers are now late, and later than it is, it has shed too much.
+            growth = _GROWTH_PER_S * (_HURRY if self._usual_s > max(_LATE_S, self._late_s) else 1)
+            self.share = min(1, self.share + growth * min(took_s, _LONGEST_STEP_S) * judged)
         elif self.takers and before_s >= most_s and self._late_s > _FALL * before_s:
             # A queue that is already draining quickly needs no further fall.
             self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * most_s)))
