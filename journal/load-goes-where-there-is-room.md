@@ -38,13 +38,29 @@ A save books at its worker and at the shard's leader, and a new copy at both end
 
 `benchmarks/strains.py` has six hosts under CPU quotas, and agents that act as a stock SDK. A wait is one leg of a call, in seconds.
 
-These are single runs at `--scale 0.75`, on four cores of a busy machine.
+**With CPU to spare on the other hosts, the targets were met. With hosts about 80% busy beforehand, they are missed, and a rack's loss is no better than before.**
+
+These are single runs at `--scale 0.75`, on four cores of a busy machine. Hosts were 55 to 75% busy before the slow host, and 45% before the rack's loss.
 
 | Strain | p99 | 503s |
 | --- | --- | --- |
 | A host falls to a third of its speed, the first 25 s and later | 0.46 and 0.13 | None |
 | The minute after a rack's loss, with a first save: other racks' agents, and all | 0.60 and 1.22 | None |
 | That rack's return | 0.28 | None |
+
+These are three runs each, in turn, on a quiet machine, with 300 calls a second. Hosts were 70 to 90% busy before the slow host, and 50 to 70% before the rack's loss, after which the two slower ones were full.
+The new code has 24 shards here, and the old 12. The last of the wrong guesses below was mended after these runs.
+
+| p99, and 503s | Before | After |
+| --- | --- | --- |
+| Half of the hosts at half speed: steady | 0.14, 0.12, 0.35 | 0.21, 0.28, 0.13 |
+| The same, during a first save | 4.2, 0.69, 5.8 | **0.44, 0.36, 0.22** |
+| 503s in those runs | 275, 273, 286 | **None** |
+| The save's time, s | 12, 10, 20 | 15, 16, 10 |
+| A slow host: the first 25 s | 14.8, 10.4, 11.9 | 5.9, 6.1, 1.8 |
+| Later | 0.30, 0.39, 0.38 | 0.85, 2.3, 0.21 |
+| 503s in those runs | 327, 333, 349 | 49, 197, none |
+| Other racks' agents, in the minute after a rack's loss | 2.8, 0.67, 1.8 | 5.9, 1.6, 1.1 |
 
 ## Each rule alone
 
@@ -73,10 +89,13 @@ The first version did well with hosts half busy: a p99 of 0.13 s and no 503 with
 - **That no lead should move while a copy is filled.** In a cold start of 100,000, which drew 20,810 `ledger_busy`, leaders with half their time stolen could not feed their third copies and dropped them. The learner then kept them leading.
   Stolen time did not count as load either, and an invited follower was too far behind to stand. That these caused the refusals is an inference from the logs.
 - **That a new copy can yield like a save.** In that run one took 105 s for 1.4 GB. A rack was lost meanwhile, and its shard stalled for 50 s.
+- **That a worker which sheds can report twice the others' wait.** With two of four shedding, each doubled the other's figure, until every worker passed for a taker. After a rack's loss, a quarter to a half of all calls were redirected.
+  It now offers no room, and takes its load back five times as fast while its takers are the later ones. In one run at the same load on a busy machine, 6% were redirected, and the p99 was 0.76 s. Its next stall was 4.4 s, against a calm 0.34.
 
 ## What stands in the way
 
-- A call's reply must leave on the connection that it came on. So the generations that are open when a host slows down still wait for it, for up to 3 s here.
+- A redirected request is uploaded twice, so shedding adds work just when there is no room for it.
+- A call's reply must leave on the connection that it came on. So the generations that are open when a host slows down still wait for it, for 3 to 30 s here.
 - A lost rack's agents all come back at once. In these runs that is over 2 s of the whole cluster's work, and retries go first, so it sets the minute's p99.
 - Agents behind a balancer or a name, and those that follow no redirect, are not moved.
 
