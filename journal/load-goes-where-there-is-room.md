@@ -90,7 +90,7 @@ The first version did well with hosts half busy: a p99 of 0.13 s and no 503 with
   Stolen time did not count as load either, and an invited follower was too far behind to stand. That these caused the refusals is an inference from the logs.
 - **That a new copy can yield like a save.** In that run one took 105 s for 1.4 GB. A rack was lost meanwhile, and its shard stalled for 50 s.
 - **That a worker which sheds can report twice the others' wait.** With two of four shedding, each doubled the other's figure, until every worker passed for a taker. After a rack's loss, a quarter to a half of all calls were redirected.
-  It now offers no room, and takes its load back five times as fast while its takers are the later ones. In one run at the same load on a busy machine, 6% were redirected, and the p99 was 0.76 s. Its next stall was 4.4 s, against a calm 0.34.
+  It now offers no room, and takes its load back five times as fast while its takers are the later ones. In one run at the same load on a busy machine, 6% were redirected, and the p99 was 0.76 s. Its next stall was 4.4 s against a calm 0.34, of which 2 s were the wait for evidence about a call that the lost rack had left in doubt.
 
 ## What stands in the way
 
