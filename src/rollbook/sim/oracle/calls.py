@@ -159,18 +159,19 @@ def _stands_in(
 
 
 def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, violation: Violation) -> None:
-    """It is a known bug only if the reply left, and an old agent then quoted an equal one that it had.
+    """It is a known bug only if the reply left, and an old agent's history then had an equal one of its own.
 
     That agent must have the key and URL that the reply went to, and not have been turned away as old.
     """
     left = (e for e in evidence.by_call[timeline, row.id] if e.written_at < by and not e.never_left)
     senders = [(each.credential, each.pinned) for each in left]
     if not any(
-        _stands_in(evidence, row.id, quote.prompt.parent, quote, redone=True)
+        _stands_in(evidence, row.id, had, quote, redone=True)
         for quote in evidence.by_rollout[timeline, row.rollout]
         if quote.stale and quote.prompt.parent and quote.arrived_at < by
         if (quote.credential, quote.pinned) in senders
         if quote.refusal not in ("agent_replaced", "discarded_history")
+        for had in (quote.prompt.parent, *quote.prompt.echoes)
     ):
         raise violation
     evidence.known_bugs.append(Violation("equal_parent", str(violation)))
