@@ -20,8 +20,8 @@ python benchmarks/beside.py rate ../old . --sending new exec --kind tools --toke
 | `rollbook exec` | 8,000 | 12.6, 11.3, 11.6 | 7.4, 6.6, 6.8 | 11.5, 10.3, 10.7 | 6.5, 5.7, 6.0 |
 | | 128,000 | 15.3, 14.2, 14.6 | 9.8, 9.0, 9.3 | 16.0, 13.3, 14.6 | 10.2, 8.3, 9.3 |
 
-The trip takes 0.1 ms and 0.3 to 0.4. Without it, the long call now costs 1.17 to 1.24 times the short one with pieces alone, and 1.28 to 1.37 through `exec`. For the worker alone that is 1.28 to 1.39, and 1.42 to 1.55.
-The long calls' relays shared one overloaded process, so their row is the least sure. Counting them and the rig's own load gives 1.5 to 1.55.
+The trip takes 0.1 ms and 0.3 to 0.4. Without it, the long call now costs 1.16 to 1.24 times the short one with pieces alone, and 1.28 to 1.37 through `exec`. For the worker alone that is 1.28 to 1.39, and 1.42 to 1.55.
+The long calls' relays shared one overloaded process, so their row is the least sure. Counting them and the rig's own load gives 1.50 to 1.56.
 
 ## Each change by itself
 

@@ -24,7 +24,7 @@ Strings under 1 KiB are not found, so a history of short messages is still uploa
 | Rows are read on a miss | The last first call went from over 14 s, with 192 unanswered, to 4.6 and 4.7 s, on six busy cores. It took a third of the workers' time |
 | Only a row's text is decompressed | 962 to 603 µs, for 17 rows of 267 KB in all. The text's block had ended a few bytes short, which brought in the next |
 | A native `split` for the cuts | 633 to 320 µs. Hashing the pieces takes 287 |
-| Reading ahead | 6.9 to 4.8 s, in the table below |
+| Reading ahead | 8.4 to 3.7 s, by the medians in the table below |
 | A client that knows nothing sends its last turn, and what lies between long strings | Misses in a restore fell from 1,937 of 1,875 calls to 33 of 1,100. A rollout's first call has none |
 | A request is joined only at its turn | The join had 5% of the wave's samples, and the crowd held 156 MB of bodies. Not timed by itself |
 | A read of rows needs no log entry and no round | Not timed by itself |
@@ -32,21 +32,23 @@ Strings under 1 KiB are not found, so a history of short messages is still uploa
 
 ## On one machine
 
-Three hosts on five cores of an idle VM, behind the limited uplink. Every host was killed, and had 12 s to start. Seconds until the last first call, in three runs, before the last two changes above:
+Three hosts on five cores of an idle VM, behind the limited uplink. Every host was killed, and had 12 s to start. Seconds in three runs, with the restore's request and without the time that sandboxes take:
 
 ```sh
-python benchmarks/variants.py --all "--routing base-url --sending new --checkpoints 1 --hold 10 --play 1 --restore 20" \
+python benchmarks/variants.py --all "--routing base-url --sending new --checkpoints 1 --hold 10 --play 1 --restore 12" \
   old="../old --restart 12" new=". --restart 12" nogap=". --restart 12 --sandboxes 0.3" same=.
 ```
 
-| A worker's share of | | The median call | The last |
-| --- | --- | --- | --- |
-| 40,000 | `043ebffe` | 3.3, 3.2, 3.3 | 9.0, 9.1, 8.9 |
-| | Agents call 2 s after the restore | 2.1, 1.9, 1.8 | 5.7, 4.8, 4.8 |
-| | After 0.3 s, with no time to read ahead | 3.7, 3.0, 3.4 | 7.4, 6.6, 6.9 |
-| | No host is killed | 1.5, 1.6, 1.4 | 2.3, 2.2, 2.0 |
-| 4,000, with the link of 40,000 | After 2 s | 0.47, 0.48, 0.46 | 0.49, 0.51, 0.48 |
-| 100,000 on 32 hosts | After 2 s | 2.5, 2.2, 2.1 | 7.3, 6.4, 6.4 |
+| A worker's share of | | The median call | The last | The last, before the cap below and the last two changes |
+| --- | --- | --- | --- | --- |
+| 40,000 | `043ebffe` | 3.6, 3.6, 3.3 | 8.9, 8.7, 9.0 | 9.0, 9.1, 8.9 |
+| | Agents call 2 s after the restore | 3.6, 2.2, 2.2 | **4.0, 3.7, 3.2** | 5.7, 4.8, 4.8 |
+| | After 0.3 s, with no time to read ahead | 6.4, 3.9, 4.0 | 8.4, 8.4, 6.5 | 7.4, 6.6, 6.9 |
+| | No host is killed | 1.8, 1.5, 1.5 | 2.7, 2.4, 2.3 | 2.3, 2.2, 2.0 |
+| 4,000, with the link of 40,000 | After 2 s | 0.72, 0.62, 0.66 | **0.76, 0.63, 0.75** | 0.49, 0.51, 0.48 |
+| 100,000 on 32 hosts | After 2 s | 4.7, 3.8, 3.7 | **5.2, 4.3, 4.1** | 7.3, 6.4, 6.4 |
+
+**So on one machine the targets are met only if sandboxes take 2 s to start.** With no such time there is little gain, the median call is later than it was, and up to 8 connections broke. Why 4,000 became slower was not traced.
 
 The rig flatters us in one way: a history is one large row and a few small ones. It is harsh in another: an agent that leaves in a hold is replaced by one with a made-up history, which no ledger has.
 
@@ -57,7 +59,7 @@ Most shards had moved to other homes, and the rig still sent agents to the first
 That loaded the keepers, which moved 87 more leads during the wave.
 
 **We had taken the link for the limit, and on those hosts it is the CPU.** At 40,000, whole requests took 4.0 s at nine hosts in ten, against 3.0 with pieces in memory. A row read in the wave costs a worker about 1.5 ms, which is more than an upload does.
-So at most 128 requests now wait for rows, and the rest upload meanwhile. That number was not tuned.
+So at most 128 requests now wait for rows, and the rest upload meanwhile. That number was not tuned, and **the present code has not run on separate hosts.**
 
 ## The roofline
 
