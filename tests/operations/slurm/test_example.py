@@ -46,7 +46,8 @@ def test_a_runners_job_is_requeued_and_goes_on_from_the_notice(slurm):
     assert "a rank runs" in slurm.said()
     slurm.preempt()
     until(lambda: slurm.state(job) == "PENDING", lambda: slurm.state(job) + slurm.said(), 180)
-    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or it would wait two minutes.
+    # Or it would wait two minutes. A start in the very second of the requeue fails at its launch.
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now+3")
     slurm.wait_for("went on from")
     until(lambda: slurm.state(job) == "COMPLETED", slurm.said)
     before, after = re.findall(r"(?:stuck after|went on from) (\S+)", slurm.said())
