@@ -30,7 +30,8 @@ set_up_uv() {
 # Gets uv, then the locked packages. Arguments go to `uv sync`.
 set_up_python() {
     set_up_uv
-    UV_PROJECT_ENVIRONMENT=$ROLLBOOK_VENV uv sync --quiet --locked "$@"
+    [[ ${ROLLBOOK_IN_USE:-} == "$PWD/$ROLLBOOK_VENV" ]] ||
+        UV_PROJECT_ENVIRONMENT=$ROLLBOOK_VENV uv sync --quiet --locked "$@"
     export PATH=$PWD/$ROLLBOOK_VENV/bin:$PATH
 }
 
