@@ -55,11 +55,13 @@ def test_a_rolling_restart_fails_no_call(scene):
     cluster = scene.cluster
     with agents_calling(cluster, lambda _: scene.agent().rollout) as replies:
         for host in cluster.hosts:
-            before = health(host.workers[0])
+            # Not /healthz, which fails for a moment whenever a lead comes back and a copy follows anew.
+            before = fetch("GET", f"{host.workers[0]}/readyz").ok()
             with restart(host) as command:
                 assert command.wait(4 * PATIENCE_S) == 0, command.stderr.read()
-            after = health(host.workers[0])
+            after = fetch("GET", f"{host.workers[0]}/readyz").ok()
             assert after["pid"] != before["pid"] and after["version"] == release()
+            until(lambda host=host: health(host.workers[0]), "its health")
     assert set(scene.checkpoint().take().kinds()) == {id for ids in replies.values() for id in ids}
     assert "no longer counts" not in cluster.logs()
 
