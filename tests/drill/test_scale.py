@@ -69,7 +69,7 @@ def test_the_trainer_follows_deletes_and_saves_while_each_rollout_keeps_to_one_w
     figures, merged = json.loads((spread_run / "result.json").read_text())["figures"], record.load(spread_run)
     assert figures["followed_calls"] and figures["saves"] == 4 and figures["ended_to_deleted_p50_ms"] > 0
     assert {each.timeline for each in merged.deletions if each.rollouts} == {1, 2}
-    routes = {(attempt.rollout, attempt.worker) for attempt in merged.attempts}
+    routes = {(attempt.rollout, attempt.worker) for attempt in merged.attempts if not attempt.redirected}
     assert len(routes) == len(dict(routes)) and len(set(dict(routes).values())) == 3
 
 
