@@ -172,6 +172,7 @@ def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, viola
         if (quote.credential, quote.pinned) in senders
         if quote.refusal not in ("agent_replaced", "discarded_history")
         for had in (quote.prompt.parent, *quote.prompt.echoes)
+        if had == quote.prompt.parent or evidence.history.calls[had].mark.telling
     ):
         raise violation
     evidence.known_bugs.append(Violation("equal_parent", str(violation)))
