@@ -107,3 +107,11 @@ Among 32 workers or more, the first gets a quarter of its share, since it coordi
 A keeper that runs late for 3 s hands a lead each second to a much prompter copy, for at least `quarantine_s`. A `starved` one hands over all whose other copies are prompt, for four times that. Saves, compaction and new copies yield to calls.
 
 A reply that a quarantined worker passes on is `delivered` only once the agent's kernel has it, within 1 s.
+
+## On sixteen machines, shedding ran away
+
+The drill at 40,000 ran on `71272905`, on VMs that each lost 12 to 35% of their time to neighbours. [It failed](where-the-time-goes.md#the-drill-after-the-changes). Every host redirected, the least robbed too.
+In a sample of the agents, the share of requests that were away from their rollout's first worker was 14% in the second half minute, and 44 to 47% by the end. Each is uploaded twice, and then uses another host's shard.
+
+Every VM is late now and then. A share falls within a second but grows by 5% a second, and not at all in a pause or just after one, which was three quarters of its timed part. We take that to be the cause.
+The rig's agents follow no redirect, so none of its runs could show it. A sound worker now sheds only if `SHEDS_UNASKED` is on. One that comes back from quarantine still takes its load in steps.

@@ -5,18 +5,26 @@ import math
 from random import Random
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from rollbook.config import Config, Host
 from rollbook.core.cluster.run import Quarantine, Run
 from rollbook.protocol.messages import Effort
 from rollbook.protocol.waiting import Crew, now
+from rollbook.protocol.workers import shedding
 from rollbook.protocol.workers.shedding import Shedding
 from rollbook.server.calls.signpost import Redirect, Signpost
 from tests.sim.lookouts import in_virtual_time
 
+BY_DEFAULT = shedding.SHEDS_UNASKED
 ROLLOUTS = [f"r{number}" for number in range(200)]
 SOUND = Run("c", ("h0", "h1", "h2"), 1, roster={"h0/w0": 1, "h1/w0": 2, "h2/w0": 3})
+
+
+@pytest.fixture(autouse=True)
+def sheds_unasked(monkeypatch):
+    monkeypatch.setattr(shedding, "SHEDS_UNASKED", True)
 
 
 def worker_beside(*with_room, waits_s=0.005, longest_wait_s=float):
@@ -130,3 +138,9 @@ async def test_only_first_tries_are_sent_on_and_only_to_workers_with_room():
         await serve(worker, 2, 5)
         assert sent_on("0")
     assert not worker.shedding.is_catching_up
+
+
+@in_virtual_time
+async def test_by_default_a_sound_worker_keeps_its_rollouts_however_late_it_is():
+    shedding.SHEDS_UNASKED = BY_DEFAULT
+    assert (await serve(worker_beside("h1/w0"), 60, 20))[1] == 1

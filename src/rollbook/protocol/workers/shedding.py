@@ -19,6 +19,13 @@ from rollbook.protocol.messages import Effort, Feel
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every, now
 
+SHEDS_UNASKED = False
+"""Whether a sound worker starts to shed once it is late. Otherwise only one back from quarantine does.
+
+On one machine that cut a slow host's 503s from about 330 to 49. It is off because, on 16 busy machines that
+were each slow in turn, every worker came to shed, and two calls in five were uploaded twice. Turn it on once
+a share recovers faster than that, and in pauses too: journal/load-goes-where-there-is-room.md.
+"""
 _LEAST, _GROWTH_PER_S, _HURRY, _FALL = 0.05, 0.05, 5, 0.7
 _STEP_S, _STEP_REQUESTS, _LONGEST_STEP_S = 0.2, 4, 2.0
 """A step has at least the first two. If that takes longer than the third, its calls are not the trouble."""
@@ -108,14 +115,16 @@ class Shedding:
         self._late_s = max(queued_s, self._total_s / self._count if counts else 0) * judged
         self._lately_s = max(self._late_s, self._lately_s * math.exp2(-took_s / _HALF_LIFE_S))
         self._began, self._total_s, self._count = now(), 0.0, 0
+        may_fall = SHEDS_UNASKED or self.share < 1
         if self._late_s < (most_s := max(_LATE_S, _TIMES_USUAL * self._usual_s)):
             # If the takers are now late, and later than it is, it has shed too much.
             growth = _GROWTH_PER_S * (_HURRY if self._usual_s > max(_LATE_S, self._late_s) else 1)
             self.share = min(1, self.share + growth * min(took_s, _LONGEST_STEP_S) * judged)
-        elif self.takers and before_s >= most_s and self._late_s > _FALL * before_s:
+        elif may_fall and self.takers and before_s >= most_s and self._late_s > _FALL * before_s:
             # A queue that is already draining quickly needs no further fall.
             self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * most_s)))
-        if not self._asking and self._process.quarantine_s and (self.share < 1 or self._late_s >= _LATE_S):
+        wants_room = self.share < 1 or (may_fall and self._late_s >= _LATE_S)
+        if not self._asking and self._process.quarantine_s and wants_room:
             self._asking = True
             self._process.crew.spawn(self._ask_for_room())
 
