@@ -433,3 +433,59 @@ These are from one machine, which other work often kept busy. Scripts are in `be
 | 503s (none) | **31** | **221,942** | **3,542** |
 | Replies | 192,988 | 1,747,487 | 3,904,256 |
 | The drill's verdict | Passed | **Failed** | **Failed** |
+
+## The stall on one machine
+
+[The rig](../docs/contributing/rigs.md#checkpoints-and-a-restore) gives three hosts five cores, limited links and one worker each, with the load that a worker has in a run of that size. It checks no promise.
+With `each`, snapshots end evenly over the last 10 s of a 12 s hold. `b498c144` and 0.3.0 ran in turn, three times, on a 32-core VM.
+
+```sh
+python benchmarks/variants.py --all "--routing base-url --checkpoints 3 --restore 0" plain=. each=". --early 10 --admit 1 --prepare '{\"name_sending\":true}'"
+```
+
+| Median and worst of 9 or 18, in ms | 4,000 (`--rollouts 188 --uplink 4`) | 40,000 | 40,000 with `--steal 0.3` |
+| --- | --- | --- | --- |
+| 0.3.0 | 185, 218 | 796, 1,073 | 1,460, 2,030 |
+| A plain pause | **198, 449** | **808**, 1,178 | **1,158, 1,616** |
+| With `each` | **151, 387** | **298, 633** | **534, 887** |
+| From a rollout's own snapshot to its reply, p99 | 25, **4,349** | 52, **4,374** | 96, **4,663** |
+
+The targets are 150 and 700 ms for a plain pause, and 100 and 250 with `each`. The floors are about 130 and 370, and 100. The three waits of over 4 s came in one checkpoint, in three clusters at once.
+
+## The drill before the congestion control
+
+Separate hosts of 4 workers serve requests of about 230 KB. The *stall* lasts from the prepare request until the checkpoint is durable, the last held reply
+has arrived and the last queued call has reached the model, less the trainer's 20 s hold.
+
+```sh
+rollbook drill scale today --routing base-url --warm 60 --ramp 30 --hold 20 --play 10 --checkpoints 20 --audit 30
+rollbook drill scale tenfold --routing base-url --warm 60 --ramp 30 --hold 20 --play 10 --checkpoints 20 --audit 30
+rollbook drill scale reach --routing base-url --read-on r --warm 70 --ramp 30 --hold 20 --play 14 --checkpoints 5 --audit 80 --rewind 2000 --roll 60 --outside-faults --save-to s3://runs/reach
+```
+
+Each ran once. A pair is the median and the worst, and targets are in brackets.
+
+| Rollouts | 4,000 | 40,000 | 100,000 |
+| --- | --- | --- | --- |
+| Commit, and hosts | `96ce2f2`, 16 | `96ce2f2`, 16 | `8f6adf8`, 32 |
+| The median host's stolen time, as a share of its running time | 60% | 25% | 9% |
+| Calls a second | 544 | 5,140 | 13,013 |
+| Pauses with no injected fault | 20 | 20 | 3 |
+| Their stall, s | **0.76, 1.4** (0.2) | **1.9, 5.8** (0.7) | **2.7, 3.3** (1) |
+| CPU a call, idling included, ms | 18.6 | 9.6 | 6.0 |
+| Added latency at p50 and p99, ms | 24, 109 | 92, 1,241 | 124, 2,815 |
+| p99 after a reopening, s | **0.65** (0.15) | **1.1** (0.5) | 3.5 |
+| Restore, until every first call is admitted, s | **3.7** (1) | 17 | 12 |
+| From an ending until it is read, at p99, s | 0.4 | 5.0 | **8.2** (5) |
+| 503s (none) | **31** | **221,942** | **3,542** |
+| Replies | 192,988 | 1,747,487 | 3,904,256 |
+| The drill's verdict | Passed | **Failed** | **Failed** |
+
+![Stall against rollouts](stall.svg)
+
+At 40,000, [one checkpoint lacked three held replies](bugs/a-timed-run-lacks-three-held-replies.md) that their clients had read. A slow host was quarantined,
+and the drill's agents, which keep their URL, got 98% of the 503s from it.
+
+At 100,000, a host lost power during the roll, and then one of four racks was cut off for good. The plot, the latencies and the 503s include that time.
+Every checkpoint committed at its first try and was saved, in 26 to 100 s. The two pauses without the rack stalled for 16 and 10 s. Before the faults, readers were at most 3.1 s behind,
+and a rewind of 2,000 rollouts took 0.7 s. [The drill failed](hundred-thousand.md#the-whole-run) for one reply that was read and recorded as unconfirmed, and for 63 waits of over 30 s.

@@ -39,7 +39,7 @@ A silent client's wait has [an entry of its own](going-on.md).
 
 ## What each change gains
 
-[Performance](../docs/performance.md#the-stall-on-one-machine) has the method. Medians of the stall, in ms:
+[The earlier figures](earlier-figures.md#the-stall-on-one-machine) have the method. Medians of the stall, in ms:
 
 | | 4,000 | 40,000 | 40,000, with 30% of each core stolen |
 | --- | --- | --- | --- |

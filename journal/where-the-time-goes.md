@@ -98,3 +98,36 @@ In the two that we read, the median host answered a round in 14 to 71 ms, and th
 ## After the changes
 
 **The question.** What do fewer rounds, a commit that the trainer need not wait for, leads that follow load and the collector's change gain on the same 16 hosts, beside `55e4f30f`? And does the drill pass on the commit whose figures are published?
+
+**The answer.** At 40,000 a plain pause gained about a quarter, and at 4,000 nothing. With `each` and a commit that the trainer does not wait for, the stall is a third of the earlier release's at 40,000, and half at 4,000.
+That is 11 and 4 times the limit. The new code was `71272905`, on other VMs, of which the average lost 6 to 17% of its time. The runs took turns, with six pauses each.
+
+| Phase | Took | Limit | Hosts done: half, 90%, last | Calls: p50, p99 | Computing, sending, waiting for a core, asleep | Disk busy | The last host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **4,000, `55e4f30f`.** Stall | 385 | 45 | | | | | |
+| **4,000, plain.** Stall | 413 | 45 | | | | | |
+| Prepare | 124 | 18 | 59, 65, 80 | | 6, 2, 1, 92% | 10% | Up to 48% stolen |
+| Commit | 285 | 27 | 156, 163, 187 | 40, 122 | 20, 6, 4, 71% | 10% | 22 to 60% stolen. **The median host took 156 ms, against 59 in the first table.** Not traced |
+| **4,000, `each`, not waiting.** Stall | 188 | 45 | | | | | The prepare took 113, and the commit was durable after 216 |
+| Commit | 44 | 10 | 40, 51, 82 | 29, 80 | 16, 2, 1, 80% | 15% | One host in four of six, with 32 to 58% stolen |
+| A steady call | | 12 | | 24, 112 | 6, 1, 0, 92% | 7% | |
+| **40,000, `55e4f30f`.** Stall | 1,711 and 1,567 | 45 | | | | | Two runs, of six and three pauses |
+| **40,000, plain.** Stall | 1,248 | 45 | | | | | |
+| Prepare | 299 | 18 | 172, 179, 196 | | 24, 6, 6, 63% | 14% | 38 to 48% stolen, in four of six |
+| Commit | 931 | 27 | 453, 524, 699 | 141, 472 | 61, 16, 12, 12% | 12% | Another each time, with 6 to 43% stolen |
+| A steady call | | 12 | | 79, 1,353 | 42, 8, 12, 39% | 27% | The earlier release had 78, 982 and 55, 349 |
+| **40,000, `each`, not waiting.** Stall | 499 | 45 | | | | | The prepare took 156, and the commit was durable after 420 |
+| Commit | 100 | 10 | 115, 154, 250 | 51, 248 | 52, 9, 11, 29% | 27% | Another each time, with 13 to 39% stolen |
+| A steady call | | 12 | | 46, 262 | 40, 7, 6, 47% | 27% | |
+| Restore into new workers, pieces | 6,005 | 60 | 4,057, 4,753, 5,440 | 3,046, 5,060 | 62, 18, 11, 9% | 13% | Little tail. 22,436 requests lacked pieces, and a host took in 129 MB/s |
+
+A run with `each` just before those, at `76dab72a` with 25% stolen in its commits, stalled for 745 ms, and 643 requests got `ledger_busy` in its start. The later ones had none.
+Workers now stopped for their collector 3 or 4 times each in a run, against 13 in a shorter one. That is about what the growth of their memory calls for, but we did not check when those fell.
+
+**What stands in the way.** At 40,000 the workers' loops are 47% busy in a steady run and 61 to 80% in a wave, and a call still costs 9.1 ms. A host that loses a third of its time then queues, and each phase ends with it.
+At 4,000 the loops are asleep for 70 to 90% of a checkpoint, so that is the rounds, each with the slowest of 16 VMs.
+
+### The drill after the changes
+
+The same command with `--checkpoints 4 --audit 25 --go-on` **failed** at `71272905`. Three replies were sent 2 to 5 s after their clients had retried, which breaks promise 1. The other five held over 795,388 replies.
+Its stalls were 9 to 30 s, 34,400 requests got `worker_busy`, and a steady call added 207 ms at the median. [Workers were redirecting](load-goes-where-there-is-room.md#on-sixteen-machines-shedding-ran-away) nearly half of all calls.
