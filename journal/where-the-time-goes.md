@@ -131,3 +131,7 @@ At 4,000 the loops are asleep for 70 to 90% of a checkpoint, so that is the roun
 
 The same command with `--checkpoints 4 --audit 25 --go-on` **failed** at `71272905`. Three replies were sent 2 to 5 s after their clients had retried, which breaks promise 1. The other five held over 795,388 replies.
 Its stalls were 9 to 30 s, 34,400 requests got `worker_busy`, and a steady call added 207 ms at the median. [Workers were redirecting](load-goes-where-there-is-room.md#on-sixteen-machines-shedding-ran-away) nearly half of all calls.
+
+With that turned off and nothing else changed, it **passed** ten minutes later on the same VMs, which lost 6 to 50% of their time. All six promises held over 851,330 replies, and none got `worker_busy`.
+The four stalls were 1,639, 894, 711 and 954 ms. A steady call added 148 ms at the median and 1,469 at p99, and the restore's last first call took 14.9 s. That is no better than the first drill, on other VMs.
+The replies after a retry came only under overload, here and at 100,000. They are not traced.
