@@ -5,7 +5,7 @@
 With one injected `ESTALE`, a prune on Python 3.14 deleted 12 of 12 data files and exited 0. From 3.14, `Path.exists` answers False
 for any error, and from 3.13 `Path.glob` lists nothing. The same calls decided whether a ledger, an etcd disk or a folder of
 certificates was blank. We could have capped the version of Python, but older ones hide some errors too, such as `ELOOP`. So all such
-questions go through `paths.py`, and a test reads the source for the calls that hide errors. Ruff can ban a function, but not a method.
+questions go through `system/paths.py`, and a test reads the source for the calls that hide errors. Ruff can ban a function, but not a method.
 
 Reading every handler of `OSError` found more of the kind:
 

@@ -10,15 +10,17 @@ from functools import partial
 
 import pytest
 
-from rollbook import Rollbook, connections, tls
+from rollbook import Rollbook
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
+from rollbook.config import tls
 from rollbook.relay import retrying
 from rollbook.relay.caller import Caller, ca_text
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
 from rollbook.relay.messages import in_background
 from rollbook.relay.workers import KEEP_ALIVE
+from rollbook.system import connections
 from tests.security.support import new_certificates
 from tests.support.http import fetch
 from tests.support.waiting import PATIENCE_S

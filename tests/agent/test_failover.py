@@ -16,12 +16,12 @@ import openai
 import pytest
 from aiohttp import web
 
-from rollbook import connections
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import AsyncHttpClient, HttpClient, network, receipts, route, transport
 from rollbook.relay import retrying
 from rollbook.relay.caller import Caller
 from rollbook.relay.workers import Cluster
+from rollbook.system import connections
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 

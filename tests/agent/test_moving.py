@@ -9,11 +9,11 @@ from contextlib import ExitStack, contextmanager
 import httpx2
 import pytest
 
-from rollbook import connections
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
 from rollbook.relay import command, workers
 from rollbook.relay.door import Relay
+from rollbook.system import connections
 from tests.agent.stand_ins import Worker
 from tests.support.waiting import PATIENCE_S, until
 

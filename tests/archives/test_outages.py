@@ -9,10 +9,10 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from rollbook import paths
 from rollbook.archive import custody, stores
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
+from rollbook.system import paths
 from tests.archives.support import loaded, save
 from tests.support.waiting import until
 

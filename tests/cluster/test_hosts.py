@@ -17,10 +17,10 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
-from rollbook import Rollbook, tls
+from rollbook import Rollbook
 from rollbook.adapters.control_store.control import joining_marker
 from rollbook.adapters.control_store.etcd_peers import Peers
-from rollbook.config import load
+from rollbook.config import load, tls
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.ports import ControlUnavailable

@@ -7,11 +7,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from rollbook.common.racks import Racks
 from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster.placement import first_placement
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.survival import survival
-from rollbook.racks import Racks
 from tests.core.support import settle, spread, with_hosts
 
 LAYOUTS = ["abc", "aabbcc", "abcabc", "aabc", "aabbc", "aaabbbccd", "aaaaabc", "a" * 6 + "b" * 5 + "c" * 5]

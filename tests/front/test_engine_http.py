@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollbook import tls
+from rollbook.config import tls
 from rollbook.engines.servers import engine_http
 from rollbook.engines.servers.engine_http import Server, Unfinished, Unreached
 from tests.security.support import new_certificates

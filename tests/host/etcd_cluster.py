@@ -11,11 +11,10 @@ from pathlib import Path
 
 import msgspec
 
-from rollbook import tls
 from rollbook.adapters.control_store.control import control_copy_ready, joining_marker
 from rollbook.adapters.control_store.etcd_gateway import Gateway
 from rollbook.adapters.control_store.etcd_peers import Peers
-from rollbook.config import load
+from rollbook.config import load, tls
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
 from rollbook.host.process import keep_running, run_until_signalled

@@ -4,7 +4,7 @@ import subprocess
 import msgspec
 
 from rollbook.adapters.net.rpc import FORMAT
-from rollbook.release import release
+from rollbook.system.release import release
 from tests.host.support import ROLLBOOK, is_listening, make_config, until
 
 LATER = f"""

@@ -4,7 +4,7 @@ import pytest
 
 from rollbook.config import ConfigError, load, load_models
 from rollbook.host.local_config import Wishes, plan, store
-from rollbook.logs import secrets_of
+from rollbook.server.logs import secrets_of
 
 HEAD = 'token = "0123456789abcdef"\nhosts = [{ name = "a" }]\n'
 JUDGE = '[models.judge]\nupstreams = ["http://judge"]\n'

@@ -17,8 +17,8 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
-from rollbook.release import release
 from rollbook.server import last_timeline
+from rollbook.system.release import release
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
 from tests.support.sdk import HELLO, agents_calling

@@ -16,8 +16,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
-from rollbook import tls
-from rollbook.config import load
+from rollbook.config import load, tls
 from rollbook.drill.processes import running
 from tests.support.cluster import ROLLBOOK, health
 from tests.support.http import TRUSTED, Exchange, bearer, fetch

@@ -5,8 +5,8 @@ import sys
 
 import pytest
 
-from rollbook import logs
 from rollbook.config import Config, Engine, Host
+from rollbook.server import logs
 from tests.support.waiting import PATIENCE_S
 
 TOKEN = "token-0123456789abcdef"
@@ -49,7 +49,7 @@ def test_no_secret_of_the_configuration_is_logged(as_json):
 def test_a_log_that_takes_nothing_does_not_stop_its_process():
     program = """
 import logging
-from rollbook import logs
+from rollbook.server import logs
 from rollbook.config import Config, Host
 logs.start("h0", Config("a-token-for-tests", [Host("a")], ["http://gpu/v1"]))
 for _ in range(20_000):

@@ -17,7 +17,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from rollbook import tls
+from rollbook.config import tls
 from rollbook.drill import processes
 from rollbook.host.certificates import issue
 from tests.host.support import ROLLBOOK, Groups, group_members, make_config

@@ -7,8 +7,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from rollbook import tls
-from rollbook.config import Config, Host
+from rollbook.config import Config, Host, tls
 from rollbook.host.certificates import issue
 from tests.host.support import make_config
 from tests.support.cluster import ROLLBOOK

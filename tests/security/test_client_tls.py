@@ -13,9 +13,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA384
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
-from rollbook import tls
 from rollbook.adapters.net.client_socket import ClientSocket, listen
 from rollbook.adapters.net.client_tls import ClientTls
+from rollbook.config import tls
 from rollbook.protocol.ports import Presence
 from tests.front.socket_pairs import block_until, lease, settled, until
 from tests.security.support import new_certificates, trusting

@@ -8,12 +8,12 @@ from pathlib import Path
 import pytest
 
 import rollbook
-from rollbook import durable, paths
 from rollbook.adapters.storage.disk import Directory, Segments
 from rollbook.adapters.storage.space import bytes_under
 from rollbook.config import Config, Host
 from rollbook.host.etcd_member import has_data
 from rollbook.host.etcd_seats import Seats
+from rollbook.system import durable, paths
 from tests.support.writing import write
 
 SOURCE = Path(rollbook.__file__).parent

@@ -17,9 +17,9 @@ import aiohttp
 from aiohttp.connector import Connection
 from yarl import URL
 
-from rollbook.connections import new_socket
 from rollbook.relay.retrying import DELIVERY, Pulse, by_receipt
-from rollbook.threads import addresses_of
+from rollbook.system.connections import new_socket
+from rollbook.system.threads import addresses_of
 
 CONNECT_S = 3.0
 RESOLVED_S, LOOK_UP_EVERY_S = 30.0, 1.0

@@ -13,7 +13,7 @@ import msgspec
 from yarl import URL
 
 from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
-from rollbook.probing import PROBE_EVERY_S, PROBE_S
+from rollbook.common.probing import PROBE_EVERY_S, PROBE_S
 from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S
 
 NEXT_PROBE_S = 0.2

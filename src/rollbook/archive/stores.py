@@ -19,10 +19,10 @@ from urllib.parse import unquote
 from obstore import exceptions
 from obstore.store import S3Store
 
-from rollbook import paths
 from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
-from rollbook.durable import BAD_BLOCK, make_directory, sync_directory
+from rollbook.system import paths
+from rollbook.system.durable import BAD_BLOCK, make_directory, sync_directory
 
 if TYPE_CHECKING:
     from obstore import GetResult

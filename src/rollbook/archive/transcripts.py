@@ -15,9 +15,9 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from rollbook import paths
 from rollbook.archive import files
 from rollbook.core.commands import Outline, Row
+from rollbook.system import paths
 
 FOLDER = "released"
 _HOUR_S, _SUFFIX = 3600, ".rollout"

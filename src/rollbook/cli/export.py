@@ -13,10 +13,10 @@ from typing import Annotated, Any, BinaryIO, Literal
 import typer
 from typer import Argument, Option
 
-from rollbook import paths
 from rollbook.cli.archive import opened
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import print_json
+from rollbook.system import paths
 
 SUFFIXES = (".parquet", ".jsonl", ".ndjson")
 TIMEOUT_S = 30.0

@@ -10,9 +10,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from rollbook import paths
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json, print_table
+from rollbook.system import paths
 
 if TYPE_CHECKING:
     from rollbook.client import Hosts, Rollbook

@@ -67,7 +67,7 @@ app = typer.Typer(
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from rollbook.release import release
+        from rollbook.system.release import release
 
         typer.echo(f"rollbook {release()}")
         raise typer.Exit

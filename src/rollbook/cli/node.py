@@ -51,7 +51,7 @@ def node(
     from rollbook.config import ConfigError, load
     from rollbook.host.node import longest_drain_s, run_node
     from rollbook.host.restart import restart_node
-    from rollbook.logs import FORMAT_VARIABLE
+    from rollbook.server.logs import FORMAT_VARIABLE
 
     if as_json:
         os.environ[FORMAT_VARIABLE] = "json"

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
-from rollbook.text import plain as plain
+from rollbook.common.text import plain as plain
 
 FIRST_SIGN_S = 3.0
 NEXT_SIGN_S = 10.0

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from rollbook import durable, paths
 from rollbook.client.unanswered import BEGINNING, Request, Unanswered, new_id
+from rollbook.system import durable, paths
 
 KEPT_S = 3600.0
 """Far longer than a request stays on its way. After it, an equal command is a new request."""

@@ -8,10 +8,10 @@ from typing import Annotated, Literal
 
 import typer
 
-from rollbook import paths
 from rollbook.cli import pins
 from rollbook.cli.connect import Exit, fail
 from rollbook.cli.output import print_json
+from rollbook.system import paths
 
 
 def up(
@@ -100,7 +100,7 @@ def up(
         bool | None,
         typer.Option(help="Serve HTTPS, and encrypt between workers and keepers.", show_default="no"),
     ] = None,
-    # config.py says what this and the other switches gain, and why they are off.
+    # `Config` says what this and the other switches gain, and why they are off.
     archive: Annotated[
         str | None,
         typer.Option(

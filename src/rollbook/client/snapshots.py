@@ -12,7 +12,7 @@ from typing import Any, cast
 import msgspec
 
 from rollbook.client.cancellation import despite_cancellation, is_cancelling
-from rollbook.threads import in_new_thread
+from rollbook.system.threads import in_new_thread
 
 TRIES = 3
 """Of one rollout's snapshot. A try fails if the snapshot raises, or in a roll if its hold lapses."""

@@ -14,7 +14,7 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from rollbook.client.records import Call, ForkedFrom, Particulars, Record, RolloutState
-from rollbook.text import plain
+from rollbook.common.text import plain
 
 CLIP = 2000
 _Message = tuple[tuple[str, str], ...]

@@ -6,9 +6,8 @@ from contextlib import aclosing
 
 import aiohttp
 
-from rollbook import tls
 from rollbook.adapters.control_store.etcd_gateway import Gateway, encode
-from rollbook.config import Config, ConfigError, public_url
+from rollbook.config import Config, ConfigError, public_url, tls
 from rollbook.doctor.finding import Check, Finding
 from rollbook.host.etcd_command import version_in
 from rollbook.host.machine import find_etcd

@@ -1,9 +1,9 @@
 """What a cluster that is laid out as its file says survives. `rollbook status` says what it survives now."""
 
+from rollbook.common.racks import ENOUGH, Racks
 from rollbook.config import Config
 from rollbook.core.cluster.placement import COPIES
 from rollbook.doctor.finding import Check, Finding
-from rollbook.racks import ENOUGH, Racks
 
 _UNEVEN = 2
 """A host with this many times the average number of copies is worth a warning."""

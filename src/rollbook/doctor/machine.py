@@ -7,12 +7,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import Config
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB
 from rollbook.doctor.finding import Check, Finding
+from rollbook.system import paths
 
 SLOW_SYNC_S = 0.02
 """The median. A call waits for two syncs before its reply leaves."""

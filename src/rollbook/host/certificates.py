@@ -12,10 +12,10 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from rollbook import paths
 from rollbook.config import Config, ConfigError
-from rollbook.durable import write_private
-from rollbook.tls import CA, CERTIFICATE, KEY
+from rollbook.config.tls import CA, CERTIFICATE, KEY
+from rollbook.system import paths
+from rollbook.system.durable import write_private
 
 LIFETIME = timedelta(days=3650)
 VALID_FROM = datetime(2000, 1, 1, tzinfo=UTC)

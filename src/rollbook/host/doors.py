@@ -4,8 +4,7 @@ import shlex
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from rollbook import tls
-from rollbook.config import Config, ConfigError, is_loopback, public_url
+from rollbook.config import Config, ConfigError, is_loopback, public_url, tls
 
 
 def require_closed(config: Config, path: Path) -> None:

@@ -9,10 +9,9 @@ from contextlib import aclosing
 from random import Random
 from typing import NamedTuple
 
-from rollbook import tls
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peers
-from rollbook.config import Config
+from rollbook.config import Config, tls
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.protocol.ports import ControlDamaged

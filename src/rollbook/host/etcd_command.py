@@ -6,8 +6,7 @@ import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from rollbook import tls
-from rollbook.config import Config, http_url
+from rollbook.config import Config, http_url, tls
 
 TUNING = [
     "--heartbeat-interval=30",

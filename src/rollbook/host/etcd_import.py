@@ -8,12 +8,12 @@ import logging
 from contextlib import aclosing, suppress
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.adapters.control_store.etcd import EtcdStore, Unopened
 from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.config import Config
-from rollbook.durable import sync_directory
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.system import paths
+from rollbook.system.durable import sync_directory
 
 log = logging.getLogger(__name__)
 

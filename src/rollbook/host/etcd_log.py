@@ -14,7 +14,7 @@ from io import BytesIO
 from pathlib import Path
 from typing import NamedTuple
 
-from rollbook import paths
+from rollbook.system import paths
 
 _ENTRY, _STATE = 2, 3
 _WORD = 8

@@ -32,17 +32,15 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from rollbook import paths, tls
 from rollbook.adapters.control_store.control import joining_marker, narrow_marker
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import Json
 from rollbook.adapters.control_store.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.adapters.net.listening import listens
-from rollbook.config import Config, ConfigError
+from rollbook.config import Config, ConfigError, tls
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
-from rollbook.durable import sync_directory, write_private
 from rollbook.host import etcd_import
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
@@ -55,6 +53,8 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside, now
+from rollbook.system import paths
+from rollbook.system.durable import sync_directory, write_private
 
 log = logging.getLogger(__name__)
 

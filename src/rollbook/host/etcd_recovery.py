@@ -5,16 +5,15 @@ import tempfile
 from contextlib import aclosing
 from pathlib import Path
 
-from rollbook import tls
 from rollbook.adapters.control_store.control import recovered_marker
 from rollbook.adapters.control_store.etcd_peers import Peer, Peers
-from rollbook.config import Config, ConfigError
-from rollbook.durable import write_private
+from rollbook.config import Config, ConfigError, tls
 from rollbook.host.etcd_command import bootstrap_flags, standing_flags, version_of
 from rollbook.host.etcd_member import has_data, survivor_marker
 from rollbook.host.etcd_seats import Seats
 from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.machine import claim_dir, find_etcd
+from rollbook.system.durable import write_private
 
 
 async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:

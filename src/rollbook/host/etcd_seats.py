@@ -24,21 +24,21 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore, Unopened
 from rollbook.adapters.control_store.etcd_gateway import Json
 from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.adapters.net.listening import listens
-from rollbook.config import Config, Site
+from rollbook.common.racks import FEW_SEATS
+from rollbook.config import Config, Site, tls
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Run
-from rollbook.durable import write_private
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import now
-from rollbook.racks import FEW_SEATS
+from rollbook.system import paths
+from rollbook.system.durable import write_private
 
 log = logging.getLogger(__name__)
 

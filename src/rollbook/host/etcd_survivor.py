@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.config import Config, http_url
 from rollbook.host.etcd_command import environment
 from rollbook.host.etcd_log import commit_all
 from rollbook.host.local_config import LOOPBACK
 from rollbook.host.process import child
+from rollbook.system import paths
 
 _POLL_S = 0.1
 _SNAPSHOT_NOTED_S = 2.0

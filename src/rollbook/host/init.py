@@ -7,10 +7,10 @@ from typing import Any
 
 import msgspec
 
-from rollbook import paths, tls
-from rollbook.config import Config, ConfigError, in_words, load
-from rollbook.durable import write_private
+from rollbook.config import Config, ConfigError, in_words, load, tls
 from rollbook.host import certificates
+from rollbook.system import paths
+from rollbook.system.durable import write_private
 
 
 def initialize(path: Path, settings: dict[str, Any]) -> str:

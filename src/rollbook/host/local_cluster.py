@@ -13,11 +13,9 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from rollbook import tls
 from rollbook.adapters.control_store.control import open_control
 from rollbook.adapters.net.listening import listens
-from rollbook.config import Config, ConfigError, http_url, load, public_url
-from rollbook.durable import make_directory, open_private, sync_directory, write_private
+from rollbook.config import Config, ConfigError, http_url, load, public_url, tls
 from rollbook.host import machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.model_servers import note_vetted, vet
@@ -25,6 +23,7 @@ from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.host.readiness import readiness
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.system.durable import make_directory, open_private, sync_directory, write_private
 
 STOP_GRACE_S = 8.0
 DRAIN_S = 3.0

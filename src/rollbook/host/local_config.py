@@ -11,7 +11,6 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from rollbook import paths
 from rollbook.config import (
     HOST_NAME,
     HOST_NAME_RULE,
@@ -25,7 +24,8 @@ from rollbook.config import (
     is_loopback,
     load,
 )
-from rollbook.durable import write_private
+from rollbook.system import paths
+from rollbook.system.durable import write_private
 
 LOOPBACK = "127.0.0.1"
 CONFIG_NAME = "rollbook.toml"

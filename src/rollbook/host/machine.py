@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import Config, ConfigError
-from rollbook.durable import make_directory
+from rollbook.system.durable import make_directory
 
 LOCK_WAIT_S = 2.0
 

@@ -8,10 +8,10 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.engines import digest
-from rollbook.durable import write_private
+from rollbook.system import paths
+from rollbook.system.durable import write_private
 
 _VETTED = "model-servers"
 

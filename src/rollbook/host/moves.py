@@ -4,13 +4,13 @@ import asyncio
 from contextlib import aclosing, suppress
 from random import Random
 
-from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore
-from rollbook.config import Config, ConfigError, Site
+from rollbook.config import Config, ConfigError, Site, tls
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
+from rollbook.system import paths
 
 
 def require_unmoved(config: Config, host: str) -> bool:

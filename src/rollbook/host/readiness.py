@@ -8,9 +8,8 @@ from typing import Any
 
 import aiohttp
 
-from rollbook import tls
 from rollbook.adapters.control_store.control import control_copy_ready
-from rollbook.config import Config
+from rollbook.config import Config, tls
 
 
 class Readiness:

@@ -6,10 +6,9 @@ from contextlib import suppress
 
 import msgspec
 
-from rollbook import tls
 from rollbook.adapters.net import rpc
-from rollbook.config import Config, ConfigError
-from rollbook.release import release
+from rollbook.config import Config, ConfigError, tls
+from rollbook.system.release import release
 
 _ANSWER_S = 1.5
 _VERSION_S = 5.0

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from rollbook.client.hosts import Hosts
 from rollbook.config import Config, ConfigError, Host, is_loopback
-from rollbook.durable import write_private
 from rollbook.host import certificates, local_config, machine
 from rollbook.host.etcd_import import import_marker
 from rollbook.host.node import longest_drain_s
 from rollbook.host.restart import restart_node
+from rollbook.system.durable import write_private
 
 _EVERY_ADDRESS = "0.0.0.0"
 

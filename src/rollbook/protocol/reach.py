@@ -17,6 +17,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
+from rollbook.common.racks import ENOUGH, Racks
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
@@ -24,7 +25,6 @@ from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew, ask, now, until_tick
-from rollbook.racks import ENOUGH, Racks
 
 logger = logging.getLogger(__name__)
 

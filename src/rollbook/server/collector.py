@@ -10,9 +10,9 @@ import asyncio
 import gc
 
 from rollbook.core.limits import MIB
-from rollbook.memory import give_back_memory, resident_bytes
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import running_loop
+from rollbook.system.memory import give_back_memory, resident_bytes
 
 IN_A_CROWD = 300_000
 """The threshold meanwhile, which still bounds the garbage."""

@@ -7,9 +7,9 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from rollbook import paths
-from rollbook.durable import sync_directory
 from rollbook.protocol.workers.worker import Worker
+from rollbook.system import paths
+from rollbook.system.durable import sync_directory
 
 logger = logging.getLogger(__name__)
 

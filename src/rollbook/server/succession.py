@@ -12,8 +12,7 @@ from contextlib import suppress
 
 import aiohttp
 
-from rollbook import tls
-from rollbook.config import Config
+from rollbook.config import Config, tls
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker

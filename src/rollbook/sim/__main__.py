@@ -11,10 +11,10 @@ from rich.console import Console
 from rich.progress import Progress
 from typer import Option
 
+from rollbook.common.text import plain
 from rollbook.sim import run
 from rollbook.sim.batch import Summary, sweep
 from rollbook.sim.plants import PLANTS
-from rollbook.text import plain
 
 _TRACE_TAIL = 40
 _FAILURES_SHOWN = 20

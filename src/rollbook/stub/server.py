@@ -16,7 +16,6 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from rollbook.memory import tune_memory
 from rollbook.stub import markup, split
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import CONTEXT_TOKENS, Model, Request
@@ -25,6 +24,7 @@ from rollbook.stub.partial import Rest, Rests
 from rollbook.stub.ranks import Rank, Ranks
 from rollbook.stub.streams import Stream, as_sglangs, as_text_completion
 from rollbook.stub.updates import Updates
+from rollbook.system.memory import tune_memory
 
 MAX_BODY_BYTES = 64 << 20
 _LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv

@@ -10,8 +10,8 @@ from typing import Literal
 
 import msgspec
 
-from rollbook import durable, paths
 from rollbook.client import RollbookError
+from rollbook.system import durable, paths
 from rollbook.trainers import saved
 
 FILE = "rollbook-groups.json"

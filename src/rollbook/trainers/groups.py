@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from rollbook import paths
 from rollbook.client import RollbookError
+from rollbook.system import paths
 from rollbook.trainers import consumed
 from rollbook.trainers.episode import Result
 

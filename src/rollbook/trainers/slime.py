@@ -19,7 +19,7 @@ from slime.rollout.rm_hub import async_rm, batched_async_rm
 from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
 
-from rollbook.threads import in_new_thread
+from rollbook.system.threads import in_new_thread
 from rollbook.trainers import images, replay
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner

@@ -10,7 +10,7 @@ import msgspec
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
-from rollbook import durable, paths
+from rollbook.system import durable, paths
 
 FILE = "rollbook-trl.msgpack"
 Layout = tuple[int, int, int]

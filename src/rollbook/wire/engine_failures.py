@@ -7,8 +7,8 @@ are no longer draws from the policy, so such a failure ends the call.
 import re
 from typing import Any
 
+from rollbook.common.text import plain
 from rollbook.core.errors import ApiError
-from rollbook.text import plain
 from rollbook.wire.parsing.jsontext import loads
 
 _WHOLE = ("stop", "length", "tool_calls", "function_call", "content_filter", "repetition")

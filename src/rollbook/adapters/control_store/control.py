@@ -8,14 +8,14 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from rollbook import paths, tls
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.adapters.control_store.sqlite import SqliteStore
-from rollbook.config import Config
+from rollbook.config import Config, tls
 from rollbook.protocol.ports import ControlStore
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
+from rollbook.system import paths
 
 _SEARCH_S = 2.0
 _LOOK_S = 1.0

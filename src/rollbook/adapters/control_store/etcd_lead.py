@@ -6,9 +6,8 @@ import random
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
-from rollbook import tls
 from rollbook.adapters.control_store.etcd_peers import CHANGE_LIMIT_S, Peers
-from rollbook.config import Config
+from rollbook.config import Config, tls
 from rollbook.core.cluster import quarantine
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process

@@ -16,9 +16,9 @@ from msgspec import Struct
 
 from rollbook.config import Config
 from rollbook.core.cluster.run import Run
-from rollbook.durable import write_private
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
+from rollbook.system.durable import write_private
 
 logger = logging.getLogger(__name__)
 

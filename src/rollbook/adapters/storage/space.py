@@ -9,8 +9,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.core.cluster.space import Room, reserve_for, wants_reserve
+from rollbook.system import paths
 
 RESERVE = "reserve"
 _KEEP_SIZE = 1

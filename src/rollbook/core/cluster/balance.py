@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rollbook.common.racks import Racks
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import COPIES, Placement
 from rollbook.core.cluster.run import Run
-from rollbook.racks import Racks
 
 
 class _Move(NamedTuple):

@@ -10,10 +10,10 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from rollbook.common.racks import FEW_SEATS, Racks
 from rollbook.core.cluster.placement import COPIES, Placement, host_of
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
-from rollbook.racks import FEW_SEATS, Racks
 
 
 def active(run: Run) -> list[str]:

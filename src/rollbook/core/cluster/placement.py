@@ -8,8 +8,8 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.common.racks import Racks
 from rollbook.core.cluster.run import Run
-from rollbook.racks import Racks
 
 COPIES = 3
 SHARDS_PER_HOST = 2

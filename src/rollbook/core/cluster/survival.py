@@ -3,8 +3,8 @@
 from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
+from rollbook.common.racks import ENOUGH, Racks
 from rollbook.core.cluster.run import Run
-from rollbook.racks import ENOUGH, Racks
 
 
 class Survival(NamedTuple):

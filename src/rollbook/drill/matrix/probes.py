@@ -7,9 +7,10 @@ from collections.abc import Callable
 
 import aiohttp
 
-from rollbook import config, tls
+from rollbook import config
 from rollbook.client import AsyncRollbook, Hosts, RollbookError, Status
 from rollbook.client.cluster import Cluster
+from rollbook.config import tls
 from rollbook.drill import processes
 from rollbook.drill.cluster import Host, LocalCluster
 from rollbook.drill.errors import DrillError

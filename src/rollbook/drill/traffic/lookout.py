@@ -5,8 +5,8 @@ import contextlib
 import time
 from collections.abc import Callable
 
+from rollbook.common.probing import PROBE_EVERY_S, PROBE_S
 from rollbook.drill.traffic.connection import Connection, Pool
-from rollbook.probing import PROBE_EVERY_S, PROBE_S
 
 LEAST_GAP_S = 0.5
 

@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 
 from msgspec import Raw
 
+from rollbook.common.text import utf8
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms import last_turns
-from rollbook.text import utf8
 from rollbook.wire.engine_answer import Generation, keeps_stop, token_limit, with_prompt
 from rollbook.wire.engine_failures import unusable
 from rollbook.wire.origins import text_of

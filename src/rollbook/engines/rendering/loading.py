@@ -6,9 +6,9 @@ from typing import Any
 
 import msgspec
 
-from rollbook import paths
 from rollbook.config import ConfigError
 from rollbook.engines.rendering.format import Format
+from rollbook.system import paths
 
 # Each of a host's workers would otherwise start three threads a core, and advise installing PyTorch.
 _QUIET = {

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from itertools import compress, takewhile
 from typing import Literal
 
+from rollbook.common.racks import Racks
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.hosts import stands_alone
@@ -18,7 +19,6 @@ from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import ask, every, now, until_tick, within
-from rollbook.racks import Racks
 
 logger = logging.getLogger(__name__)
 

@@ -5,9 +5,8 @@ from contextlib import asynccontextmanager
 
 from aiohttp import web
 
-from rollbook import tls
 from rollbook.adapters.net.client_socket import listen
-from rollbook.config import Config
+from rollbook.config import Config, tls
 from rollbook.core import limits
 from rollbook.server.calls.model_api import BASES, rollout_handler
 from rollbook.server.http import intake

@@ -14,7 +14,7 @@ from pathlib import Path, PurePosixPath
 
 import msgspec
 
-from rollbook import paths
+from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
 from rollbook.trainers.sandboxes.guest import EXIT, OUTPUT, exit_code_in, first_files
 from rollbook.trainers.sandboxes.protocol import (

@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
 
-from rollbook import paths
+from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
 from rollbook.trainers.sandboxes.guest import GUEST_ENV, supervised
 from rollbook.trainers.sandboxes.limits import Limits

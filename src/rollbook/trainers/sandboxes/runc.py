@@ -9,7 +9,7 @@ from hashlib import sha256
 from pathlib import Path, PurePosixPath
 from typing import Any
 
-from rollbook import paths
+from rollbook.system import paths
 from rollbook.trainers.sandboxes import host, oci
 from rollbook.trainers.sandboxes.guest import GUEST_ENV, supervised
 from rollbook.trainers.sandboxes.limits import Limits

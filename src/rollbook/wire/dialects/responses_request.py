@@ -4,7 +4,7 @@ from base64 import b64decode, b64encode
 from functools import partial
 from itertools import chain
 
-from rollbook.text import utf8
+from rollbook.common.text import utf8
 from rollbook.wire.dialects.item_references import References
 from rollbook.wire.dialects.responses_tools import Toolbox, arguments_in, name_in
 from rollbook.wire.dialects.translated import completed

@@ -6,8 +6,8 @@ a name, and a custom (free-form) tool becomes a function with one string argumen
 
 from typing import Any, NamedTuple
 
+from rollbook.common.text import utf8
 from rollbook.core import limits
-from rollbook.text import utf8
 from rollbook.wire.dialects.translation import function_tool, named_choice
 from rollbook.wire.fingerprints.canonical import ToolCall
 from rollbook.wire.parsing.bounds import too_large

@@ -13,10 +13,10 @@ from zlib import crc32
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.common.text import utf8
 from rollbook.core import limits
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.core.shard.state import cuts
-from rollbook.text import utf8
 from rollbook.wire.fingerprints.claude_code_edits import tidied
 from rollbook.wire.parsing.bounds import too_complex
 from rollbook.wire.parsing.jsontext import Text, dumps, loads, respell

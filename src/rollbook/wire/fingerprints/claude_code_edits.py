@@ -2,7 +2,7 @@
 
 import re
 
-from rollbook.text import utf8
+from rollbook.common.text import utf8
 from rollbook.wire.parsing.jsontext import dumps, loads
 
 

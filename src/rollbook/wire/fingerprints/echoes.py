@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from hashlib import sha256
 from itertools import accumulate, takewhile
 
+from rollbook.common.text import utf8
 from rollbook.core.commands import SentReply
-from rollbook.text import utf8
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints.canonical import ECHO_BYTES, Turn

@@ -4,8 +4,8 @@ import ssl
 from functools import cache
 from pathlib import Path
 
-from rollbook import paths
 from rollbook.config import Config, ConfigError
+from rollbook.system import paths
 
 CA, CERTIFICATE, KEY = "ca.pem", "cert.pem", "key.pem"
 

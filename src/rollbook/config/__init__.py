@@ -15,9 +15,9 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
-from rollbook import paths
-from rollbook.racks import Racks
-from rollbook.tokens import is_read_only
+from rollbook.common.racks import Racks
+from rollbook.common.tokens import is_read_only
+from rollbook.system import paths
 
 S3_URL = re.compile(r"s3://([A-Za-z0-9._-]+)(?:/([^?#\x00-\x1f]*))?")
 Port = Annotated[int, Meta(ge=1, le=65535)]

@@ -3,7 +3,7 @@
 import hmac
 import re
 
-from rollbook.text import utf8
+from rollbook.common.text import utf8
 
 _READ_ONLY = re.compile(r"rb-read-[0-9a-f]{64}")
 

@@ -4,7 +4,7 @@ import errno
 import os
 from pathlib import Path
 
-from rollbook import paths
+from rollbook.system import paths
 
 BAD_BLOCK = (errno.EIO, errno.ENODATA, errno.EILSEQ, errno.EBADMSG, errno.EUCLEAN)
 """How disks and file systems say that they do not have the bytes that they were given."""

@@ -15,9 +15,9 @@ from datetime import UTC, datetime
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
+from rollbook.common.text import plain
+from rollbook.common.tokens import read_token
 from rollbook.config import Config
-from rollbook.text import plain
-from rollbook.tokens import read_token
 
 FORMAT_VARIABLE = "ROLLBOOK_LOG"
 """`json` or `text`. A node's children inherit it."""

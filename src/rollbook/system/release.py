@@ -7,7 +7,7 @@ from hashlib import sha256
 from importlib.metadata import version
 from pathlib import Path
 
-from rollbook import paths
+from rollbook.system import paths
 
 
 def _sources(folder: str) -> Iterator[str]:
@@ -27,7 +27,7 @@ def release() -> str:
     Builds from different commits may share a version, and yet refuse to work together. The digest tells them
     apart however they were installed. A process that may outlive an upgrade should ask as it starts.
     """
-    root, digest = os.path.dirname(__file__), sha256()
+    root, digest = os.path.dirname(os.path.dirname(__file__)), sha256()
     for path in _sources(root):
         with open(path, "rb", buffering=0) as file:
             digest.update(b"%b\0%b\0" % (os.fsencode(path[len(root) + 1 :]), file.read()))

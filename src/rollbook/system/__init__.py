@@ -1,0 +1,1 @@
+"""What any process asks of its own machine: files, memory, threads and sockets. It knows no cluster."""
