@@ -42,6 +42,8 @@ class Drawing:
     unexpanded: tuple[bytes, list[int]] | None = None
     """A history with media, and the ids to send for it, with one placeholder for each medium. It is cleared
     if the engine's own rendering has to be used after all."""
+    hold_bytes: Callable[[int], object] = bool
+    """Told the size of a body that it keeps besides its request, or the negative once that is freed."""
     saves: Saves | None = None
     inherits: bool = False
     """An earlier generation, which is not among the `draws`, may have saved tokens. Going on clears this."""
