@@ -72,6 +72,15 @@ class Run:
         self.pause.counts["carried"] += 1
         return attempt
 
+    def take_in(self, attempt, before_s):
+        """Have its row say that its worker had the reply that long before the reopening."""
+        began = self.history.generated(attempt) - attempt.latency_s - attempt.stub_late_s
+        self.row(attempt).generated_s = self.pause.released - before_s - began
+
+    def another_held(self, than):
+        held = {call for call, row in self.rows.items() if row.kind == "held"}
+        return self.attempt(lambda each: each is not than and each.timeline == 1 and each.call in held)
+
     def depart_behind_a_proxy(self, attempt, **changes):
         """Add a client that made the same request and left, unknown to the cluster."""
         self.record.start.settings["proxy"] = {"program": "nginx", "hides": True}
@@ -171,9 +180,17 @@ def drops_a_held_call_while_another_worker_is_frozen(run):
 @lie("Exact", "missing")
 def drops_a_held_call_among_outside_faults(run):
     run.record.start.outside_faults = True
-    dropped = run.leave_out(sent_s=61, finished_s=60)
-    for attempt in run.taken:
-        attempt.worker = dropped.worker
+    run.take_in(run.leave_out(sent_s=61, finished_s=60), before_s=59)
+
+
+@lie("Exact", "missing")
+def drops_a_call_that_its_worker_had_just_in_time(run):
+    run.take_in(run.leave_out(sent_s=1.6, finished_s=0.5), before_s=0.2)
+
+
+@lie("Exact", "missing")
+def leaves_every_reply_unread_until_the_reopening(run):
+    run.take_in(run.leave_out(sent_s=61, finished_s=60), before_s=-0.1)
 
 
 @lie("Exact", "missing")
@@ -600,19 +617,22 @@ def test_a_keyless_try_must_not_be_served_after_its_retry_was_answered(real_run,
 def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_later_one(real_run, witnessed):
     run = Run(records.load(real_run))
     dropped = run.leave_out(sent_s=1.6, finished_s=0.5)
-    later = run.attempt(
-        lambda each: (
-            each is not dropped
-            and each.timeline == 1
-            and each.call in run.rows
-            and run.rows[each.call].kind == "held"
-        )
-    )
+    later = run.another_held(than=dropped)
     later.stub, later.generated = dropped.stub, dropped.generated + 0.3
     dropped.worker = "alone"
     later.worker = "alone" if witnessed else "another"
     run.record.faults.clear()
     assert ("missing" in run.violations()) == witnessed
+
+
+@pytest.mark.parametrize("outside_faults", [False, True])
+def test_a_reply_that_a_busy_worker_read_only_after_the_reopening_was_never_held(real_run, outside_faults):
+    run = Run(records.load(real_run))
+    run.record.start.outside_faults = outside_faults
+    run.take_in(unread := run.leave_out(sent_s=61, finished_s=60), before_s=-0.5)
+    run.take_in(later := run.another_held(than=unread), before_s=0.5)
+    later.worker = unread.worker
+    assert "missing" not in run.violations()
 
 
 @pytest.mark.parametrize(

@@ -176,6 +176,7 @@ def _row(call: Call) -> Row:
     )
     if not call.kind:
         row.arrived_at, row.started_at, row.cause = call.arrived_at, call.started_at, call.cause
+        row.generated_s = call.generated_s
     if call.reply:
         row.reply = reply_digest(call.reply)
         usage = (call.usage.prompt_tokens, call.usage.completion_tokens) if call.usage else None

@@ -27,7 +27,7 @@ class _Parsed(dict[bytes, Any]):
         except msgspec.ValidationError:  # It is the listing's last line.
             return msgspec.json.decode(line)
         if row.kind:
-            row.arrived_at = row.started_at = None
+            row.arrived_at = row.started_at = row.generated_s = None
         return row
 
 
