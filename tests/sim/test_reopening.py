@@ -76,6 +76,28 @@ async def a_bare_commit_only_waits_for_one_that_was_answered_early(stage):
     )
 
 
+async def go_on_into_an_outage(stage, seconds):
+    """The control store stops answering between a commit's release and its decision."""
+    prepared, *_ = await with_a_silent_client(stage)
+    assert (await stage.requests.commit("c", prepared.epoch, wait=False)).is_open
+    stage.cluster.store.cut_off.update(stage.cluster.processes)
+    await asyncio.sleep(seconds)
+    stage.cluster.store.cut_off.clear()
+    await stage.until(lambda: not stage.cluster.store.run.pause)
+    return await stage.requests.commit("c", prepared.epoch)
+
+
+@script(Plant(going_on.without_waiting, "not answer.done() or ", "True or "), "It was refused")
+async def a_commit_that_nobody_waits_for_outlasts_an_outage_of_the_control_store(stage):
+    assert (await go_on_into_an_outage(stage, 22)).state == "committed", "It was refused."
+
+
+@script(Plant(run.expire, "if released:", "if False:"), "commit sooner")
+async def a_longer_outage_is_not_blamed_on_the_trainer(stage):
+    refused = await go_on_into_an_outage(stage, 40)
+    assert (refused.reason, "control store" in refused.detail) == ("ledger_unavailable", True), refused.detail
+
+
 async def after(seconds, work, *given):
     await asyncio.sleep(seconds)
     return await work(*given)

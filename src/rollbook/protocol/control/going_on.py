@@ -12,8 +12,9 @@ from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.control.metadata import metadata_digest
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import running_loop
+from rollbook.protocol.waiting import now, running_loop
 from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
@@ -52,9 +53,19 @@ async def without_waiting(session: Session, commit: Callable[[GoOn], Awaitable[C
         if not answer.done():
             answer.set_result(checkpoint)
 
+    async def outlast_outage() -> Checkpoint:
+        """A trainer that has gone on may not repeat its request before the workers give up."""
+        deadline = now() + timing.COMMIT
+        while True:
+            try:
+                return await commit(go_on)
+            except ControlUnavailable:
+                if not answer.done() or now() > deadline:
+                    raise
+
     async def see_through() -> None:
         try:
-            go_on(await commit(go_on))
+            go_on(await outlast_outage())
         except Exception as error:
             if not answer.done():
                 answer.set_exception(error)
