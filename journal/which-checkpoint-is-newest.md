@@ -103,12 +103,30 @@ And a cluster with no `archive` setting must join the journal of the archive tha
 
 A resume that only takes the newest still gives nothing up, so a late `a2` lies between `a1` and `b1` for a resume that has to fall back. Marking that resume at the job's first commit would be exact. It was not built, since a cluster that evaluates and commits would then give up the trainer's later checkpoints.
 
+## A turn for each beginning, and none for a commit
+
+A cluster still took a turn before each commit. So a replaced job that reached the archive and committed again was the newest until its successor's next commit, and a resume in that window lost the successor's confirmed checkpoints.
+Its `pin` also released them. And a first job that was cut off before its first commit had no entry, so its save went last.
+
+| Option | Against |
+| --- | --- |
+| Take a turn before a commit unless a later cluster has a manifest | The successor's save may still be on its way, and then lands behind |
+| A resume fences the clusters before it | One that only evaluates would stop the trainer |
+| Only a commit, and no restore, outranks for good | A replaced job would undo an operator's going back, in silence |
+| A turn only as a cluster begins: when it finds the archive empty, restores or resumes (chosen) | A second cluster that commits or restores with the same setting takes the run over for good |
+
+That cost is not silent. The earlier cluster's checkpoints are still saved, but the save of its latest fails with `run_moved`, so its trainer deletes no weights and its status shows a problem. One restore there takes the run back.
+A pinned checkpoint gets no such error, since its trainer finds it by name: `Runner`'s branches share their parent's archive.
+
+Three details followed. The turn is taken just before the restore is written, since a refused or repeated request must not take one. Turns are a million apart, since a restart needs a new number for directories that were put back, and must pass nobody.
+And a cluster with no entry goes just before any that went on from its present timeline.
+
 ## What is left
 
-A job that has never reached the archive, and is replaced, looks like a new one when its first save arrives. Its checkpoint is then the newest until the next commit. So is that of a replaced job which reaches the archive and commits again.
+A job that began before it had ever reached the archive, and from which no other has gone on, looks like a new one when its first save arrives. Nothing but a clock could tell the two apart.
 Dates still order checkpoints that were only loaded, among themselves. One that came of another is always the later.
 
-An archive is one run's. A second cluster with the same `archive` setting moves the run by a restore, as it would by a commit.
+An archive is one run's. A second cluster with the same `archive` setting takes the run over by a restore, as it would by a commit.
 A cluster with no such setting [notes a restore only where it has saved](bugs/restore-with-no-archive-setting.md): one that only loads and restores may be an evaluation. If the archive is down from a restore until the cluster is lost, the mark is lost as a save would be.
 A cluster remembers 16 timelines, so an outage with more restores than that loses the earliest.
 
@@ -122,5 +140,5 @@ A bare mount point is an empty directory, and so is a new run's archive. With se
 
 ## The order, as built
 
-The archive's numbered journal, and no clock, orders clusters. A late save keeps its commit's place. A cluster that had never reached the archive comes last.
+The archive's numbered journal, and no clock, orders clusters by when each last began. Late commits and saves keep their cluster's place. A cluster that had never reached the archive comes before any that went on from it, and otherwise last.
 A cluster with no `archive` setting notes a restore in the last four archives that it saved to, where that gives up its own checkpoints and no other cluster's. It notes no fresh start.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollbook import NotSaved
+from rollbook import NotSaved, RequestRejected
 from tests.archives.support import checkpoint, client, files, rollbook
 
 
@@ -25,11 +25,34 @@ def test_a_job_that_was_cut_off_and_replaced_does_not_outrank_the_next(new_scene
     else:
         checkpoint(old, "late")
     mount.symlink_to(archive)
-    old.save("late", mount)
-    assert listed(archive) == ["first", "late", "next"]
+    checkpoint(old, "later")
+    with pytest.raises(RequestRejected):
+        old.restore("no-such")
+    if setting:
+        with pytest.raises(NotSaved, match="no resume will take it"):
+            checkpoint(old, "last", wait_saved=True)
+    else:
+        old.save(checkpoint(old, "last").name, mount)
+    for name in "late", "later":
+        old.save(name, mount)
+    assert listed(archive) == ["first", "late", "later", "last", "next"]
     assert old.resume(mount).checkpoint.name == "next"
     old.save(checkpoint(old, "again").name, mount)
     assert listed(archive)[-1] == "again"
+
+
+def test_a_job_that_was_cut_off_before_its_first_commit_does_not_outrank_the_next(new_scene, tmp_path):
+    (archive := tmp_path / "archive").mkdir()
+    (mount := tmp_path / "mount").symlink_to(archive)
+    old = client(new_scene(options=["--archive", mount]))
+    mount.unlink()
+    checkpoint(old, "late")
+    (new := client(new_scene(options=["--archive", archive]))).resume()
+    checkpoint(new, "next", wait_saved=True)
+    mount.symlink_to(archive)
+    with pytest.raises(NotSaved, match="no resume will take it"):
+        old.commit("late", wait_saved=True)
+    assert listed(archive) == ["late", "next"]
 
 
 def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_path):
@@ -45,7 +68,11 @@ def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_pa
     old.save(checkpoint(old, "later").name, copies)
     new.save(checkpoint(new, "last").name, copies)
     old.save(checkpoint(old, "best").name, copies)
-    assert listed(copies)[3:] == ["later", "last", "best"]
+    assert listed(copies)[2:] == ["later", "best", "next", "last"]
+    old.restore("best")
+    old.save(checkpoint(old, "again").name, copies)
+    new.save(checkpoint(new, "replaced").name, copies)
+    assert listed(copies)[-2:] == ["replaced", "again"]
 
 
 def test_one_cluster_s_checkpoints_add_no_entries(new_scene, tmp_path):

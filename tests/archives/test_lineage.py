@@ -6,6 +6,7 @@ their records and the real rules, and the archive is a real directory.
 """
 
 import asyncio
+import math
 import shutil
 from contextlib import suppress
 from itertools import count
@@ -15,7 +16,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from rollbook.archive import journal, marks, stores, upkeep
+from rollbook.archive import journal, marks, pins, stores, upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file
 from rollbook.archive.newest import find_needed, find_newest
 from rollbook.archive.parts import FindNeeded, FindNewest
@@ -38,6 +39,7 @@ class Story:
     def __init__(self, random, location):
         self.random, self.archive, self.numbers, self.now = random, Archive(location), count(1), 1.8e9
         self.parents, self.head, self.told, self.ticks = {}, None, [], count(1)
+        self.replaced, self.random_for_replaced = None, Random(0)
         self.begin_cluster()
 
     def begin_cluster(self):
@@ -66,9 +68,9 @@ class Story:
             found = Archived(used=error.code != "archive_empty")
         return replace(found, is_own=True)
 
-    async def learn(self):
+    async def learn(self, beginning=True):
         if not self.down:
-            await journal.join(self.archive, self.run)
+            await journal.join(self.archive, self.run, beginning=beginning)
 
     async def save(self):
         """As the `archive` setting does."""
@@ -76,15 +78,16 @@ class Story:
         for each in self.unsaved:
             way = each.way(self.run.cluster)
             own = way[-1].cluster == self.run.cluster
-            number = await journal.number_for(self.archive, way, in_step=True, may_add=own)
+            began = self.run.began(each.timeline) if own else math.inf
+            number = await journal.number_for(self.archive, way, in_step=True, may_add=own, began=began)
             manifest = Manifest(each, self.run.cluster, self.now, [], guest=is_only_loaded(self.run, each))
             data = encode(replace(manifest, number=number))
             await self.archive.store.write(manifest_file(each.name), data, replace=False)
         self.unsaved = []
 
-    async def commit(self):
-        await self.learn()
-        name = f"{self.random.choice(('step-', 'step-', 'debug-'))}{next(self.numbers)}"
+    async def commit(self, prefix=None):
+        await self.learn(beginning=False)
+        name = f"{prefix or self.random.choice(('step-', 'step-', 'debug-'))}{next(self.numbers)}"
         attempt = Checkpoint(name, "rolling", self.run.epoch, self.run.timeline, id=name)
         rolling = replace(self.run, rolling=barrier.Rolling(attempt, 1))
         self.run, done, _ = barrier.advance(
@@ -145,6 +148,7 @@ class Story:
     async def next_job(self):
         if self.down:
             return
+        self.replaced = self.run, self.skew
         self.begin_cluster()
         archived = await self.archived("")
         if not archived.newest:
@@ -156,6 +160,24 @@ class Story:
         self.run = barrier.restore(self.run, chosen, None, self.clock(), source, chosen=False).run
         # What the last job left unsaved is lost with it.
         self.head = chosen.name
+
+    async def replaced_job_commits(self):
+        """Once a later job has moved the run, that changes nothing. Its cluster may have restarted."""
+        if self.down or not self.replaced:
+            return
+        if (found := (await self.archived("")).stands_since).number <= (
+            await journal.read(self.archive)
+        ).latest_of(self.replaced[0].cluster):
+            return
+        present = self.run, self.skew, self.kept, self.unsaved, self.head
+        (run, self.skew), self.kept, self.unsaved = self.replaced, {}, []
+        self.run = barrier.stamped(run, run.serial, self.random_for_replaced.randrange(2))
+        await self.commit("late-")
+        await self.save()
+        self.replaced, late = (self.run, self.skew), self.head
+        self.run, self.skew, self.kept, self.unsaved, self.head = present
+        assert (await self.archived("")).stands_since == found, self.told
+        await upkeep.prune(self.archive, None, [late])
 
     async def check(self):
         names, attempts = set(await self.archive.names()), in_order(self.kept.values())
@@ -192,6 +214,8 @@ class Story:
             if not self.down:
                 await self.save()
                 await self.check()
+            if self.random_for_replaced.random() < 0.3:
+                await self.replaced_job_commits()
 
 
 @pytest.mark.parametrize("first", range(0, 60, 20))
@@ -248,6 +272,82 @@ async def test_what_a_replaced_job_saves_late_does_not_outrank_the_next_jobs(tmp
 
 
 @pytest.mark.parametrize("skew", [-86400, 86400])
+@pytest.mark.parametrize("successor", ["commit", "restore", "start_afresh commit"])
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_a_replaced_job_that_commits_again_stays_behind_and_is_told(
+    tmp_path, skew, successor, restarts
+):
+    story = Story(Random(1), str(tmp_path))
+    story.skew = skew
+    await story.commit()
+    await story.save()
+    old = barrier.stamped(story.run, story.run.serial, 7) if restarts else story.run
+    await story.next_job()
+    story.skew = 0
+    for act in *successor.split(), "save":
+        await getattr(story, act)()
+    await marks.require_unreplaced(story.archive, story.run)
+    head, story.run, story.skew = story.head, old, skew
+    for act in story.commit, story.commit, story.save:
+        await act()
+    with pytest.raises(ApiError, match="no resume will take it"):
+        await marks.require_unreplaced(story.archive, story.run)
+    await pins.release_others(story.archive, story.run, "", [story.head], story.run.epoch)
+    assert bool((await pins.read(story.archive)).released) == (successor == "restore")
+    await upkeep.prune(story.archive, 1, ())
+    assert (await story.archived("")).newest.name == head
+    story.kept = {story.head: story.kept[story.head]}
+    await story.restore()
+    await story.commit()
+    await story.save()
+    await marks.require_unreplaced(story.archive, story.run)
+    assert (await story.archived("")).newest.name == story.head
+
+
+async def test_a_cluster_that_only_resumes_replaces_nobody(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    await story.commit()
+    await story.save()
+    trainer = story.run
+    await story.next_job()
+    story.run = trainer
+    await story.commit()
+    await story.save()
+    await marks.require_unreplaced(story.archive, trainer)
+    assert (await story.archived("")).newest.name == story.head
+
+
+@pytest.mark.parametrize("reaches_it", [False, True])
+async def test_a_job_with_no_entry_stays_behind_one_that_went_on_from_it(tmp_path, reaches_it):
+    story = Story(Random(1), str(tmp_path))
+    story.skew, story.down = 86400, True
+    await story.commit()
+    old, loaded = story.run, replace(story.kept[story.head], loaded_from=story.run.cluster)
+    story.begin_cluster()
+    story.skew = 0
+    story.take_in(loaded)
+    for act in story.restore, story.commit, story.save:
+        await act()
+    head, story.run, story.skew, story.down = story.head, old, 86400, not reaches_it
+    await story.commit()
+    await story.save()
+    assert (await story.archived("")).newest.name == head
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows which of the two began first.")
+async def test_a_job_that_began_before_it_reached_the_archive_stays_behind_its_successor(tmp_path):
+    story = Story(Random(1), str(tmp_path))
+    for act in story.outage, story.start_afresh, story.commit:
+        await act()
+    cut_off, story.down = (story.run, story.unsaved), False
+    for act in story.next_job, story.commit, story.save:
+        await act()
+    story.run, story.unsaved = cut_off
+    await story.save()
+    assert (await story.archived("")).newest.name == story.head
+
+
+@pytest.mark.parametrize("skew", [-86400, 86400])
 async def test_a_fresh_start_while_the_archive_is_down_comes_after_all_that_it_has(tmp_path, skew):
     story = Story(Random(1), str(tmp_path))
     story.skew = skew
@@ -270,13 +370,18 @@ async def test_clusters_that_join_at_once_get_numbers_of_their_own(tmp_path):
     assert len({found.covering(Event(name, 1.0)) for name in names}) == len(names)
 
 
-async def test_a_cluster_whose_directories_were_put_back_goes_on_after_its_abandoned_future(tmp_path):
+@pytest.mark.parametrize("evaluated", [False, True])
+async def test_a_cluster_whose_directories_were_put_back_goes_on_after_its_abandoned_future(
+    tmp_path, evaluated
+):
     story = Story(Random(1), str(tmp_path))
     story.skew = 0
     await story.commit()
     copy, story.skew = story.run, 86400
     for act in story.commit, story.save:
         await act()
+    if evaluated:
+        await story.next_job()
     story.run, story.skew = barrier.stamped(copy, copy.serial, 7), 0
     for act in story.commit, story.save:
         await act()

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from rollbook.archive.files import DAMAGE, Archive
-from rollbook.core.cluster.journal import Entry, Event, Journal, has_passed
+from rollbook.core.cluster.journal import Entry, Event, Journal, before_turn_of, has_passed
 from rollbook.core.cluster.run import Run
 
 FOLDER = "journal"
@@ -25,49 +25,79 @@ async def read(archive: Archive) -> Journal:
     return Journal(tuple(Entry(int(each[1]), each[4], float(each[2]), int(each[3])) for each in found))
 
 
-async def join(archive: Archive, run: Run) -> None:
-    """What the cluster does next comes after all that the archive has. As a rule, this only lists."""
-    if not (journal := await read(archive)).ends_with(run.cluster, run.stamp):
-        await _append(archive, journal, run.cluster, run.latest_date, run.stamp)
+async def join(archive: Archive, run: Run, *, beginning: bool = False) -> None:
+    """Before a commit, or with `beginning` before a restore or a resume. As a rule, this only lists."""
+    journal, cluster = await read(archive), run.cluster
+    if (number := journal.due(cluster, run.stamp, beginning=beginning)) is None:
+        return
+    if not beginning and journal.entries and journal.latest_of(cluster) is None:
+        coming, began = Event(cluster, math.inf), run.began(run.timeline)
+        number = min(await _numbers_after(archive, journal, coming, began), default=number)
+    await _add(archive, journal, Entry(number, cluster, run.latest_date, run.stamp))
 
 
-async def _append(archive: Archive, journal: Journal, cluster: str, after: float, stamp: int = 0) -> int:
-    """It writes and then looks, so of two clusters that take one number, at least one goes on to the next."""
+async def _add(archive: Archive, journal: Journal, entry: Entry) -> int:
+    """It writes and then looks, so of two clusters that take one turn, at least one goes on to the next."""
     while True:
-        number = journal.last + 1
+        number, cluster, after, stamp = entry
         await archive.store.write(f"{FOLDER}/{number}_{float(after)}_{stamp}_{cluster}", b"")
-        journal = await read(archive)
-        if all(each.cluster == cluster for each in journal.entries if each.number == number):
+        if number < journal.next_turn or (journal := await read(archive)).is_alone(cluster, number):
             return number
+        entry = entry._replace(number=journal.next_turn)
 
 
-async def number_for(archive: Archive, way: Sequence[Event], *, in_step: bool, may_add: bool = True) -> int:
+async def passed_number(archive: Archive, run: Run) -> int | None:
+    """The cluster's latest number, if another cluster has begun since."""
+    journal = await read(archive)
+    return None if (own := journal.latest_of(run.cluster)) == journal.last else own
+
+
+async def has_commit_after(archive: Archive, number: int, prefix: str) -> bool:
+    for name in await archive.names():
+        with suppress(*DAMAGE):
+            manifest = await archive.find(name) if name.startswith(prefix) else None
+            if manifest and manifest.number > number and not manifest.guest:
+                return True
+    return False
+
+
+async def number_for(
+    archive: Archive, way: Sequence[Event], *, in_step: bool, may_add: bool = True, began: float = math.inf
+) -> int:
     """For the last event of `way`, which is about to be written down. The others led to it.
 
-    `in_step` is whether its cluster joins this journal before it acts. If no entry was made for the event,
-    it goes before whatever has come of it, or else last. Without `may_add`, it then goes first.
+    `in_step` is whether its cluster joins this journal as it begins. If not, each timeline takes a turn at
+    its first save. `began` is as `Run.began` for the event's timeline. If no entry was made for the event, it
+    goes before whatever has come of that timeline, or else last. Without `may_add`, it then goes first.
     """
     *before, event = way
-    journal = await read(archive)
-    number = journal.covering(event)
     if event.early:
         return 0
-    if number is not None and (in_step or number == journal.last):
+    journal, began = await read(archive), min(began, event.date)
+    number = journal.covering(event)
+    own = (each for each in journal.entries if (each.number, each.cluster) == (number, event.cluster))
+    if number is not None and (in_step or any(each.after >= math.nextafter(began, 0) for each in own)):
         # It may have gone on from another cluster's checkpoint while it could not reach this archive.
         if not may_add or all((journal.covering(each) or 0) <= number for each in before):
             return number
-    elif later := await _numbers_after(archive, journal, event):
+    elif later := await _numbers_after(archive, journal, event, began):
         return min(later)
     if not may_add:
         return number or 0
-    return await _append(archive, journal, event.cluster, max(0, math.nextafter(event.date, 0)))
+    after = max(0, math.nextafter(event.date, 0))
+    return await _add(archive, journal, Entry(journal.next_turn, event.cluster, after))
 
 
-async def _numbers_after(archive: Archive, journal: Journal, event: Event) -> list[int]:
+async def _numbers_after(archive: Archive, journal: Journal, event: Event, began: float) -> list[int]:
+    """Each is the most that the event can have, so that something which is known to be later stays so."""
     found = [each.number for each in journal.entries if each.cluster == event.cluster]
     found = [number for number in found if number > (journal.covering(event) or 0)]
     for name in await archive.names():
         with suppress(*DAMAGE):
-            if (manifest := await archive.find(name)) and has_passed(manifest.way, event):
-                found.append(manifest.number)
+            if not (manifest := await archive.find(name)):
+                continue
+            if manifest.origin == event.cluster:
+                found += [manifest.number] * has_passed(manifest.way, event)
+            elif has_passed(manifest.way, event if manifest.guest else Event(event.cluster, began)):
+                found.append(before_turn_of(manifest.number))
     return found

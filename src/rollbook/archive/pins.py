@@ -10,6 +10,7 @@ import re
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 
+from rollbook.archive import journal
 from rollbook.archive.files import DAMAGE, MANIFESTS, Archive, Manifest
 from rollbook.core.cluster.run import Checkpoint, Run
 
@@ -47,7 +48,13 @@ async def note_prefixes(archive: Archive, run: Run) -> None:
 async def release_others(
     archive: Archive, run: Run, prefix: str, needed: Collection[str], epoch: int
 ) -> None:
-    """The trainer knew of nothing that it has committed after `epoch`, so a late request spares that."""
+    """The trainer knew of nothing that it has committed after `epoch`, so a late request spares that.
+
+    Once it has been replaced, it does not know what its successor needs.
+    """
+    own = await journal.passed_number(archive, run)
+    if own is not None and await journal.has_commit_after(archive, own, prefix):
+        return
     released, names = (await read(archive)).released, set(await archive.names())
     for file, name in released.items():
         if name.startswith(prefix) and (name in needed or name not in names):

@@ -2,8 +2,9 @@
 
 Inside one cluster, each commit and restore gets a later *date* than the one before, whatever the clock says.
 Between clusters, the archive's *journal* decides. It is a numbered list, and each entry says that what one
-cluster does after some date of its own comes next. Before a commit or a restore, a cluster adds an entry
-unless the last is its own. So a save that arrives late keeps the place that its commit had.
+cluster does after some date of its own comes next. A cluster takes a *turn* there only as it begins: when it
+is new, and at a restore or a resume. A commit takes none. So whatever a replaced job still commits or saves
+comes before all that its successor does.
 
 See journal/which-checkpoint-is-newest.md.
 """
@@ -14,6 +15,10 @@ from typing import NamedTuple
 from msgspec import Struct
 
 _CLUSTERS_KEPT = 8
+_TURN = 10**6
+"""A turn has this many numbers, so a restart can take one without passing another cluster.
+
+Earlier releases left no gaps, and their numbers are all lower."""
 
 
 class Event(Struct, frozen=True, array_like=True):
@@ -49,12 +54,28 @@ class Journal(Struct, frozen=True):
     def last(self) -> int:
         return max((each.number for each in self.entries), default=0)
 
-    def ends_with(self, cluster: str, stamp: int | None = None) -> bool:
-        """Whether the highest number is that cluster's alone."""
-        last = self.last
-        entries = [each for each in self.entries if each.number == last]
-        stamped = any(stamp in (None, each.stamp) for each in entries)
-        return stamped and all(each.cluster == cluster for each in entries)
+    @property
+    def next_turn(self) -> int:
+        return (self.last // _TURN + 1) * _TURN
+
+    def latest_of(self, cluster: str) -> int | None:
+        return max((each.number for each in self.entries if each.cluster == cluster), default=None)
+
+    def is_alone(self, cluster: str, number: int) -> bool:
+        return all(each.cluster == cluster for each in self.entries if each.number == number)
+
+    def due(self, cluster: str, stamp: int, *, beginning: bool) -> int | None:
+        """The number of the entry that a cluster needs before it acts, if any.
+
+        After a start it needs one within its turn, since its directories may have been put back from a copy.
+        """
+        own = self.latest_of(cluster)
+        if own is None or (own == self.last and not self.is_alone(cluster, own)):
+            return self.next_turn
+        if own < self.last and beginning:
+            return self.next_turn
+        noted = any((each.number, each.cluster, each.stamp) == (own, cluster, stamp) for each in self.entries)
+        return None if noted or any(each.number == own + 1 for each in self.entries) else own + 1
 
     def covering(self, event: Event) -> int | None:
         """The event's number. None if its cluster had not reached this archive by then."""
@@ -70,6 +91,12 @@ class Journal(Struct, frozen=True):
         """`otherwise` is the number for a cluster that has no entry at all."""
         number = self.covering(event)
         return Place((self.first_of(event.cluster) or otherwise) if number is None else number, event.date)
+
+
+def before_turn_of(number: int) -> int:
+    """For whatever the cluster with that number has gone on from, or replaced."""
+    first = (number + 1) // _TURN * _TURN
+    return first - 1 if first else number
 
 
 def has_passed(way: Iterable[Event], event: Event) -> bool:

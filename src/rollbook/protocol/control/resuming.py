@@ -46,6 +46,7 @@ async def resume(
     *,
     fresh: bool = False,
     after: int | None = None,
+    beginning: restoring.Beginning | None = None,
 ) -> Resumed:
     """Returns once no worker can take a call into `timeline`. With `fresh`, no checkpoint is chosen."""
     view, guard = process.view, Guard("restore", request_id, after)
@@ -53,7 +54,7 @@ async def resume(
         guard.require((await view.read(timeline=timeline)).run)
         archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
         while view.run.timeline == timeline:
-            await _try(process, ledger, timeline, guard, saves, archived, claim)
+            await _try(process, ledger, timeline, guard, saves, archived, claim, beginning)
     except ApiError as error:
         await restoring.note_refusal(view, guard, error, timeline)
         if (await view.read()).run.timeline <= timeline:
@@ -73,6 +74,7 @@ async def _try(
     saves: Saves | None,
     archived: Archived | None,
     claim: Claim,
+    beginning: restoring.Beginning | None,
 ) -> None:
     """It stays in the timeline if a checkpoint is committed, loaded or deleted between choice and restore."""
     view = process.view
@@ -121,7 +123,12 @@ async def _try(
             run, guard.request, process.unix_time(), beside_archive=bool(saves), chosen=not archived
         )
 
-    await view.update(write, checkpoint.name if checkpoint else None, timeline=timeline)
+    name = checkpoint.name if checkpoint else None
+    if beginning:
+        reading = await view.read(name, timeline=timeline)
+        if write(reading.run, reading.stored):
+            await beginning()
+    await view.update(write, name, timeline=timeline)
 
 
 async def _may_be_damaged(process: Process, ledger: ShardClient, checkpoint: Checkpoint) -> bool:
