@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from rollbook.adapters.net.rpc import TcpNetwork, serve_peers
@@ -13,7 +14,12 @@ from tests.security.support import config as config
 from tests.security.support import port as port
 
 
-async def test_requests_leave_a_frozen_process_for_its_replacement(config, port):
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_requests_leave_a_frozen_process_for_its_replacement(config, port, run):
+    run(leave_a_frozen_process(config, port))
+
+
+async def leave_a_frozen_process(config, port):
     moved = replace(config, hosts=[replace(config.hosts[0], port=port + 20)])
     sites, greeted = config.sites(), asyncio.Queue()
     network = TcpNetwork(config, Crew(), sites.get)
@@ -24,7 +30,7 @@ async def test_requests_leave_a_frozen_process_for_its_replacement(config, port)
 
     old = await asyncio.start_server(frozen, *config.peer_endpoint("h0/w0"))
     with serve_peers(moved, "h0/w0", Crew(), lambda _: Alive(7)):
-        async with asyncio.timeout(60):
+        async with asyncio.timeout(20):
             waiting = network.call("h0/w0", Ping())
             writer = await greeted.get()
             sites |= moved.sites()
