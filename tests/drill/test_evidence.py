@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.drill.checks import History, exact
-from rollbook.drill.record import Fault, Hold, Link
+from rollbook.drill.record import Fault, Hold, Link, Row
 from tests.drill.story import ROLLOUT, Story
 
 
@@ -121,6 +121,19 @@ def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before
     answered.arrived = answered.ended = answered.generated + after_s
     if first:
         first.gave_up = first.ended = answered.sent = answered.arrived
+    assert ("waited too long" in story.violations()) == late
+
+
+@pytest.mark.parametrize(
+    ("before_s", "after_s", "rows", "late"),
+    [(25, 12, 1, False), (31, 1, 1, True), (1, 31, 1, True), (25, 12, 0, True), (25, 12, 2, True)],
+)
+def test_only_its_own_row_splits_the_wait_of_a_call_that_failed(story, before_s, after_s, rows, late):
+    failed = story.ask("b", "a", status=503, error="503 ledger_unavailable")
+    failed.arrived = failed.ended = failed.sent + before_s + failed.latency_s + after_s
+    for id in "bc"[:rows]:
+        story.rows[id] = row = Row(id, ROLLOUT, "abandoned", Link("verified", "a"))
+        row.arrived_at, row.started_at = failed.sent, failed.sent + before_s
     assert ("waited too long" in story.violations()) == late
 
 

@@ -46,10 +46,12 @@ def _check_long_wait(history: History, attempt: Attempt, verdict: Verdict) -> No
     """The promise runs from the arrival of a request's last byte."""
     left_s = history.wait_s(losses.as_its_worker_had_it(history, attempt))
     story = f"{history.wait_s(attempt):.1f} s, of which {left_s:.1f} count: {history.explain(attempt)}"
-    if left_s > LONGEST_WAIT_S:
-        verdict.violate("waited too long", story)
-    else:
+    if left_s <= LONGEST_WAIT_S:
         verdict.excuse("long waits for lost packets", story)
+    elif (part_s := history.longer_part_s(attempt)) is not None and part_s <= LONGEST_WAIT_S:
+        verdict.excuse("failed calls that reached the model in time by their rows", story)
+    else:
+        verdict.violate("waited too long", story)
 
 
 def _doomed_at(history: History, pause: Pause) -> float | None:

@@ -14,7 +14,7 @@ class Verdict:
     violations: Counter[str] = field(default_factory=Counter)
     examples: list[str] = field(default_factory=list)
     excused: list[str] = field(default_factory=list)
-    """The evidence for each call that would be a violation but for lost packets."""
+    """The evidence for each call that would be a violation but for lost packets, or for its row's word."""
 
     @property
     def outcome(self) -> str:
