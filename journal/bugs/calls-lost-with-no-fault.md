@@ -1,13 +1,13 @@
 # Two calls got `ledger_lost` with no fault
 
-**Found by** [a drill](../drill-seen.md) on an overloaded machine. Both succeeded on their retry, and the hosts' logs were not kept.
+**Found by** [a drill](../drill-seen.md) on an overloaded machine, in its first ten seconds. Both succeeded on their retry, and the hosts' logs were not kept.
 
-**Cause.** Not found. By the code, an arrival that two voters had in memory outlives any takeover. It can be lost without a crash only if the follower that has it is dropped, and the lead moves, before the next sync. We have not shown that.
+**Cause.** An arrival is answered once two voters have it in memory. A leader dropped a silent voter as soon as the other had all that was on disk. If the dropped one alone had the arrival, the other could then take over without it.
+A script shows that with freezes alone. That it is what those two calls met is an inference: we found no other way.
 
-**Failed attempts.** No call got that answer in any of these:
+**Failed attempts.** No call got that answer in 149 random seeds with only freezes, slow disks and delayed messages, or in two real drills on four cores. It needs both followers silent within half a second of an arrival, and equal on disk.
 
-- 149 simulated seeds of three hosts and seven busy agents, with only freezes, slow disks and delayed messages.
-- `rollbook drill scale today --hosts 3 --workers 2 --rollouts 3000 --checkpoints 1 --hold 1 --warm 25 --ramp 1 --play 5 --restores 0` on four cores, where replies were up to 24 s late. Its checkpoint committed.
-- [Eight hosts on four cores](../lost-packets.md#on-one-starved-machine), with 77,081 replies.
+**Fix.** A voter goes only once the one that stays has every arrival that was answered. Of two silent voters that are equal on disk, the one that lacks arrivals goes.
+If the one that stays is silent too, and has more on disk but less in memory, an arrival can still be lost. Waiting for it could stall the shard for good, and the loss costs one retry.
 
-**Fix and test.** None.
+**Test.** `sim/test_stalled_shard.py`.

@@ -71,7 +71,7 @@ async def a_follower_that_is_left_alone_leads_and_takes_a_spare_at_once(stage):
 
 
 @script(
-    Plant(membership._ailing, "min(silent, key=leader.durable)", "max(silent, key=leader.durable)"),
+    Plant(membership._ailing, "min(silent, key", "max(silent, key"),
     "still waits",
     hosts=5,
     **PATIENT,

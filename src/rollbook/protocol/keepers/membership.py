@@ -245,7 +245,7 @@ def _with_three(tending: _Tending) -> Placement | None:
     old = leader.placement
     ailing = _ailing(tending)
     rest = tuple(host for host in old.voters if host != ailing)
-    if ailing and leader.confirmed and _all_have(leader, rest):
+    if ailing and leader.confirmed and all(_can_stand_in(leader, host) for host in rest):
         learner = old.learner if ailing == old.leaving else ailing
         return replace(old, voters=rest, learner=learner, leaving=None)
     if not old.learner:
@@ -264,7 +264,8 @@ def _ailing(tending: _Tending) -> str | None:
     """The voter that the shard would be better without. A leader hands over before it is dropped."""
     leader = tending.leader
     if silent := _silent(leader):  # The others are needed, whatever their disks are like.
-        behind = min(silent, key=leader.durable)  # Of two, the other has all that is confirmed.
+        # Of two, the other has all that is confirmed.
+        behind = min(silent, key=lambda host: (leader.durable(host), leader.has_seen(host)))
         return behind if leader.silence(behind) > timing.DROP_VOTER else None
     others = (host for host in leader.placement.voters if host != tending.process.host)
     for host in others:
@@ -288,7 +289,7 @@ def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
     return (
         bool(tending.lately)
         and all(map(leader.is_whole, voters))
-        and sum(_all_have(leader, (host,)) for host in voters) >= 2
+        and sum(_can_stand_in(leader, host) for host in voters) >= 2
         and all(leader.durable(host) >= near and leader.silence(host) < timing.PEER for host in voters)
     )
 
@@ -357,6 +358,14 @@ def _lost(tending: _Tending, learner: str, *, stalled: bool = False) -> bool:
 def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
     """Whether these hosts have every confirmed entry, of this term or an earlier one."""
     return all(leader.durable(host) >= max(leader.confirmed, leader.opening) for host in hosts)
+
+
+def _can_stand_in(leader: Leader, host: str) -> bool:
+    """For a voter that goes, which may be the only follower with an arrival that was answered.
+
+    A silent host cannot be sent that, and a lost arrival costs only a retry.
+    """
+    return _all_have(leader, (host,)) and (leader.has_seen(host) or leader.silence(host) > timing.PEER)
 
 
 def _spare(tending: _Tending, placement: Placement, heard: list[str]) -> str | None:
