@@ -19,7 +19,7 @@ from week import cluster
 
 from rollbook import Rollbook
 from rollbook.archive import files
-from rollbook.archive.parts import PART_GRAVES
+from rollbook.archive.parts import PART_TOMBSTONES
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.facts import Ended, SavedRollout
 from rollbook.core.tally import Tally
@@ -33,8 +33,8 @@ def new_id() -> str:
 
 async def write(location: Path, ids: int) -> None:
     store, parts = files.Archive(str(location)).store, list[files.Part]()
-    for _ in range(0, ids, PART_GRAVES):
-        epochs = {new_id(): random.randint(1, 1000) for _ in range(PART_GRAVES)}
+    for _ in range(0, ids, PART_TOMBSTONES):
+        epochs = {new_id(): random.randint(1, 1000) for _ in range(PART_TOMBSTONES)}
         deleted = [
             SavedRollout(id, Ended(id, "finished", at, b""), [], deleted_in=at) for id, at in epochs.items()
         ]

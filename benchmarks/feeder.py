@@ -49,7 +49,12 @@ def _story(kind: int) -> list[Turn]:
         basis, row = chat.row(dumps(generation.completion), generation, basis)
         messages, tokens = [*messages, reply], tokens + generation.token_ids
         turns.append(
-            Turn(chat.fingerprint, commands.Draft(chat.mark(generation), basis, row), messages, tokens)
+            Turn(
+                chat.fingerprint,
+                commands.Draft(chat.history_digest(generation), basis, row),
+                messages,
+                tokens,
+            )
         )
     return turns
 

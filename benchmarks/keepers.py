@@ -19,7 +19,7 @@ import uvloop
 from rollbook.config import load
 from rollbook.core import commands
 from rollbook.core.call import TAKEN, Incarnation, Stamp
-from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.lineage import Fingerprint, HistoryDigest, step
 from rollbook.core.request import CallRequest
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
@@ -44,7 +44,7 @@ class Load:
             worker.view.listeners.append(ledger.observe)
             ledger._slack = SimpleNamespace(gap_s=lambda: gap_s)
         self._random = Random()
-        self._idle: list[tuple[str, Mark | None, int]] = []
+        self._idle: list[tuple[str, HistoryDigest | None, int]] = []
         self.waits_s: list[float] = []
         self.finished: list[str] = []
         self.stopping = False
@@ -61,10 +61,15 @@ class Load:
     async def _call(self) -> None:
         random, epoch, ledger = self._random, self.run.epoch, self._random.choice(self.ledgers)
         rollout, quote, turn = self._idle.pop(0) if self._idle else (random.randbytes(8).hex(), None, 0)
-        id, mark = f"chatcmpl-{random.randbytes(20).hex()}", Mark(random.randbytes(16), bytes(8), b"")
-        steps = (step("user", mark.chain) + step("assistant", mark.chain)) * turn + step("user", mark.chain)
+        id, history_digest = (
+            f"chatcmpl-{random.randbytes(20).hex()}",
+            HistoryDigest(random.randbytes(16), bytes(8), b""),
+        )
+        steps = (step("user", history_digest.chain) + step("assistant", history_digest.chain)) * turn + step(
+            "user", history_digest.chain
+        )
         request = CallRequest(rollout, Fingerprint(random.randbytes(16), quote, steps))
-        draft = commands.Draft(mark, bytes(60), self._row)
+        draft = commands.Draft(history_digest, bytes(60), self._row)
 
         async def ask(command: commands.Command) -> tuple[commands.Answer, float]:
             began = time.monotonic()
@@ -76,7 +81,7 @@ class Load:
         self.waits_s.append(arrival_s + record_s)
         await ask(commands.Settle(rollout, id, TAKEN, "taken"))
         if turn + 1 < self._turns:
-            self._idle.append((rollout, mark, turn + 1))
+            self._idle.append((rollout, history_digest, turn + 1))
         else:
             await ask(commands.Declare(rollout, epoch, ending="finished"))
             self.finished.append(rollout)

@@ -25,7 +25,7 @@ from rollbook.drill.settings import Settings
 
 LONG, SUB_AGENTS, TURNS = "long", 200, 10
 STUB = {"latency_s": 0, "tokens": 8, "tool_calls": 0, "reasoning": False}
-SHELVED_S = 4
+OFFLOADED_S = 4
 """By then an ended rollout has left memory."""
 FORGOTTEN_S = 11
 """And by then its leader has dropped what it decoded."""
@@ -88,7 +88,7 @@ async def measure(scene: Scene, book: AsyncRollbook, calls: int, archive: Path) 
         await book.save("live", to=str(archive))
     async with scene.step("Finishing"):
         await book.finish(LONG, last_call=None)
-    async with scene.step("Leaving memory", SHELVED_S):
+    async with scene.step("Leaving memory", OFFLOADED_S):
         pass
     async with scene.step("Reading its samples", FORGOTTEN_S):
         assert len(await book.samples(LONG)) == calls // TURNS
@@ -98,7 +98,7 @@ async def measure(scene: Scene, book: AsyncRollbook, calls: int, archive: Path) 
         pass
     async with scene.step("Saving it ended", FORGOTTEN_S):
         await book.save("ended", to=str(archive))
-    async with scene.step("Deleting", SHELVED_S):
+    async with scene.step("Deleting", OFFLOADED_S):
         await book.delete_rollouts([LONG])
     async with scene.step("Freeing its rows", FORGOTTEN_S):
         await book.delete_checkpoints(["live", "ended"])

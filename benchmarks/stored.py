@@ -42,7 +42,7 @@ async def measure(directory: Path, turns: int, group: int) -> None:
 
     async def stored() -> int:
         """With three hosts, each has one copy of every shard."""
-        await asyncio.sleep(2 * timing.SHELVE_ENDED)
+        await asyncio.sleep(2 * timing.OFFLOAD_ENDED)
         return footprint.bytes_under(Path(cluster.hosts[0].dir) / "ledger")
 
     try:

@@ -67,12 +67,12 @@ def play(path: str, calls: list[tuple[bytes, bytes]], *, familiar: bool) -> tupl
         times.append(time.thread_time())
         generation = read_generation(answer)
         times.append(time.thread_time())
-        mark = chat.mark(generation)
+        history_digest = chat.history_digest(generation)
         basis, _ = chat.row(dumps(chat.reply("call", generation)), generation, basis)
         times.append(time.thread_time())
         blake3(text if familiar else b"").digest(), sha256(b"" if familiar else text).digest()
         times.append(time.thread_time())
-        results.update(msgspec.msgpack.encode([chat.fingerprint, mark, basis]))
+        results.update(msgspec.msgpack.encode([chat.fingerprint, history_digest, basis]))
         if number:
             spent = [sum + end - start for sum, start, end in zip(spent, times, times[1:], strict=False)]
     return [1e6 * each / (len(calls) - 1) for each in spent], results.hexdigest()[:8]

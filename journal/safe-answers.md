@@ -102,7 +102,7 @@ Two calls have the very same prompt and reply, so a quote fits both. Either give
 | --- | --- | --- | --- | --- |
 | One client resets with its reply unread, and the other goes on | The one that reset had read it, and goes on | A reply that was read stays unconfirmed | Send [receipts](../docs/failover.md#receipts), or ack it | `test_a_quote_makes_a_row_of_the_one_of_two_equal_replies_that_was_read` |
 | A memory image does a turn again, reads the same reply with no acknowledgement, and quotes it | That reply is lost, and the old agent, which has the same key, quotes its own | The lost reply is a row. The link is `ambiguous` | Stop old agents, or give new ones new keys | `test_a_redone_turn_in_doubt_is_a_row_just_if_its_own_client_quotes_it` |
-| A restored agent quotes a reply from its snapshot | An agent that has outlived two restores quotes an equal one that the first discarded | Its link is `verified` to the checkpoint's call | Stop old agents, or put the timeline in the URL | `test_a_first_link_after_a_second_restore_names_the_twin_that_its_agent_had` |
+| A restored agent quotes a reply from its snapshot | An agent that has outlived two restores quotes an equal one that the first discarded | Its link is `verified` to the checkpoint's call | Stop old agents, or put the timeline in the URL | `test_a_first_link_after_a_second_restore_names_the_lookalike_that_its_agent_had` |
 
 ### A history that equals a call's is a quote of it
 

@@ -33,7 +33,7 @@ So I ran all 149 from fresh seeds, and divided the CPU by the catches.
 | `trusted_empty_disks` | 2 of 249 | A script: 1 of 10, at 0.1 s each. The workers must die too, or they recall the log's end |
 | `conflicting_tail_kept` | 3 of 200 | A script, and the leader's own guard goes with it: 4 of 10 |
 | `snapshot_omits_open_calls` | 2 of 84 | A script: 10 of 10 |
-| `no_sweep`, `shelved_while_open`, `retry_evicts_nothing`, `written_means_delivered` | 4 to 11 in 100 | Shapes that lean toward them: 3 to 6 of 10 |
+| `no_sweep`, `offloaded_while_open`, `retry_evicts_nothing`, `written_means_delivered` | 4 to 11 in 100 | Shapes that lean toward them: 3 to 6 of 10 |
 
 The other 140 take about 300 s between them when every noted seed is stale, and none over about 25 s. A script for each would save only that, and would no longer show that random stories reach the bug.
 The search ends after 500 seeds, so a hidden plant fails in minutes.

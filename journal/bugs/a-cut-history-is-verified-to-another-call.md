@@ -7,7 +7,7 @@ A sliding window over recurring replies was likewise verified to the rollout's f
 
 **Cause.** The shard has only digests, so it could not tell that one reply begins with another.
 
-**Fix.** Each reply's mark has a short sketch, from `core/shard/state/cuts.py`. A link is `ambiguous` if another reply to the same prompt could be cut to the quoted one, and such a request is not refused as discarded.
+**Fix.** Each reply's mark has a short sketch, from `core/shard/state/shortening.py`. A link is `ambiguous` if another reply to the same prompt could be cut to the quoted one, and such a request is not refused as discarded.
 It is also `ambiguous` if the agent had already gone on from that call, and has since had the same turns at the end of a longer history. A mark, a response's id or `Rollbook-Parent` still decides.
 
 | Option | Why not |

@@ -10,4 +10,4 @@ Another's first link was `ambiguous`, and that reply was masked, because an equa
 **Fix.** The sender is decided first. For a new key, or a URL with the timeline, such a twin never vetoes a present match. For any other sender the link stays `ambiguous`, but a twin with the very same prompt no longer costs the proof.
 The oracle had the same exception, and now requires these proofs.
 
-**Test.** `tests/core/test_twins.py`, `TestATurnThatIsDoneAgain`. `tests/core/test_links.py`, `test_a_twin_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link`.
+**Test.** `tests/core/test_lookalikes.py`, `TestATurnThatIsDoneAgain`. `tests/core/test_links.py`, `test_a_lookalike_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link`.

@@ -8,4 +8,4 @@
 
 **Fix.** Earlier lives are asked too, if this one has that second request. Without that condition, the simulator found an old agent that was served. A request that names such a call is `unresolved`. One that has only its `previous_response_id` still gets 410 after the second restore, since the history has gone.
 
-**Test.** `tests/core/test_twins.py`: `test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to`, and the test after it.
+**Test.** `tests/core/test_lookalikes.py`: `test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to`, and the test after it.

@@ -21,4 +21,4 @@ they were given the same text, so they send the same bytes. The call must be a r
 **Fix.** The first run needs no mistake, and the second needs an old agent that nobody stopped, a shared key and a reply that is lost and not yet retried. So a request delivers the only present call that it fits, if this life sent that reply to its key and URL and
 all of it left. Beside a longer draw, it does not overrule the trainer's `abandon`. The link stays `ambiguous`.
 
-**Test.** `tests/core/test_twins.py`, `TestARedoneTurnWhoseSendIsInDoubt`. `tests/core/test_links.py`, `test_turns_in_doubt_that_a_memory_image_does_again_are_rows`. Both runs are in `tests/sim/test_known_bugs.py`.
+**Test.** `tests/core/test_lookalikes.py`, `TestARedoneTurnWhoseSendIsInDoubt`. `tests/core/test_links.py`, `test_turns_in_doubt_that_a_memory_image_does_again_are_rows`. Both runs are in `tests/sim/test_known_bugs.py`.

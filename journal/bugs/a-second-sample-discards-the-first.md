@@ -10,4 +10,4 @@
 
 **Cost.** An old agent that has that reply, and whose key is still served, is served too.
 
-**Test.** `tests/core/test_twins.py`, `test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to`.
+**Test.** `tests/core/test_lookalikes.py`, `test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_linked_to`.

@@ -11,4 +11,4 @@ knew only of twins that were rows or had arrived.
 
 **Cost.** None.
 
-**Test.** `tests/drill/test_evidence.py`, `test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_twin`.
+**Test.** `tests/drill/test_evidence.py`, `test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_lookalike`.

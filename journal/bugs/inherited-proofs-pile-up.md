@@ -10,4 +10,4 @@
 
 We first copied nothing then. A tester showed that this masked whole lines: a call's requests prove only what they all show, and a retry that found a late twin shared nothing with its first try. Marks were lost from view too.
 
-**Test.** `tests/core/test_twins.py`: `test_each_of_many_redone_turns_keeps_few_proofs` and `test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they_showed`.
+**Test.** `tests/core/test_lookalikes.py`: `test_each_of_many_redone_turns_keeps_few_proofs` and `test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they_showed`.

@@ -12,4 +12,4 @@ copies once, and the branch keeps their places in it. A rollout with 50,000 such
 **Cost.** `explain` shows a discarded call of such a rollout as an earlier timeline had it. Reading an earlier timeline's checkpoint puts its branch together again for each page. Records are now format 4.
 With 20,000 calls and a kept checkpoint in each of 50 timelines, the feed, the samples and the deletion now answer with no change of leader.
 
-**Test.** `tests/core/test_shelved.py`, the two tests that begin `test_a_long_rollout_does_not_grow`. The simulator thins every branch that it can.
+**Test.** `tests/core/test_offloaded.py`, the two tests that begin `test_a_long_rollout_does_not_grow`. The simulator thins every branch that it can.

@@ -9,4 +9,4 @@
 **Still open, with no fix possible.** If the agent that reset never read its reply, and the other went on, the cluster gets the same requests. Making the call a row would then put an
 unseen reply in the checkpoint. A receipt or an ack tells the two apart. The twin is a row, with the same tokens.
 
-**Test.** `tests/core/test_twins.py`, `test_a_quote_makes_a_row_of_the_one_of_two_equal_replies_that_was_read`, has both runs.
+**Test.** `tests/core/test_lookalikes.py`, `test_a_quote_makes_a_row_of_the_one_of_two_equal_replies_that_was_read`, has both runs.

@@ -10,4 +10,4 @@ and got 410 `discarded_history`.
 **Still open, with no fix possible.** If the restored agent does lack it and asks again, and an old agent then quotes it, the cluster gets the same requests. Serving that quote would
 bring an uncommitted call back and train on it. So would replaying the reply. The 410 ends a rollout, and records nothing wrong. Keys tell the two apart.
 
-**Test.** `tests/core/test_twins.py`, `test_only_an_old_agent_is_refused_an_unconfirmed_reply_whose_request_was_repeated`, has both runs.
+**Test.** `tests/core/test_lookalikes.py`, `test_only_an_old_agent_is_refused_an_unconfirmed_reply_whose_request_was_repeated`, has both runs.

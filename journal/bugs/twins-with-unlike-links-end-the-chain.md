@@ -8,4 +8,4 @@
 
 **Fix.** A verified candidate also shows its parent's parent.
 
-**Test.** `tests/core/test_twins.py`, `test_equal_draws_with_a_verified_and_an_ambiguous_link_keep_the_line_before_them`.
+**Test.** `tests/core/test_lookalikes.py`, `test_equal_draws_with_a_verified_and_an_ambiguous_link_keep_the_line_before_them`.

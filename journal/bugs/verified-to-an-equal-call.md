@@ -26,4 +26,4 @@ A tester found that `"latest"` knew siblings, and a restore knew quoted replies,
 
 **Cost.** With an old key or the cluster's token, the link to each redone turn of plain text that gets the same reply is `ambiguous`, and its child's row stores the whole history. That used to split the sample too. But a sample needs only tokens, which are compared, so it now goes on through such a link. It keeps only what each row adds: with whole rows, a tester's 70 turns with screenshots took 1.4 GiB. Such an agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links allows both.
 
-**Test.** `tests/core/test_twins.py`, `TestATurnThatIsDoneAgain`. `tests/sim/test_known_bugs.py`, `test_a_link_names_neither_of_two_equal_calls_that_its_agent_may_have`. The oracle no longer excuses a link to a redone call.
+**Test.** `tests/core/test_lookalikes.py`, `TestATurnThatIsDoneAgain`. `tests/sim/test_known_bugs.py`, `test_a_link_names_neither_of_two_equal_calls_that_its_agent_may_have`. The oracle no longer excuses a link to a redone call.

@@ -43,10 +43,10 @@ def loaded(scene, checkpoint, location):
 
 def moved(agent, scene):
     """The agent's snapshot, pointed at another cluster."""
-    twin = agent.snapshot()
-    twin.scene, twin.cluster = scene, scene.cluster
+    clone = agent.snapshot()
+    clone.scene, clone.cluster = scene, scene.cluster
     scene.rollouts.add(agent.rollout)
-    return twin
+    return clone
 
 
 def listing(cluster, path):

@@ -46,7 +46,7 @@ def test_a_deleted_checkpoint_loads_again_and_other_deletions_spare_a_load(new_s
     assert loaded(new, checkpoint, archive).kinds() == expected
 
 
-@pytest.mark.parametrize("kept", ["in blocks", "in graves"])
+@pytest.mark.parametrize("kept", ["in blocks", "in tombstones"])
 def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(new_scene, tmp_path, kept):
     scene, archive = new_scene(), tmp_path / "archive"
     deleted, restored, unborn, deleted_later = scene.agents(4)
@@ -62,7 +62,7 @@ def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(
     scene.cluster.request("DELETE", f"/v1/rollouts/{deleted.rollout}").ok()
     checkpoint = scene.checkpoint().take()
     scene.cluster.request("DELETE", f"/v1/rollouts/{deleted_later.rollout}").ok()
-    if kept == "in graves":
+    if kept == "in tombstones":
         scene.cluster.request("DELETE", first.path).ok()
 
         def buried():
@@ -71,7 +71,7 @@ def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(
                 part.block < 0 for part in asyncio.run(Archive(str(place)).manifest(checkpoint.name)).parts
             )
 
-        until(buried, "a grave")
+        until(buried, "a tombstone")
     for hosts in 2, 1:
         save(checkpoint, archive).ok()
         scene = new_scene(hosts=hosts)

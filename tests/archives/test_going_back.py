@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rollbook.archive import files as formats
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.run import Checkpoint as Record
-from rollbook.core.commands import Cut
+from rollbook.core.commands import ShardSeal
 from rollbook.core.tally import Tally
 from tests.archives.support import files, load, loaded, rollbook, save
 from tests.support.scene import Checkpoint
@@ -49,11 +49,11 @@ def test_an_abandoned_future_is_never_taken_for_the_present(new_scene, tmp_path)
     assert save(namesake, location).error == load(scene, namesake, location).error == (409, "name_taken")
     save(newest, location).ok()
 
-    heir = new_scene()
-    heir.rollouts = scene.rollouts
-    twins = loaded(heir, abandoned[1], location), loaded(heir, newest, location)
-    assert twins[0].show()["epoch"] == twins[1].show()["epoch"]
-    assert [set(each.kinds()) for each in twins] == [{first, lost}, {first, kept}]
+    successor = new_scene()
+    successor.rollouts = scene.rollouts
+    clones = loaded(successor, abandoned[1], location), loaded(successor, newest, location)
+    assert clones[0].show()["epoch"] == clones[1].show()["epoch"]
+    assert [set(each.kinds()) for each in clones] == [{first, lost}, {first, kept}]
     assert dropped(location, 1) == [each.name for each in abandoned]
 
 
@@ -77,15 +77,17 @@ def test_a_clock_that_is_behind_dates_no_checkpoint_before_what_it_follows():
 
     run, first = commit(barrier.Run("old", ("h0",), 2), 1000.0)
     _, second = commit(run, 900.0)
-    heir = barrier.restore(barrier.Run("new", ("h0",), 2), replace(second, loaded_from="old")).run
-    assert 1000 == first.committed_at < second.committed_at < commit(heir, 800.0)[1].committed_at
+    successor = barrier.restore(barrier.Run("new", ("h0",), 2), replace(second, loaded_from="old")).run
+    assert 1000 == first.committed_at < second.committed_at < commit(successor, 800.0)[1].committed_at
 
 
 def test_checkpoints_with_no_id_are_told_apart_by_their_contents():
-    record = Record("c", "committed", 7, 1, cuts=(Cut(5, Tally(1, 0, 11)),), metadata=b'"%b"' % (b"x" * 2000))
+    record = Record(
+        "c", "committed", 7, 1, seals=(ShardSeal(5, Tally(1, 0, 11)),), metadata=b'"%b"' % (b"x" * 2000)
+    )
     manifest = formats.Manifest(record, "ours", 0, [])
     assert manifest.describes(formats.slim(record), "ours")
-    assert manifest.describes(replace(manifest.loaded, cuts=(Cut(9, Tally(1, 0, 11)),)), "heir")
-    for other in replace(record, cuts=(Cut(5, Tally(1, 0, 12)),)), replace(record, metadata=b"{}"):
+    assert manifest.describes(replace(manifest.loaded, seals=(ShardSeal(9, Tally(1, 0, 11)),)), "successor")
+    for other in replace(record, seals=(ShardSeal(5, Tally(1, 0, 12)),)), replace(record, metadata=b"{}"):
         assert not manifest.describes(other, "ours")
         assert formats.Manifest(other, "ours", 0, []).loaded.scope != manifest.loaded.scope

@@ -16,7 +16,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from rollbook.archive import journal, marks, pins, stores, upkeep
+from rollbook.archive import journal, markers, pins, stores, upkeep
 from rollbook.archive.files import Archive, Manifest, encode, manifest_file
 from rollbook.archive.newest import find_needed, find_newest
 from rollbook.archive.parts import FindNeeded, FindNewest
@@ -74,13 +74,15 @@ class Story:
 
     async def save(self):
         """As the `archive` setting does."""
-        await marks.note_history(self.archive, self.run)
+        await markers.note_history(self.archive, self.run)
         for each in self.unsaved:
             way = each.way(self.run.cluster)
             own = way[-1].cluster == self.run.cluster
             began = self.run.began(each.timeline) if own else math.inf
             number = await journal.number_for(self.archive, way, in_step=True, may_add=own, began=began)
-            manifest = Manifest(each, self.run.cluster, self.now, [], guest=is_only_loaded(self.run, each))
+            manifest = Manifest(
+                each, self.run.cluster, self.now, [], only_loaded=is_only_loaded(self.run, each)
+            )
             data = encode(replace(manifest, number=number))
             await self.archive.store.write(manifest_file(each.name), data, replace=False)
         self.unsaved = []
@@ -205,7 +207,7 @@ class Story:
             [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job, self.delete] * 2
         )
         acts += [self.load_another_runs, self.load_an_older, self.load_an_older, self.drop, self.start_afresh]
-        await marks.note_prefix(self.archive, "step-")
+        await markers.note_prefix(self.archive, "step-")
         await self.commit()
         await self.save()
         for _ in range(steps):
@@ -241,7 +243,7 @@ async def test_an_archive_whose_restored_checkpoint_was_dropped_last_is_as_good_
     story = Story(Random(1), str(tmp_path))
     for act in story.commit, story.save, story.restore, story.save, story.drop:
         await act()
-    assert await marks.restores(story.archive) and not (await story.archived("")).used
+    assert await markers.restores(story.archive) and not (await story.archived("")).used
 
 
 async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(tmp_path):
@@ -249,7 +251,7 @@ async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(tmp_path):
     await story.load_another_runs()
     await story.save()
     await story.archived("")
-    assert await story.archive.store.read(marks.loaded_file(*story.kept.values())) == b""
+    assert await story.archive.store.read(markers.loaded_file(*story.kept.values())) == b""
 
 
 @pytest.mark.parametrize("skew", [-86400, 86400])
@@ -286,12 +288,12 @@ async def test_a_replaced_job_that_commits_again_stays_behind_and_is_told(
     story.skew = 0
     for act in *successor.split(), "save":
         await getattr(story, act)()
-    await marks.require_unreplaced(story.archive, story.run)
+    await markers.require_unreplaced(story.archive, story.run)
     head, story.run, story.skew = story.head, old, skew
     for act in story.commit, story.commit, story.save:
         await act()
     with pytest.raises(ApiError, match="no resume will take it"):
-        await marks.require_unreplaced(story.archive, story.run)
+        await markers.require_unreplaced(story.archive, story.run)
     await pins.release_others(story.archive, story.run, "", [story.head], story.run.epoch)
     assert bool((await pins.read(story.archive)).released) == (successor == "restore")
     await upkeep.prune(story.archive, 1, ())
@@ -300,7 +302,7 @@ async def test_a_replaced_job_that_commits_again_stays_behind_and_is_told(
     await story.restore()
     await story.commit()
     await story.save()
-    await marks.require_unreplaced(story.archive, story.run)
+    await markers.require_unreplaced(story.archive, story.run)
     assert (await story.archived("")).newest.name == story.head
 
 
@@ -313,7 +315,7 @@ async def test_a_cluster_that_only_resumes_replaces_nobody(tmp_path):
     story.run = trainer
     await story.commit()
     await story.save()
-    await marks.require_unreplaced(story.archive, trainer)
+    await markers.require_unreplaced(story.archive, trainer)
     assert (await story.archived("")).newest.name == story.head
 
 

@@ -12,7 +12,7 @@ from tests.core.lives import Shard
 BETWEEN = {
     "nothing": lambda shard, base: None,
     "a call": lambda shard, base: shard.call("long"),
-    "shelving": lambda shard, base: shard.shelve(),
+    "offloading": lambda shard, base: shard.offload(),
     "a takeover": lambda shard, base: shard.take_over(),
     "a rewind": lambda shard, base: shard.rewind(base, "long", 1),
     "a restore": lambda shard, base: shard.restore(base),

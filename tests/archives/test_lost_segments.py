@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from rollbook.core.cluster.placement import shard_of
-from rollbook.core.facts import Shelved
+from rollbook.core.facts import Offloaded
 from rollbook.core.shard.storage import frames
 from tests.archives.support import client, files, listing, loaded, rollbook, save
 from tests.support.waiting import until
@@ -26,18 +26,18 @@ def damaged(new_scene, location, what, **options):
     save(checkpoint := scene.checkpoint().take(), location).ok()
     rows, first = listing(scene.cluster, checkpoint.path + ROWS), ledger / "shard-0000.log"
 
-    def shelved():
+    def offloaded():
         with suppress(frames.BadFrame):  # The log is being written.
             found = (fact for frame in frames.split(first.read_bytes(), 0) for fact in frame.facts)
-            return next((fact.card for fact in found if type(fact) is Shelved), None)
+            return next((fact.locator for fact in found if type(fact) is Offloaded), None)
 
-    card = until(shelved, "its record")
+    locator = until(offloaded, "its record")
     while len(list(ledger.glob("shard-0000*.log"))) < 4:
         (agent := next(agents)).messages[0]["content"] = b64encode(random.randbytes(600_000)).decode()
         agent.turn()
     scene.cluster.stop()
     data = bytearray(shutil.copy(first, scene.cluster.dir.with_name("backup")).read_bytes())
-    data[frames.HEADER_SIZE + (card.record.entry if what == "record" else card.oldest)] ^= 1
+    data[frames.HEADER_SIZE + (locator.record.entry if what == "record" else locator.oldest)] ^= 1
     first.write_bytes(data)
     return scene, checkpoint, rows
 

@@ -49,7 +49,7 @@ def test_by_default_only_what_is_released_goes_even_in_the_next_cluster(new_scen
     book.delete_checkpoints(["job.3", "job.4", "job.5"])
     until(lambda: saved(archive) == ["deleted", "job.2", "job.4", "job.5", "job.6"], lambda: saved(archive))
     until(
-        lambda: len(files(archive, "checkpoints/*.released")) == 2, "the marks to go with their checkpoints"
+        lambda: len(files(archive, "checkpoints/*.released")) == 2, "the markers to go with their checkpoints"
     )
     rollbook("archive", "verify", archive)
 

@@ -12,7 +12,7 @@ from rollbook.archive import transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
-from rollbook.core.cluster.space import Marks, Room
+from rollbook.core.cluster.space import Room, Thresholds
 from tests.archives.support import checkpoint, client, rollbook, rot
 from tests.support.waiting import until
 
@@ -110,16 +110,16 @@ def test_the_oldest_go_first_and_only_as_many_as_must(tmp_path):
 @pytest.mark.parametrize("sharers", [1, 3])
 @pytest.mark.parametrize("others", [0, 500, 690, 950])
 def test_they_never_make_a_host_low(others, sharers):
-    marks, size = Marks(), 0
+    markers, size = Thresholds(), 0
 
     def rooms():
         return [Room(10**6 * (1000 - others) - sharers * size, 10**9, 0, sharers)]
 
-    before = marks.level(rooms(), "low")
-    size = marks.for_released(rooms(), size)
-    assert (size, marks.level(rooms(), "low")) == (marks.for_released(rooms(), size), before)
+    before = markers.level(rooms(), "low")
+    size = markers.for_released(rooms(), size)
+    assert (size, markers.level(rooms(), "low")) == (markers.for_released(rooms(), size), before)
     assert bool(size) == (others < 600)
-    assert marks.for_released([Room(10**12, 10**12), Room(10**8, 10**9)], 0) == 0
+    assert markers.for_released([Room(10**12, 10**12), Room(10**8, 10**9)], 0) == 0
 
 
 def test_a_stored_transcript_reads_as_it_did():

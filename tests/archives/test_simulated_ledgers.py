@@ -31,7 +31,7 @@ def books_of(seed, monkeypatch):
         for frame in frames.split(bytes(log), 0) if log else ():
             for fact in frame.facts:
                 book.apply(fact, frame.start)
-        records = [card.record for card in book.shelf.cards(None, 10**6)]
+        records = [locator.record for locator in book.disk_index.locators(None, 10**6)]
         book.lend({at: bytes(log[at.entry + frames.HEADER_SIZE :][: at.size]) for at in records})
         yield book
 

@@ -14,7 +14,7 @@ from rollbook.archive import parts
 from rollbook.archive.files import Archive, Manifest
 from rollbook.archive.offline import Offline
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, Stamp
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.storage import branch_pool
@@ -73,16 +73,18 @@ class Ledger(Shard):
         moved = await parts.save_part(Client(), parts.SavePart(location, (), scope, 0, 0, None))
         checkpoint = Checkpoint("step", "committed", scope.epoch, scope.timeline)
         archive, manifest = Archive(location), Manifest(checkpoint, "c", 0.0, moved.parts)
-        offline, heir, loaded = Offline(archive, manifest), Ledger(), manifest.loaded.scope
+        offline, successor, loaded = Offline(archive, manifest), Ledger(), manifest.loaded.scope
         for part in moved.parts:
             rollouts = await archive.rollouts(part)
             rows = await archive.rows(part, (call for each in rollouts for call in each.calls))
-            heir.ask(command := commands.Import(loaded.timeline, rollouts, rows))
-            logged = len(heir.facts)
-            heir.ask(command)
-            assert len(heir.facts) == logged
-        assert heir.ask(commands.Freeze(loaded)).tally == self.cuts[scope].tally
-        return await reading(offline, None, offline.outlines(), offline.calls()), await heir.reading(loaded)
+            successor.ask(command := commands.Import(loaded.timeline, rollouts, rows))
+            logged = len(successor.facts)
+            successor.ask(command)
+            assert len(successor.facts) == logged
+        assert successor.ask(commands.Freeze(loaded)).tally == self.seals[scope].tally
+        return await reading(offline, None, offline.outlines(), offline.calls()), await successor.reading(
+            loaded
+        )
 
 
 async def reading(source, scope, outlines, calls):
@@ -130,10 +132,10 @@ class Story:
         completion = {"id": call, "choices": [{"message": reply}]}
         made = Generation(completion, ids_text(tokens_of(asked)), ids, [-1.0] * len(ids))
         draft = commands.Draft(
-            request.mark(made), *request.row(json.dumps(completion).encode(), made, told.basis)
+            request.history_digest(made), *request.row(json.dumps(completion).encode(), made, told.basis)
         )
         assert ledger.ask(commands.Record(id, call, draft, Stamp(ledger.run.epoch, held))) == commands.Done()
-        ledger.settle(call, self.random.choice([TAKEN] * 8 + [CUT, UNKNOWN]))
+        ledger.settle(call, self.random.choice([TAKEN] * 8 + [RESET, UNKNOWN]))
 
     def fork(self, id):
         self.ledger.fork(id, self.some_reply(id) or "none", self.random.choice(IDS))
@@ -175,7 +177,7 @@ class Story:
             self.ledger.restore(self.base)
 
     def upkeep(self, id):
-        self.random.choice([self.ledger.shelve, self.ledger.restart, self.ledger.take_over])()
+        self.random.choice([self.ledger.offload, self.ledger.restart, self.ledger.take_over])()
         self.ledger.compact(id)
 
 
@@ -204,7 +206,7 @@ def test_an_archive_gives_the_ledgers_samples_and_rows(first, tmp_path, monkeypa
         (story := Story(Random(seed))).play(200)
         for scope, (samples, rows) in story.readings.items():
             check_against_the_model(story, samples, rows)
-            assert len(rows) == story.ledger.cuts[scope].tally.rows
+            assert len(rows) == story.ledger.seals[scope].tally.rows
             assert asyncio.run(story.ledger.reading(scope)) == [samples, rows], seed
             for saved in asyncio.run(story.ledger.saved_readings(scope, str(tmp_path))):
                 assert saved == [samples, rows], seed

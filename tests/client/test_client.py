@@ -394,10 +394,10 @@ def test_an_answer_may_hold_an_infinity_or_a_lone_surrogate(worker, text, value)
     assert Rollbook(only.url, TOKEN).get_checkpoint("step").metadata == value
 
 
-@pytest.mark.parametrize("twin", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
-def test_a_copy_of_a_checkpoint_keeps_its_snapshots_and_its_json(worker, twin):
+@pytest.mark.parametrize("clone", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
+def test_a_copy_of_a_checkpoint_keeps_its_snapshots_and_its_json(worker, clone):
     answer = checkpoint("committed", metadata={"step": 1, "rollbook.snapshots": {"r": "s"}}, novelty=1)
-    found = twin(Rollbook(worker(answer).url, TOKEN).get_checkpoint("step"))
+    found = clone(Rollbook(worker(answer).url, TOKEN).get_checkpoint("step"))
     assert (found.metadata, found.snapshots, found.as_json()) == ({"step": 1}, {"r": "s"}, answer)
 
 

@@ -104,13 +104,16 @@ def test_previous_response_id_stands_for_the_whole_history(scene, streamed):
 
 def test_previous_response_id_tells_equal_replies_apart(scene):
     agent = Speaker(scene, Responses, stub={"text": "Same."})
-    twins = [agent.delivered(), agent.delivered()]
-    for twin in twins:
-        assert agent.link(follow(agent, twin.id).id) == ("verified", twin.id)
-    agent.take(twins[0])
+    lookalikes = [agent.delivered(), agent.delivered()]
+    for lookalike in lookalikes:
+        assert agent.link(follow(agent, lookalike.id).id) == ("verified", lookalike.id)
+    agent.take(lookalikes[0])
     call = agent.turn()
     parent = agent.rows()[call]["parent"]
-    assert (parent["reason"], parent["candidates"]) == ("ambiguous", [twin.id for twin in twins])
+    assert (parent["reason"], parent["candidates"]) == (
+        "ambiguous",
+        [lookalike.id for lookalike in lookalikes],
+    )
 
 
 def test_instructions_are_not_inherited_and_the_named_call_is_still_quoted(scene):

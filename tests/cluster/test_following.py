@@ -61,11 +61,11 @@ def test_packed_samples_are_those_that_the_json_gives(scene):
     cursor = caught_up(scene, book)
     book.set_weights("first")
     agent.turn()
-    twin = agent.snapshot()
-    twin.messages[-1] = {"role": "user", "content": "Try another way."}
+    clone = agent.snapshot()
+    clone.messages[-1] = {"role": "user", "content": "Try another way."}
     book.set_weights("second")
     agent.delivered()
-    used = agent.turn(), twin.turn(), agent.turn()
+    used = agent.turn(), clone.turn(), agent.turn()
     book.finish(agent.rollout, used=used, metadata={"reward": 0.5, "note": "é\n"})
     checkpoint, path = scene.checkpoint().take().name, f"/v1/rollouts/{agent.rollout}/samples"
 

@@ -34,9 +34,9 @@ def states(book, parent, at, *into):
 
 
 def copy_of(agent, name, scene=None):
-    twin = Agent(scene or agent.scene, name, agent.fields)
-    twin.messages = list(agent.messages)
-    return twin
+    clone = Agent(scene or agent.scene, name, agent.fields)
+    clone.messages = list(agent.messages)
+    return clone
 
 
 def children(book, parent, at, count=1):

@@ -113,11 +113,11 @@ def test_an_sdk_that_is_taken_for_a_stale_request_still_gets_a_reply_of_its_own(
 
 def test_a_restored_client_counts_afresh(scene):
     agent, (first, again) = scene.agent(), tries(0, "turn-1")
-    twin = agent.snapshot()
+    clone = agent.snapshot()
     call = agent.take(agent.delivered(again))
     agent.turn()
     scene.checkpoint().take().restore().ok()
-    assert twin.ask(first).id == call
+    assert clone.ask(first).id == call
 
 
 def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached(scene):

@@ -64,8 +64,8 @@ def until_all_know(fleet, field, values):
     until(lambda: all(known(each) == values for each in fleet.cluster.workers), f"{field} to be {values}")
 
 
-def spots(fleet, agents):
-    """Each takes a turn at every worker, and all of those must go to one spot."""
+def engine_queues(fleet, agents):
+    """Each takes a turn at every worker, and all of those must go to one engine queue."""
     fleet.went.clear()
     for agent in agents:
         for worker in fleet.cluster.workers:
@@ -76,7 +76,7 @@ def spots(fleet, agents):
 
 def test_new_rollouts_avoid_a_busy_server_whose_load_is_shown(fleet):
     agents, busy = fleet.scene.agents(60), fleet.servers[0]
-    homes = spots(fleet, agents)
+    homes = engine_queues(fleet, agents)
     busy.holds = True
     open_calls = [agent.send() for agent, (url, _) in zip(agents, homes, strict=True) if url == busy.url]
     by_rank = [Counter(homes)[busy.url, rank] for rank in "01"]
@@ -84,52 +84,54 @@ def test_new_rollouts_avoid_a_busy_server_whose_load_is_shown(fleet):
     assert [each.calls for each in fleet.book.status().engines] == [len(open_calls), 0]
     listed = subprocess.check_output([ROLLBOOK, "engine", "list", "--dir", fleet.cluster.dir], text=True)
     assert listed.splitlines()[1].split()[:4] == [busy.url, "ok", str(sum(by_rank)), "{},{}".format(*by_rank)]
-    assert {url for url, _ in spots(fleet, fleet.scene.agents(8))} == {fleet.urls[1]}
+    assert {url for url, _ in engine_queues(fleet, fleet.scene.agents(8))} == {fleet.urls[1]}
     busy.holds = False
     for each in open_calls:
         each.answer().ok()
 
 
-def test_a_rollout_keeps_its_spot_as_servers_come_and_go(fleet):
+def test_a_rollout_keeps_its_engine_queue_as_servers_come_and_go(fleet):
     agents, (lost, kept) = fleet.scene.agents(16), fleet.urls
     # An earlier test's rollouts count as load for a few seconds, so first let new ones even that out.
-    until(lambda: {url for url, _ in spots(fleet, fleet.scene.agents(4))} == {lost, kept}, "even loads")
-    homes = spots(fleet, agents)
+    until(
+        lambda: {url for url, _ in engine_queues(fleet, fleet.scene.agents(4))} == {lost, kept}, "even loads"
+    )
+    homes = engine_queues(fleet, agents)
     assert {url for url, _ in homes} == {lost, kept}
 
     def check_that_only_its_rollouts_move():
-        for home, spot in zip(homes, spots(fleet, agents), strict=True):
-            assert spot[0] == kept and spot[1] and (home[0] == lost or spot == home)
+        for home, engine_queue in zip(homes, engine_queues(fleet, agents), strict=True):
+            assert engine_queue[0] == kept and engine_queue[1] and (home[0] == lost or engine_queue == home)
 
     fleet.servers[0].down = True
     until_all_know(fleet, "state", ["failing", "ok"])
     check_that_only_its_rollouts_move()
-    late_homes = spots(fleet, late := fleet.scene.agents(8))
+    late_homes = engine_queues(fleet, late := fleet.scene.agents(8))
     fleet.servers[0].down = False
     until_all_know(fleet, "state", ["ok", "ok"])
-    assert spots(fleet, agents + late) == homes + late_homes
+    assert engine_queues(fleet, agents + late) == homes + late_homes
 
     fleet.book.set_engines([fleet.spare.url, kept, lost])
-    assert spots(fleet, agents) == homes
+    assert engine_queues(fleet, agents) == homes
     fleet.book.set_engines([kept])
     check_that_only_its_rollouts_move()
     fleet.book.set_engines(fleet.urls)
-    assert spots(fleet, agents) == homes
+    assert engine_queues(fleet, agents) == homes
 
 
-def test_a_rollout_keeps_its_spot_through_a_restore_a_takeover_and_a_rewind(fleet):
+def test_a_rollout_keeps_its_engine_queue_through_a_restore_a_takeover_and_a_rewind(fleet):
     agents = fleet.scene.agents(12)
-    homes = spots(fleet, agents)
+    homes = engine_queues(fleet, agents)
     assert len(set(homes)) > 1
     checkpoint = fleet.scene.checkpoint().take()
     checkpoint.restore().ok()
-    assert spots(fleet, agents) == homes
+    assert engine_queues(fleet, agents) == homes
 
     fleet.cluster.hosts[0].kill()
     fleet.cluster.hosts[0].restart()
     fleet.cluster.wait_until_healthy()
     until_all_know(fleet, "ranks", [[0, 0], [0, 0]])
-    assert spots(fleet, agents) == homes
+    assert engine_queues(fleet, agents) == homes
 
     book = Rollbook.from_dir(fleet.cluster.dir)
     rewound = book.rewind({each.rollout: 1 for each in agents}, to=fleet.scene.checkpoint().take().name)
@@ -142,7 +144,7 @@ def test_a_rollout_keeps_its_spot_through_a_restore_a_takeover_and_a_rewind(flee
 
 def test_a_forks_first_children_start_where_their_parent_is_and_the_rest_spread(fleet):
     book, (parent, *children) = Rollbook.from_dir(fleet.cluster.dir), fleet.scene.agents(33)
-    [home] = spots(fleet, [parent])
+    [home] = engine_queues(fleet, [parent])
     book.fork(parent.rollout, at=parent.turn(), into=[each.rollout for each in children])
-    homes = spots(fleet, children)
+    homes = engine_queues(fleet, children)
     assert homes[:3] == [home] * 3 and homes.count(home) < 20

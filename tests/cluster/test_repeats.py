@@ -102,10 +102,10 @@ def test_an_unmarked_repeat_of_a_delivered_call_is_new(scene, first, again):
 @either
 def test_a_repeat_of_a_call_with_a_child_is_new_unless_it_has_that_key(scene, first, again):
     agent = scene.agent()
-    twin = agent.snapshot()
+    clone = agent.snapshot()
     earlier = agent.take(agent.delivered(first))
     agent.turn()
-    replayed = twin.delivered(again).id == earlier
+    replayed = clone.delivered(again).id == earlier
     assert (replayed, agent.generated) == ((True, 2) if again == KEY else (False, 3))
 
 
@@ -144,7 +144,7 @@ def test_a_key_picks_its_own_call_among_equals(scene):
     assert [agent.ask(key).id for key in keys] == calls
 
 
-def test_a_retry_answers_for_an_abandoned_twin_before_a_later_open_one(scene):
+def test_a_retry_answers_for_an_abandoned_lookalike_before_a_later_open_one(scene):
     agent = scene.agent()
     leaves, stays = agent.generating(), agent.generating()
     leaves.close()

@@ -88,10 +88,10 @@ def test_a_delivered_reply_that_the_snapshot_missed_is_replayed(scene, headers):
 
 def test_a_call_with_a_child_in_the_checkpoint_is_not_replayed(scene):
     agent = scene.agent()
-    twin = agent.snapshot()
+    clone = agent.snapshot()
     calls = [agent.turn(), agent.turn()]
     scene.checkpoint().take().restore().ok()
-    assert twin.delivered(RETRY).id not in calls
+    assert clone.delivered(RETRY).id not in calls
 
 
 def test_open_calls_get_410(scene):

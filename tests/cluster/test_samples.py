@@ -66,9 +66,9 @@ def test_a_rollout_with_no_calls_has_no_samples(scene):
 def test_a_fork_trains_on_its_shared_turns_once(scene):
     agent = scene.agent()
     first = agent.turn()
-    twin = agent.snapshot()
-    twin.messages[-1] = {"role": "user", "content": "Try another way."}
-    left, right = agent.turn(), twin.turn()
+    clone = agent.snapshot()
+    clone.messages[-1] = {"role": "user", "content": "Try another way."}
+    left, right = agent.turn(), clone.turn()
     agent.ack(left, right)
     found, end = samples(agent)
     assert [[(span["call"], span["trained"]) for span in sample["spans"]] for sample in found] == [

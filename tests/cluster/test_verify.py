@@ -13,7 +13,7 @@ import pytest
 from rollbook.adapters.storage.index import Database
 from rollbook.client import Rollbook
 from rollbook.core.cluster.placement import shard_of
-from rollbook.core.facts import Shelved
+from rollbook.core.facts import Offloaded
 from rollbook.core.shard.storage import frames
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
@@ -27,24 +27,26 @@ class Ledger:
     def __init__(self, scene):
         self.cluster, self.book = scene.cluster, Rollbook.from_dir(scene.cluster.dir)
         self.scene, self.agents, random = scene, [], Random(0)
-        while len(self.segments(0)) < 3 or not all(map(self.has_cards, range(3))):
+        while len(self.segments(0)) < 3 or not all(map(self.has_locators, range(3))):
             if shard_of((agent := scene.agent()).rollout, SHARDS) == SHARD:
                 agent.messages[0]["content"] = base64.b64encode(random.randbytes(600_000)).decode()
                 agent.turn()
                 agent.tell("finish").ok()
                 self.agents.append(agent)
-                if len(self.agents) == 1:  # It is indexed only if it is shelved before the second segment.
-                    self._await_shelving(agent.rollout)
+                if len(self.agents) == 1:  # It is indexed only if it is offloaded before the second segment.
+                    self._await_offloading(agent.rollout)
         self.checkpoint = scene.checkpoint().take()
         self.rows = self.checkpoint.kinds()
 
-    def _await_shelving(self, rollout):
-        def shelved():
+    def _await_offloading(self, rollout):
+        def offloaded():
             with suppress(frames.BadFrame):  # The log is being written.
                 found = frames.split(self.segments(0)[0].read_bytes(), 0)
-                return any(type(f) is Shelved and f.rollout == rollout for each in found for f in each.facts)
+                return any(
+                    type(f) is Offloaded and f.rollout == rollout for each in found for f in each.facts
+                )
 
-        until(shelved, "a rollout's record")
+        until(offloaded, "a rollout's record")
 
     def segments(self, host):
         files = (self.cluster.hosts[host].dir / "ledger").glob(f"shard-{SHARD:04}*.log")
@@ -53,7 +55,7 @@ class Ledger:
     def index(self, host):
         return self.cluster.hosts[host].dir / f"ledger/shard-{SHARD:04}.index"
 
-    def has_cards(self, host):
+    def has_locators(self, host):
         with closing(sqlite3.connect(self.index(host))) as database:
             return database.execute("SELECT 1 FROM items_3 WHERE key >= x'72'").fetchone()
 
@@ -139,9 +141,9 @@ def test_every_copy_of_an_index_is_made_again_in_turn(ledger):
     ledger.cluster.wait_until_healthy()
     until(lambda: not ledger.book.status().problems(), "a whole cluster")
     with closing(sqlite3.connect(ledger.index(1))) as database, database:
-        key, card = database.execute("SELECT key, value FROM items_3 WHERE key >= x'72'").fetchone()
+        key, locator = database.execute("SELECT key, value FROM items_3 WHERE key >= x'72'").fetchone()
         database.execute(
-            "UPDATE items_3 SET value = ? WHERE key = ?", [card[:-1] + bytes([card[-1] ^ 1]), key]
+            "UPDATE items_3 SET value = ? WHERE key = ?", [locator[:-1] + bytes([locator[-1] ^ 1]), key]
         )
     ledger.index(2).unlink()
     found, every = brief(ledger.findings(0)), [(f"h{n}", "index", "repaired") for n in range(3)]

@@ -5,7 +5,7 @@ from itertools import count
 from typing import NamedTuple
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, Stamp
 from rollbook.core.request import CallRequest, Sender
 from rollbook.wire import marks, rows
 from rollbook.wire.chat import ChatRequest
@@ -71,7 +71,7 @@ class World:
             ]
         completion, logprobs = {"id": id, "choices": [{"message": message}]}, [-0.01 if self.recur else -1.0]
         made = Generation(completion, parsed.prompt if kind == "ids" else b"1,", ids, logprobs * len(ids))
-        draft = commands.Draft(parsed.mark(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
+        draft = commands.Draft(parsed.history_digest(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
         marks.add(completion)
         self.replies[id] = ids if kind == "ids" else message
         self.tokens[id] = spelled([*prompt, *(ids if kind == "ids" else [message])])
@@ -140,10 +140,10 @@ class Agent:
 
     def read_and_reset(self):
         """Only a mark is sure to settle the doubt."""
-        self.use(self.ask(self.rng.choice([CUT, UNKNOWN]) if self.kind == "tools" else TAKEN))
+        self.use(self.ask(self.rng.choice([RESET, UNKNOWN]) if self.kind == "tools" else TAKEN))
 
     def miss_a_reply(self):
-        self.ask(self.rng.choice([TAKEN, TAKEN, CUT, UNKNOWN]))
+        self.ask(self.rng.choice([TAKEN, TAKEN, RESET, UNKNOWN]))
 
     def run_the_tool_again(self):
         again = (turn._replace(result=self.result()) for turn in self.turns[-1:])

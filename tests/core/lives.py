@@ -10,7 +10,7 @@ from rollbook.core.call import TAKEN, Incarnation, Stamp, Stored
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.run import Checkpoint, Pause, Rolling, Run
 from rollbook.core.commands import Scope
-from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.lineage import Fingerprint, HistoryDigest
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.rules import Decision
@@ -23,8 +23,8 @@ WORKER = Incarnation("h0/w0", 1)
 _serials = count(1)
 
 
-def mark(call):
-    return Mark(call.encode(), b"", b"")
+def history_digest(call):
+    return HistoryDigest(call.encode(), b"", b"")
 
 
 def code(answer):
@@ -37,7 +37,7 @@ class Shard:
     def __init__(self):
         self.book, self.follower, self.records, self.position = Book(), Book(), {}, 1
         self.run = Run("c", ("h0",), 1, roster={WORKER.worker: WORKER.number})
-        self.facts, self.cuts, self.requests = [], {}, {}
+        self.facts, self.seals, self.requests = [], {}, {}
 
     def decide(self, work):
         lent = {}
@@ -75,7 +75,9 @@ class Shard:
         """The attempt and its answer. It goes on from the call `after`, or repeats the call `like`."""
         attempt = self.call_id.format(next(_serials))
         asked = (
-            self.requests[like].fingerprint if like else Fingerprint(attempt.encode(), after and mark(after))
+            self.requests[like].fingerprint
+            if like
+            else Fingerprint(attempt.encode(), after and history_digest(after))
         )
         self.requests[attempt] = CallRequest(rollout, asked, **fields)
         return attempt, self.arrive_again(attempt, epoch)
@@ -83,8 +85,8 @@ class Shard:
     def arrive_again(self, attempt, epoch=None):
         return self.ask(commands.Arrive(attempt, self.requests[attempt], epoch or self.run.epoch))
 
-    def record(self, attempt, stamp=None, *, twin_of=None):
-        draft = commands.Draft(mark(twin_of or attempt), b"", attempt.encode())
+    def record(self, attempt, stamp=None, *, lookalike_of=None):
+        draft = commands.Draft(history_digest(lookalike_of or attempt), b"", attempt.encode())
         return self.ask(commands.Record(self.requests[attempt].rollout, attempt, draft, stamp))
 
     def settle(self, attempt, event=TAKEN):
@@ -157,13 +159,13 @@ class Shard:
     def checkpoint(self, without=()):
         scope = Scope(self.run.timeline, self.run.epoch)
         self.ask(commands.Exclude(scope.epoch, list(without)))
-        self.cuts[scope] = self.ask(commands.Seal(scope.epoch))
-        assert isinstance(self.cuts[scope], commands.Cut), self.cuts[scope]
+        self.seals[scope] = self.ask(commands.Seal(scope.epoch))
+        assert isinstance(self.seals[scope], commands.ShardSeal), self.seals[scope]
         self.abort()
         return scope
 
     def forget(self, scope):
-        del self.cuts[scope]
+        del self.seals[scope]
         self.decide(lambda decision: decision.add(facts.Released(scope.timeline, scope.epoch)))
 
     def restore(self, scope):
@@ -172,7 +174,7 @@ class Shard:
         self.change(timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None)
 
     def save(self, scope):
-        groups = self.ask(commands.ReadGraves(scope)).items.values()
+        groups = self.ask(commands.ReadTombstones(scope)).items.values()
         return self.ask(commands.ReadBlock(scope, 0)).items + [each for group in groups for each in group]
 
     def load(self, saved, epoch):
@@ -180,15 +182,18 @@ class Shard:
         self.ask(
             commands.Import(scope.timeline, saved, {c.id: c.id.encode() for r in saved for c in r.calls})
         )
-        self.cuts[scope] = self.ask(commands.Freeze(scope))
+        self.seals[scope] = self.ask(commands.Freeze(scope))
         return scope
 
     # Upkeep
 
-    def shelve(self):
+    def offload(self):
         """Takes every rollout out of memory, and drops those that nothing needs."""
-        ids = [*self.book.rollouts, *(card.rollout for card in self.book.shelf.cards(None, 1000))]
-        self.decide(lambda decision: upkeep.shelve(decision, ids, self.run.epoch))
+        ids = [
+            *self.book.rollouts,
+            *(locator.rollout for locator in self.book.disk_index.locators(None, 1000)),
+        ]
+        self.decide(lambda decision: upkeep.offload(decision, ids, self.run.epoch))
 
     def compact(self, rollout):
         """Moves its rows, and wipes the old ones."""
@@ -196,7 +201,7 @@ class Shard:
         moves = self.decide(
             lambda entry: {row.entry: entry.attach(self.records.pop(row)).entry for row in rows}
         )
-        self.decide(lambda decision: upkeep.shelve(decision, [rollout], self.run.epoch, moves))
+        self.decide(lambda decision: upkeep.offload(decision, [rollout], self.run.epoch, moves))
 
     def take_over(self):
         self.book, self.follower = self.follower, self.book
@@ -204,7 +209,7 @@ class Shard:
     def restart(self):
         """The leader starts again from a snapshot."""
         snapshot = self.decide(lambda entry: upkeep.begin_snapshot(entry, []) or entry.rows[0])
-        book, first = Book(self.book.shelf, snapshot), len(self.facts)
+        book, first = Book(self.book.disk_index, snapshot), len(self.facts)
         self.decide(lambda entry: entry.carry(list(self.book.uncarried)))
         for fact in self.facts[first:]:
             book.apply(fact, self.position)
@@ -228,11 +233,11 @@ class Shard:
 
     def kinds(self, scope, rollout):
         """Also checks the checkpoint's rows against its digest and counts, as readers and `verify` do."""
-        rows, cut = self.rows(scope), self.cuts[scope]
-        assert sum((Tally.of(row.id, row.parent, held=row.held) for row in rows), Tally()) == cut.tally
-        assert self.ask(commands.FindCut(scope)) == cut
-        assert sum(len(each.unconfirmed) for each in self.listed(scope).values()) == cut.unconfirmed
-        assert self.decide(lambda _: self._recounts(census.Sealed("step", scope, cut.tally)))
+        rows, shard_seal = self.rows(scope), self.seals[scope]
+        assert sum((Tally.of(row.id, row.parent, held=row.held) for row in rows), Tally()) == shard_seal.tally
+        assert self.ask(commands.FindSeal(scope)) == shard_seal
+        assert sum(len(each.unconfirmed) for each in self.listed(scope).values()) == shard_seal.unconfirmed
+        assert self.decide(lambda _: self._recounts(census.Sealed("step", scope, shard_seal.tally)))
         return {row.id: "held" if row.held else "delivered" for row in rows if row.rollout == rollout}
 
     def _recounts(self, sealed):

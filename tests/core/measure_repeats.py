@@ -15,7 +15,7 @@ from rollbook.core.call import TAKEN, UNSENT, Stamp
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.rules import Decision
-from tests.core.shard import A, Shard, mark
+from tests.core.shard import A, Shard, history_digest
 
 SAMPLES, RETRIES, MEAN_S = 40_000, 2, 5.0
 FAULTS = ("lost", "late", "fails", "closes", "hides", "unread", "begins again", "cancelled")
@@ -72,7 +72,11 @@ class Rollout:
 
         def deliver(call):
             if self.open.pop(id, None):
-                self.ask(commands.Record("r", id, commands.Draft(mark(call), b"", call.encode()), Stamp(1)))
+                self.ask(
+                    commands.Record(
+                        "r", id, commands.Draft(history_digest(call), b"", call.encode()), Stamp(1)
+                    )
+                )
                 self.ask(commands.Settle("r", id, TAKEN, "taken"))
                 self.taken.add(call)
                 end(None if fault == "unread" else call)

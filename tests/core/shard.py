@@ -9,7 +9,7 @@ from rollbook.core import commands, facts
 from rollbook.core.call import TAKEN, Incarnation, Stamp, Stored
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import Done, Scope
-from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.lineage import Fingerprint, HistoryDigest, step
 from rollbook.core.request import CallRequest, Receipt
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.state.book import Book
@@ -20,8 +20,8 @@ A, B = Incarnation("h0/w0", 2), Incarnation("h1/w0", 3)
 LOADS = count(1)
 
 
-def mark(text):
-    return Mark(text.encode(), b"", b"", whole=(text.encode(),), telling=text != "ok")
+def history_digest(text):
+    return HistoryDigest(text.encode(), b"", b"", whole=(text.encode(),), telling=text != "ok")
 
 
 class Shard:
@@ -50,11 +50,13 @@ class Shard:
         self.run = replace(change.run, serial=self.run.serial + 1)
 
     def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A):
-        fingerprint = Fingerprint(request.encode(), quote and mark(quote))
+        fingerprint = Fingerprint(request.encode(), quote and history_digest(quote))
         return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at)
 
     def record(self, attempt, stamp, reply="reply"):
-        return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
+        return self.ask(
+            commands.Record("r", attempt, commands.Draft(history_digest(reply), b"", b"row"), stamp)
+        )
 
     def settle(self, attempt, event):
         self.ask(commands.Settle("r", attempt, event, "test"))
@@ -88,7 +90,7 @@ class Run(Shard):
         self, id, request=None, after=None, *, retry=None, epoch=None, key=None, in_pause=False, **shows
     ):
         steps = step("tools", b"none") + (step("assistant", after.encode().ljust(4)) if after else b"")
-        fingerprint = Fingerprint((request or id).encode(), after and mark(after), steps)
+        fingerprint = Fingerprint((request or id).encode(), after and history_digest(after), steps)
         seen = {"in_pause": in_pause, "unwritten": shows.pop("unwritten", ())}
         asked = CallRequest("r", fingerprint, key, retry, **shows)
         return self.ask(commands.Arrive(id, asked, epoch or self.epoch, **seen))
@@ -111,7 +113,7 @@ class Run(Shard):
         number = self.run.timeline + 1
         if self.travel == "archive":
             saved, timeline = self.ask(commands.ReadBlock(scope, 0)).items, -next(LOADS)
-            cut = self.ask(commands.FindCut(scope))
+            cut = self.ask(commands.FindSeal(scope))
             Shard.__init__(self)
             rows = {call.id: b"row" for each in saved for call in each.calls}
             for _ in range(2):
@@ -143,7 +145,7 @@ class Run(Shard):
 
     def unconfirmed(self, scope):
         found = [id for each in self.listed(scope, unconfirmed=True) for id in each.unconfirmed]
-        assert self.ask(commands.FindCut(scope)).unconfirmed == len(found)
+        assert self.ask(commands.FindSeal(scope)).unconfirmed == len(found)
         return found
 
     def endings(self):

@@ -5,7 +5,7 @@ from zlib import crc32
 from rollbook.core import commands, facts
 from rollbook.core.call import TAKEN, Incarnation, Stamp, Stored
 from rollbook.core.commands import Scope
-from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.lineage import Fingerprint, HistoryDigest
 from rollbook.core.request import CallRequest
 from rollbook.core.saved import SavedCall
 from rollbook.core.shard.rules import Decision
@@ -50,7 +50,7 @@ class Story:
         if self.live.setdefault(rollout, True):
             id = f"call-{self.position}"
             self.ask(commands.Arrive(id, CallRequest(rollout, Fingerprint(id.encode(), None)), self.epoch))
-            draft = commands.Draft(Mark(id.encode(), b"", b""), b"", b"row")
+            draft = commands.Draft(HistoryDigest(id.encode(), b"", b""), b"", b"row")
             self.ask(commands.Record(rollout, id, draft, Stamp(self.epoch)))
             self.ask(commands.Settle(rollout, id, TAKEN, "taken"))
 
@@ -58,8 +58,8 @@ class Story:
         self.ask(commands.Declare(rollout, self.epoch, ending="finished"))
         self.live[rollout] = False
 
-    def shelve(self):
-        self.decide(lambda decision: upkeep.shelve(decision, list(self.book.rollouts), self.epoch))
+    def offload(self):
+        self.decide(lambda decision: upkeep.offload(decision, list(self.book.rollouts), self.epoch))
 
     def checkpoint(self):
         self.ask(commands.Seal(self.epoch))

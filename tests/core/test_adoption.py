@@ -3,12 +3,12 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
-from rollbook.core.lineage import Fingerprint, Link, Mark
+from rollbook.core.call import RESET, TAKEN, UNSENT, Stamp
+from rollbook.core.lineage import Fingerprint, HistoryDigest, Link
 from rollbook.core.request import CallRequest
 from tests.core.story import Story
 
-QUOTE = Mark(b"chain", b"", b"")
+QUOTE = HistoryDigest(b"chain", b"", b"")
 
 
 class Shard(Story):
@@ -38,7 +38,7 @@ def test_each_retry_gets_its_own_calls_generation_and_a_repeat_gets_any_other(sh
     for id in "abc":
         shard.arrive(id, key=id.encode())
     assert all(map(shard.leave, "abc"))
-    shard.shelve()
+    shard.offload()
     assert shard.arrive("retry", key=b"a") == shard.arrive("retry", key=b"a") == "a"
     assert [shard.arrive(id) for id in "xyz"] == ["c", "b", None]
 
@@ -116,7 +116,7 @@ def test_a_late_copy_of_the_outcome_does_not_undo_an_abandon(shard):
 def test_a_reply_that_was_partly_sent_is_no_orphan(shard):
     shard.arrive("a")
     shard.permit("a")
-    assert not shard.leave("a", event=CUT)
+    assert not shard.leave("a", event=RESET)
 
 
 def test_a_row_is_refused_if_its_call_was_never_given_those_tokens(shard):

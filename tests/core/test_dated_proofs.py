@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, TAKEN, UNSENT
+from rollbook.core.call import RESET, TAKEN, UNSENT
 from tests.core.shard import A, Run, proofs
 
 
 def test_a_late_ack_dates_from_the_send_that_it_proves(run):
-    run.call("read", outcome=CUT)
+    run.call("read", outcome=RESET)
     run.call("unread")
     run.declare(ending="finished", ack="read")
     assert [step.id for step in run.steps(train_unproven=True) if not step.left_out] == ["read"]

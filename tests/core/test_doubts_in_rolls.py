@@ -8,7 +8,7 @@ from tests.core.lives import Shard
 
 
 @pytest.mark.parametrize("on_doubt", ["cancel", "keep"])
-@pytest.mark.parametrize("upset", ["take_over", "shelve"])
+@pytest.mark.parametrize("upset", ["take_over", "offload"])
 @pytest.mark.parametrize("then", ["nothing", "cancel", "delete", "rewind"])
 def test_what_a_restore_would_undo_settles_no_doubt(then, upset, on_doubt):
     shard = Shard()

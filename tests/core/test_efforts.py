@@ -11,7 +11,7 @@ from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.saved import SavedCall
 from rollbook.core.worker.particulars import particulars
-from tests.core.shard import A, mark
+from tests.core.shard import A, history_digest
 
 EFFORT = pack_effort(Effort(7250, 1500, "http://a/v1", (30, 4)))
 FAILURE = Failure(400, "upstream_rejected", "Too long.", b"request")
@@ -27,7 +27,9 @@ def fail(run, id, failure=FAILURE):
 
 def test_a_row_keeps_its_particulars_through_restores(run):
     arrive(run, "a")
-    run.ask(commands.Record("r", "a", commands.Draft(mark("a"), b"", b"row", effort=EFFORT), Stamp(1)))
+    run.ask(
+        commands.Record("r", "a", commands.Draft(history_digest("a"), b"", b"row", effort=EFFORT), Stamp(1))
+    )
     run.ask(commands.Settle("r", "a", TAKEN, "taken", failure=FAILURE))
     for _ in range(3):
         assert particulars(*run.rows()) == {
@@ -77,7 +79,7 @@ def test_what_was_stored_without_them_has_nulls(run):
         (call, "arrived_ms"),
         (SavedCall.of(call, 1), "arrived_ms"),
         (facts.Arrived("r", "a", A, 1, b"q", None, call.parent, None), "arrived_ms"),
-        (facts.Recorded("r", "a", mark("a"), b"", 3, 0), "effort"),
+        (facts.Recorded("r", "a", history_digest("a"), b"", 3, 0), "effort"),
     ):
         fields = msgpack.decode(msgpack.encode(stored))[: stored.__struct_fields__.index(first)]
         assert msgpack.decode(msgpack.encode(fields), type=type(stored)) == stored

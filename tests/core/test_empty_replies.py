@@ -7,14 +7,16 @@ from rollbook.core.call import TAKEN, UNKNOWN, Stamp
 from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.state import tombstones
-from tests.core.shard import mark
+from tests.core.shard import history_digest
 
 
 def ask(run, id, settings="", *, then=b""):
     steps = step("tools", b"none") + step("assistant", b"base") + step("user", b"next")
     steps += step("assistant", b"fill") + then
-    before = None if then else mark("base")
-    fingerprint = Fingerprint(b"q" + settings.encode() + then, mark("fill"), steps, before_prefill=before)
+    before = None if then else history_digest("base")
+    fingerprint = Fingerprint(
+        b"q" + settings.encode() + then, history_digest("fill"), steps, before_prefill=before
+    )
     return run.ask(commands.Arrive(id, CallRequest("r", fingerprint), run.epoch))
 
 
@@ -54,10 +56,10 @@ def test_a_restored_agent_may_ask_again(run, was, settings):
     assert parent_of(run, "again") == "base"
 
 
-def test_a_grave_does_not_turn_the_request_away(run):
+def test_a_tombstone_does_not_turn_the_request_away(run):
     run.call("base")
     answer_with_nothing(run, TAKEN)
-    echoes = tombstones.echoes_in(tombstones.grave_of(run.book.rollouts["r"], set()).echoes)
+    echoes = tombstones.echoes_in(tombstones.tombstone_of(run.book.rollouts["r"], set()).echoes)
     assert [tombstones.echo(chain) in echoes for chain in (b"base", b"fill")] == [True, False]
 
 

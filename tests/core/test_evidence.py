@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, NO_ROOM, UNKNOWN, Stamp
+from rollbook.core.call import NO_ROOM, RESET, UNKNOWN, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import DISCARDED_HISTORY, Scope
 from tests.core.shard import A, Run
@@ -12,7 +12,7 @@ from tests.core.shard import A, Run
 # Unconfirmed calls
 
 
-@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+@pytest.mark.parametrize("outcome", [RESET, UNKNOWN])
 @pytest.mark.parametrize("evidence", ["quote", "ack"])
 def test_a_reply_that_may_have_arrived_waits_through_restores_for_evidence(run, outcome, evidence):
     run.call("a")
@@ -54,7 +54,7 @@ def stored(run, id):
     ]
 
 
-@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+@pytest.mark.parametrize("outcome", [RESET, UNKNOWN])
 @pytest.mark.parametrize("ending", ["finished", "cancelled"])
 @pytest.mark.parametrize("when", ["in the send", "after the send", "after a restore"])
 def test_an_ending_erases_no_reply_that_its_agent_may_have(run, outcome, ending, when):
@@ -81,7 +81,7 @@ def test_a_restore_that_cancels_a_rollout_erases_no_reply_that_its_agent_may_hav
     run.ask(commands.Exclude(epoch=1, rollouts=["r"]))
     for counted in ["x"], [], []:
         scope = run.seal()
-        assert run.ask(commands.FindCut(scope)).unconfirmed == len(counted)
+        assert run.ask(commands.FindSeal(scope)).unconfirmed == len(counted)
         run.restore(scope)
         assert (stored(run, "x"), run.fates()) == ([("unconfirmed", True)], {})
 
@@ -98,30 +98,30 @@ def test_a_word_after_an_ending_leaves_the_counts_of_unconfirmed_calls_alone(run
     assert stored(run, "x") == ([("delivered", True)] if "ack" in word else [])
 
 
-@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+@pytest.mark.parametrize("outcome", [RESET, UNKNOWN])
 def test_a_send_at_the_reopening_that_is_not_taken_is_unconfirmed_and_refuses_nothing(run, outcome):
     run.call("x", outcome=outcome, held=True)
     first, second = run.seal(), run.seal()
-    assert (run.fates(), run.rows(first)) == ({"x": "abandoned" if outcome is CUT else "in_doubt"}, [])
+    assert (run.fates(), run.rows(first)) == ({"x": "abandoned" if outcome is RESET else "in_doubt"}, [])
     assert (run.unconfirmed(first), run.unconfirmed(second)) == (["x"], ["x"])
 
 
 def test_a_reply_whose_end_never_left_is_not_unconfirmed(run):
-    run.call("x", outcome=CUT, cause=NO_ROOM)
+    run.call("x", outcome=RESET, cause=NO_ROOM)
     assert run.unconfirmed(run.seal()) == []
 
 
 def test_an_owed_reply_that_was_cut_off_in_its_replay_is_unconfirmed(run):
     run.call("x", "q", held=True)
     run.round_trip()
-    assert isinstance(run.call("again", "q", outcome=CUT), commands.Replay)
+    assert isinstance(run.call("again", "q", outcome=RESET), commands.Replay)
     run.round_trip()
     run.call("y", after="x")
     assert run.fates() == {"x": "delivered", "y": "delivered"}
 
 
 def test_a_replay_that_is_taken_just_after_the_reopening_leaves_the_checkpoint_unsure(run):
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.epoch = 2
     run.call("again", "q")
     run.epoch = 1
@@ -186,7 +186,7 @@ def test_a_first_call_during_the_pause_lists_nothing(run):
 def test_a_rollout_without_a_snapshot_goes_on_and_is_cancelled_by_a_restore(run, begun):
     if begun:
         run.call("a")
-        run.call("x", after="a", outcome=CUT)
+        run.call("x", after="a", outcome=RESET)
     for _ in range(2):
         run.ask(commands.Exclude(run.epoch, ["r"]))
     scope = run.seal()

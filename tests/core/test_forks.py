@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands, limits
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, Stamp
 from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, Receipt, Sender, ToolMark, mark_name
-from tests.core.lives import Shard, code, mark
+from tests.core.lives import Shard, code, history_digest
 
 DISCARDED = 410, "discarded_history"
 
@@ -30,7 +30,9 @@ def origins(shard, scope):
     return {id: each.forked_from for id, each in shard.listed(scope).items() if each.forked_from}
 
 
-@pytest.mark.parametrize(("event", "state"), [(TAKEN, "forked"), (CUT, "no_source"), (UNKNOWN, "no_source")])
+@pytest.mark.parametrize(
+    ("event", "state"), [(TAKEN, "forked"), (RESET, "no_source"), (UNKNOWN, "no_source")]
+)
 def test_a_send_settles_first(shard, event, state):
     at = shard.call("p", event=None)
     assert shard.ask(commands.FindHistory("p", at)) == commands.Wait()
@@ -83,7 +85,7 @@ def test_a_restore_frees_the_id_and_its_old_prefix_turns_no_new_agent_away(shard
     shard.restore(base)
     if forgotten:
         shard.forget(base)
-        shard.shelve()
+        shard.offload()
     assert code(shard.arrive("c", early)[1]) == DISCARDED
     assert shard.fork("p", late, "c") == "forked"
     own = shard.call("c", late, marks=tuple(ToolMark(mark_name(id)) for id in (early, late)))
@@ -121,7 +123,7 @@ def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked
     monkeypatch.setattr(limits, "EXPLAINED_STEPS", steps_kept)
 
     def quote(call):
-        return replace(mark(call), size=1 + line.index(call) if call in line else 9)
+        return replace(history_digest(call), size=1 + line.index(call) if call in line else 9)
 
     def ask(rollout, after):
         steps = step("tools", b"none") + (step("assistant", after.encode()) if after else b"")
@@ -147,7 +149,7 @@ def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked
     if buried:
         shard.checkpoint()
         shard.forget(base)
-        shard.shelve()
+        shard.offload()
     assert shard.fork("p", y, "c") == "forked"
     assert ask("c", x)[1].unresolved
     assert code(ask("c", lost)[1]) == DISCARDED
@@ -162,7 +164,7 @@ def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefi
 
     def call(rollout, size):
         id, _ = ask(rollout, None)
-        draft = commands.Draft(quote := replace(mark(id), size=size), b"", id.encode())
+        draft = commands.Draft(quote := replace(history_digest(id), size=size), b"", id.encode())
         shard.ask(commands.Record(rollout, id, draft, Stamp(shard.run.epoch)))
         shard.ask(commands.Settle(rollout, id, TAKEN, "taken"))
         return id, quote
@@ -177,7 +179,7 @@ def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefi
     if buried:
         shard.checkpoint()
         shard.forget(base)
-        shard.shelve()
+        shard.offload()
         shard.fork("p", source, "c")
     answer = ask("c", compacted)[1]
     assert isinstance(answer, commands.Refused) and code(answer) == DISCARDED

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Incarnation, Stamp
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.shard.storage import frames
 
 FACTS = [
@@ -16,7 +16,7 @@ FACTS = [
     facts.Sealed(4),
     facts.Arrived("r", "a", Incarnation("h0/w0", 3), 4, b"q", None, Link("verified", "p"), None),
     facts.Claimed("r", "a", "b", Incarnation("h0/w0", 3), b"k"),
-    facts.Recorded("r", "a", Mark(b"c", b"i", b""), b"b", 3, 7),
+    facts.Recorded("r", "a", HistoryDigest(b"c", b"i", b""), b"b", 3, 7),
     facts.Permitted("r", "a", Stamp(4, held=True)),
     facts.Moved("r", "a", TAKEN, "taken", DELIVERED, Stamp(4)),
     facts.Acked("r", "a", 5),

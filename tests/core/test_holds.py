@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import NO_ROOM, RESET, TAKEN, UNKNOWN, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest, ToolMark
@@ -47,7 +47,7 @@ def test_a_repeat_in_a_hold_leaves_its_call_unconfirmed_in_that_checkpoint(run):
 
 def test_a_replay_that_never_left_does_not_make_a_quoted_reply_held(run):
     run.call("x", "q", outcome=UNKNOWN)
-    run.call("replay", "q", held=True, outcome=CUT, cause=NO_ROOM)
+    run.call("replay", "q", held=True, outcome=RESET, cause=NO_ROOM)
     run.arrive("next", after="x", epoch=2)
     assert run.checkpoint() == {"x": "delivered"}
 

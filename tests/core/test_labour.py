@@ -19,7 +19,7 @@ MEANWHILE = {
 
 @pytest.mark.parametrize("thread_is", ["early", "late"])
 @pytest.mark.parametrize("meanwhile", MEANWHILE)
-def test_every_copy_learns_where_a_shelved_rollouts_rows_went(monkeypatch, meanwhile, thread_is):
+def test_every_copy_learns_where_a_offloaded_rollouts_rows_went(monkeypatch, meanwhile, thread_is):
     monkeypatch.setattr(labour, "LONG_CALLS", 3)
     monkeypatch.setattr(record_cache, "LONG_BYTES", 0)
     shard, jobs = Shard(), Labour()
@@ -27,14 +27,14 @@ def test_every_copy_learns_where_a_shelved_rollouts_rows_went(monkeypatch, meanw
     base = shard.checkpoint()
     calls += shard.line("r", 3, calls[-1])
     later = shard.checkpoint()
-    shard.shelve()
+    shard.offload()
     rows = shard.decide(lambda _: upkeep.rows_of(shard.book, ["r"]))
     moves = shard.decide(lambda entry: {row.entry: entry.attach(shard.records[row]).entry for row in rows})
 
     def move(decision):
         jobs.allow(decision.facts)
         shard.book.labour = jobs
-        upkeep.shelve(decision, ["r"], shard.run.epoch, moves)
+        upkeep.offload(decision, ["r"], shard.run.epoch, moves)
 
     happened = False
     while True:

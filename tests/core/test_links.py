@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollbook.core import commands, limits
-from rollbook.core.call import CUT, TAKEN, Stamp
+from rollbook.core.call import RESET, TAKEN, Stamp
 from rollbook.core.request import CallRequest, Receipt, Sender
 from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import rollout, tombstones
@@ -26,14 +26,24 @@ class TurnedAway(Exception):
 
 
 def serve(
-    run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, parent=None, *, held=False, **fields
+    run,
+    id,
+    fingerprint,
+    history_digest,
+    basis=b"",
+    outcome=TAKEN,
+    key=None,
+    parent=None,
+    *,
+    held=False,
+    **fields,
 ):
     request = CallRequest("r", fingerprint, key, parent=parent, **fields)
     answer = run.ask(commands.Arrive(id, request, run.epoch))
     if isinstance(answer, commands.Refused):
         raise TurnedAway(answer.code)
     assert isinstance(answer, commands.Generate)
-    run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch, held)))
+    run.ask(commands.Record("r", id, commands.Draft(history_digest, basis, b"row"), Stamp(run.epoch, held)))
     run.ask(commands.Settle("r", id, outcome, "test"))
     return run.book.branch("r").calls[id].parent
 
@@ -46,7 +56,7 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     ids = [2] * (len((message.get("content") or "").split()) + 1)
     made = Generation({"choices": [{"message": message}]}, b"1,", ids, [-1.0] * len(ids))
     basis = rows.pack(b"{}", b"{}", made, None)[0]
-    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, **how)
+    return serve(run, id, request.fingerprint, request.history_digest(made), basis, outcome, **how)
 
 
 def tokens(run, id, prompt, reply, key=None, parent=None, outcome=TAKEN, **how):
@@ -56,7 +66,9 @@ def tokens(run, id, prompt, reply, key=None, parent=None, outcome=TAKEN, **how):
         known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
     request.link(known, parent)
     basis = rows.pack(b"{}", b"{}", made, None)[0]
-    return serve(run, id, request.fingerprint, request.mark(made), basis, outcome, key, parent, **how)
+    return serve(
+        run, id, request.fingerprint, request.history_digest(made), basis, outcome, key, parent, **how
+    )
 
 
 def said(run, kind, id, turns, reply, **how):
@@ -76,7 +88,7 @@ def shell(id, command):
 def test_a_trimmed_reply_is_not_taken_for_a_prefill_after_a_restore(run, cut_reply, sent):
     chat(run, "a", [user("q")])
     before, history = run.seal(), [user("q"), assistant("a"), user("output")]
-    chat(run, "b", history, "The cause is ", outcome=CUT if cut_reply == "unconfirmed" else TAKEN)
+    chat(run, "b", history, "The cause is ", outcome=RESET if cut_reply == "unconfirmed" else TAKEN)
     run.restore(before if cut_reply == "discarded" else run.seal())
     assert chat(run, "rest", history, prefill=sent).link == "unresolved"
 
@@ -152,7 +164,7 @@ def test_a_retry_of_ids_is_replayed_though_its_prompt_has_since_become_a_root(ru
     tokens(run, "another prompt", [9], [8])
     assert tokens(run, "second", FIRST, [1], key=b"2").link == "unresolved"
     made = Generation({}, request.prompt, [2], [-1.0])
-    draft = commands.Draft(request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
+    draft = commands.Draft(request.history_digest(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
     run.ask(commands.Record("r", "slow", draft, Stamp(run.epoch)))
     request.link(run.ask(commands.ListReplies("r")))
     retry = commands.Arrive("retry", CallRequest("r", request.fingerprint, b"2"), run.epoch)
@@ -162,7 +174,7 @@ def test_a_retry_of_ids_is_replayed_though_its_prompt_has_since_become_a_root(ru
 def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
     chat(run, "a", [user("q")], assistant("same") | {"reasoning_content": "at length"})
     for book in run.book, run.follower:
-        book.rollouts["r"].echoes = tombstones.grave_of(book.rollouts["r"], set()).echoes
+        book.rollouts["r"].echoes = tombstones.tombstone_of(book.rollouts["r"], set()).echoes
     history = [user("q"), assistant("same") | {"reasoning_content": "shortened"}, user("output")]
     assert chat(run, "b", history).detail == "reasoning_changed"
 
@@ -170,7 +182,7 @@ def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
 @pytest.mark.parametrize("unconfirmed", [False, True])
 def test_a_turn_that_is_done_again_with_the_same_reply_is_verified(run, unconfirmed):
     before = run.seal()
-    chat(run, "discarded", [user("q")], "same", outcome=CUT)
+    chat(run, "discarded", [user("q")], "same", outcome=RESET)
     run.restore(run.seal() if unconfirmed else before)
     chat(run, "redone", [user("q")], "same")
     run.round_trip()
@@ -236,15 +248,15 @@ def test_an_example_that_equals_a_discarded_reply_is_served(run):
     [
         (shell("x", "ls"), "a"),
         (shell("x", "cd /repo && ls"), "a"),
-        (shell("y", "ls"), "twin"),
-        (shell("z", "ls"), "twin"),
+        (shell("y", "ls"), "lookalike"),
+        (shell("z", "ls"), "lookalike"),
         (shell("x", "pwd"), None),
         (shell("x", "cd /etc && ls"), None),
     ],
 )
 def test_a_command_that_lost_its_cd_is_linked_by_its_id(run, echoed, parent):
     chat(run, "a", [user("q")], shell("x", "cd /repo && ls"))
-    chat(run, "twin", [user("q")], shell("y", "ls"))
+    chat(run, "lookalike", [user("q")], shell("y", "ls"))
     run.round_trip()
     result = {"role": "tool", "tool_call_id": echoed["tool_calls"][0]["id"], "content": "ok"}
     assert chat(run, "next", [user("q"), echoed, result]).id == parent
@@ -341,7 +353,7 @@ def test_ids_past_a_reply_that_others_went_on_from_are_verified_only_if_they_nam
 def test_ids_beside_an_unconfirmed_call_are_verified_just_if_their_agent_lacks_it(run, had):
     """Its agent pruned a result and kept the reply 51, or never got that and its tool now prints 0, 51."""
     tokens(run, "a", FIRST, [1, 2])
-    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=CUT)
+    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=RESET)
     run.round_trip()
     link = tokens(run, "next", [*FIRST, 1, 2, 0, 51, 52], [7])
     assert link.link == ("unresolved" if had == "x" else "verified")
@@ -350,7 +362,7 @@ def test_ids_beside_an_unconfirmed_call_are_verified_just_if_their_agent_lacks_i
 @pytest.mark.parametrize("named", [None, "a"])
 def test_ids_beside_an_unconfirmed_call_prove_their_start_and_are_verified_if_they_name_it(run, named):
     tokens(run, "a", FIRST, [1, 2])
-    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=CUT)
+    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=RESET)
     run.round_trip()
     assert tokens(run, "next", [*FIRST, 1, 2, 60], [7], parent=named).id == named
     run.declare(ending="finished", ack="next")
@@ -384,7 +396,7 @@ def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, 
 )
 def test_a_draw_in_doubt_with_which_a_longer_one_begins_is_a_row_just_if_it_was_read(run, kind, short):
     said(run, kind, "long", ["q"], "look, and I see a key")
-    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    said(run, kind, "short", ["q"], "look", outcome=RESET)
     run.declare(abandon=short == "abandoned")
     assert said(run, kind, "next", ["q", "look", "A table."], "take").reason == "ambiguous"
     assert (run.fates()["short"] == "delivered") == (short == "read")
@@ -394,7 +406,7 @@ def test_a_draw_in_doubt_with_which_a_longer_one_begins_is_a_row_just_if_it_was_
 @pytest.mark.parametrize("read", [False, True])
 def test_such_a_draw_waits_for_the_receipt_of_a_client_that_gives_them(run, kind, read):
     said(run, kind, "long", ["q"], "look, and I see a key")
-    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    said(run, kind, "short", ["q"], "look", outcome=RESET)
     word = {"by_receipt": True, "receipts": (Receipt(1, "short", 1, read),)[:read]}
     assert said(run, kind, "next", ["q", "look", "A table."], "take", **word).reason == "ambiguous"
     assert (run.fates()["short"] == "delivered") == read
@@ -407,7 +419,7 @@ def test_turns_in_doubt_that_a_memory_image_does_again_are_rows(kind):
         said(run, kind, f"old {n}", turns[:n], turns[n])
     run.restore(scope)
     for n in 1, 3, 5:
-        said(run, kind, f"new {n}", turns[:n], turns[n], outcome=CUT)
+        said(run, kind, f"new {n}", turns[:n], turns[n], outcome=RESET)
     assert run.unconfirmed(run.seal()) == ["new 5"]
 
 
@@ -477,11 +489,11 @@ def test_a_step_back_after_a_repeated_reply_keeps_the_chain_of_proofs(run, kind)
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
 @pytest.mark.parametrize("new_key", [False, True])
-@pytest.mark.parametrize("twin", ["held", "discarded"])
-def test_a_twin_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link(kind, new_key, twin):
+@pytest.mark.parametrize("lookalike", ["held", "discarded"])
+def test_a_lookalike_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link(kind, new_key, lookalike):
     said(run := Run("ledger"), kind, "a", ["q"], "same")
-    before = None if twin == "held" else run.seal()
-    said(run, kind, "twin", ["q"], "same", held=True)
+    before = None if lookalike == "held" else run.seal()
+    said(run, kind, "lookalike", ["q"], "same", held=True)
     run.restore(before or run.seal())
     link = said(run, kind, "next", ["q", "same", "So?"], "done", sender=Sender(1 + new_key, 1, "k"))
     assert link.id == ("a" if new_key else None)

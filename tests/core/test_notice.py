@@ -59,7 +59,7 @@ def test_a_cluster_that_starts_again_has_no_notice_and_can_have_another():
 
 
 def test_a_process_that_has_yet_to_hear_of_the_resume_still_awaits_a_last_checkpoint():
-    assert is_awaited(replace(RUN, heir_to="/archive"), 30, "/archive")
+    assert is_awaited(replace(RUN, awaits_resume_from="/archive"), 30, "/archive")
     assert not is_awaited(RUN, 30, None) and not is_awaited(RUN, 0, "/archive")
 
 

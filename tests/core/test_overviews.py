@@ -31,7 +31,7 @@ def test_any_story_is_listed_as_it_stands(seed):
         for _ in range(random.choice([0, 30, 900])):
             random.choice([story.call, story.call, story.finish])(f"r{random.randrange(500)}-{shard}")
             if random.random() < 0.01:
-                random.choice([story.shelve, story.checkpoint])()
+                random.choice([story.offload, story.checkpoint])()
             if story.checkpoints and random.random() < 0.002:
                 story.restore(random.choice(list(story.checkpoints)))
     for prefix, state, most in ("", None, 7), ("r1", None, 1000), ("", "live", 50), ("r2", "finished", 1):
@@ -42,7 +42,7 @@ def test_any_story_is_listed_as_it_stands(seed):
             assert sorted(own) == sorted(
                 n for n in states if n.startswith(prefix) and state in (None, states[n])
             )
-            numbers = [(story.book.rollouts.get(name) or story.book.card(name)).number for name in own]
+            numbers = [(story.book.rollouts.get(name) or story.book.locator(name)).number for name in own]
             assert numbers == sorted(numbers, reverse=True)
 
 
@@ -51,7 +51,7 @@ def test_a_search_by_prefix_or_for_the_live_reads_no_other_record():
     story.call("old")
     for number in range(3000):
         story.finish(f"r{number}")
-    story.shelve()
+    story.offload()
     story.book.summary.numbered += 10**9  # As if so many had been deleted since.
     assert found([story], Search("o"), 10) == found([story], Search(state="live"), 10) == ["old"]
     assert story.reads <= 2

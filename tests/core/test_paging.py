@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, Stamp
+from rollbook.core.call import RESET, TAKEN, Stamp
 from rollbook.core.shard.reads import queries, tracing
 from rollbook.protocol.control import records
 from tests.core.shard import Run
@@ -59,7 +59,7 @@ def test_no_row_comes_with_its_data_whose_parent_came_without(run):
 
 @pytest.mark.parametrize("listing", ["calls", "tree"])
 def test_no_row_comes_twice_when_an_unconfirmed_call_is_acked(run, listing):
-    run.call("unconfirmed", outcome=CUT)
+    run.call("unconfirmed", outcome=RESET)
     for id in "abc":
         run.call(id)
     run.round_trip()

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, UNKNOWN
+from rollbook.core.call import RESET, UNKNOWN
 from tests.core.agents import CHANGES, KINDS, Agent, TurnedAway, World
 from tests.core.shard import Run, proofs
 
@@ -22,7 +22,7 @@ class Story(NamedTuple):
     trained: set[str]
     lacked: set[str]
     """The trained replies that the rewarded agent did not use."""
-    twins: set[str]
+    lookalikes: set[str]
     """Those of them with the very same prompt and reply as one that it did.
 
     With no marks, so is one whose whole prompt and reply its changed history came to start with."""
@@ -76,7 +76,7 @@ def next_life_with_an_ack(old):
     """The checkpoint has its last reply as unconfirmed, and the trainer acks that for the copy."""
     world, run, rng = old.world, old.world.run, old.rng
     old.wander()
-    old.use(old.ask(rng.choice([CUT, UNKNOWN])))
+    old.use(old.ask(rng.choice([RESET, UNKNOWN])))
     go_back(run, run.seal(), rng)
     new = copy.copy(old)
     new.sender, new.sent_back_by_key = old.sender and world.key(), frozenset()
@@ -124,10 +124,10 @@ def play(kind, change, seed, *, recur=False, travel="ledger", next_life=next_lif
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])
-def test_where_replies_recur_only_a_twin_of_one_that_it_had_may_take_its_place(kind, change, travel):
+def test_where_replies_recur_only_a_lookalike_of_one_that_it_had_may_take_its_place(kind, change, travel):
     stories = [play(kind, change, seed, recur=True, travel=travel) for seed in SEEDS]
     assert sum(bool(story.trained) for story in stories) > len(SEEDS) / 3
-    assert [seed for seed in SEEDS if stories[seed].lacked != stories[seed].twins] == []
+    assert [seed for seed in SEEDS if stories[seed].lacked != stories[seed].lookalikes] == []
 
 
 @pytest.mark.parametrize("travel", ["ledger", "archive"])

@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, Done
 from tests.core.shard import A, B, Shard
@@ -53,11 +53,11 @@ def test_a_keyed_request_that_counts_no_lower_replaces_an_open_retry(shard, coun
 def test_a_key_does_not_end_another_request_that_is_replaying_its_call(shard, key):
     shard.arrive("x", key=b"key")
     shard.record("x", Stamp(1))
-    shard.settle("x", CUT)
+    shard.settle("x", RESET)
     first, second = (commands.Generate, commands.Replay) if key else (commands.Replay, commands.Generate)
-    assert isinstance(shard.arrive("twin", key=key, at=B), first)
+    assert isinstance(shard.arrive("lookalike", key=key, at=B), first)
     assert isinstance(shard.arrive("again", key=b"key"), second)
-    assert shard.record("twin", Stamp(1)) == Done()
+    assert shard.record("lookalike", Stamp(1)) == Done()
 
 
 def test_a_call_whose_row_was_lost_is_told_so_again(shard):
@@ -70,7 +70,7 @@ def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):
     shard.arrive("x")
     shard.record("x", HELD)
     assert shard.arrive("y", retry=1, at=B) == commands.Wait()
-    shard.settle("x", CUT)
+    shard.settle("x", RESET)
     assert isinstance(shard.arrive("y", retry=1, at=B), commands.Replay)
     shard.record("y", Stamp(2))
     shard.settle("y", TAKEN)
@@ -78,7 +78,7 @@ def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):
 
 
 def test_a_quote_after_the_seal_changes_only_later_checkpoints(shard):
-    shard.send("x", HELD, CUT)
+    shard.send("x", HELD, RESET)
     assert shard.checkpoint(1) == {}
     shard.arrive("child", "next", quote="reply")
     assert (shard.checkpoint(1), shard.checkpoint(2)) == ({}, {"x": "delivered"})
@@ -152,7 +152,7 @@ def test_a_worker_that_outlives_a_lossy_recovery_does_not_stop_the_shard(shard):
 
 
 @pytest.mark.parametrize(
-    ("outcome", "marks"), [(TAKEN, {"retry": 1}), (TAKEN, {"key": b"k"}), (CUT, {}), (UNKNOWN, {})]
+    ("outcome", "marks"), [(TAKEN, {"retry": 1}), (TAKEN, {"key": b"k"}), (RESET, {}), (UNKNOWN, {})]
 )
 def test_a_restored_client_is_not_given_the_call_of_a_lost_clusters_client(shard, outcome, marks):
     shard.arrive("stale", "second", quote="reply", key=marks.get("key"))
@@ -167,19 +167,19 @@ def test_a_restored_client_is_not_given_the_call_of_a_lost_clusters_client(shard
     }
 
 
-def test_a_call_is_replayed_though_its_parent_has_since_got_a_twin(shard):
+def test_a_call_is_replayed_though_its_parent_has_since_got_a_lookalike(shard):
     shard.send("parent", Stamp(1), TAKEN, "first")
     shard.arrive("child", "second", quote="reply")
     shard.record("child", Stamp(1), "other")
-    shard.settle("child", CUT)
-    shard.send("twin", Stamp(1), TAKEN, "first")
+    shard.settle("child", RESET)
+    shard.send("lookalike", Stamp(1), TAKEN, "first")
     assert isinstance(shard.arrive("again", "second", quote="reply"), commands.Replay)
 
 
 def test_a_call_that_matched_nothing_is_not_replayed_to_a_request_with_two_matches(shard):
     shard.arrive("stale", "second", quote="reply")
     shard.record("stale", Stamp(1), "other")
-    shard.settle("stale", CUT)
-    for twin in ("one", "two"):
-        shard.send(twin, Stamp(1), TAKEN, "first")
+    shard.settle("stale", RESET)
+    for lookalike in ("one", "two"):
+        shard.send(lookalike, Stamp(1), TAKEN, "first")
     assert shard.arrive("child", "second", quote="reply").unresolved.reason == "ambiguous"

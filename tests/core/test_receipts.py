@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, UNKNOWN, UNSENT, WORKER_LOST
+from rollbook.core.call import RESET, UNKNOWN, UNSENT, WORKER_LOST
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest, Receipt
 from tests.core.shard import proofs, read
@@ -13,7 +13,7 @@ def fates(run):
     return {call.id: call.state.fate for call in run.book.branch("r").calls.values()}
 
 
-@pytest.mark.parametrize("outcome", [UNKNOWN, CUT])
+@pytest.mark.parametrize("outcome", [UNKNOWN, RESET])
 @pytest.mark.parametrize("way", ["alone", "with a call"])
 def test_a_receipt_makes_a_row_of_a_reply_in_doubt(run, outcome, way):
     run.call("a", outcome=outcome, cause=WORKER_LOST)

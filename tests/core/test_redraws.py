@@ -42,7 +42,7 @@ def test_a_try_that_was_generated_ahead_in_the_same_pause_counts(shard):
 def test_a_try_that_has_ended_counts_as_its_worker_says(shard, draws):
     shard.order("a")
     shard.lose("a", draws)
-    shard.shelve()
+    shard.offload()
     assert shard.order("other", request=b"other").draws == 0
     assert shard.order("b").draws == draws
 
@@ -91,5 +91,5 @@ def test_a_checkpoint_that_lacks_a_rollout_keeps_none_of_its_lost_generations(sh
 def test_a_rollout_keeps_its_first_salt_out_of_memory(shard):
     shard.order("a", salt="first")
     shard.lose("a", 1)
-    shard.shelve()
+    shard.offload()
     assert shard.order("b", salt="second").salt == "first"

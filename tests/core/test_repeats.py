@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollbook.core import commands, limits
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import DISPLACED, Done
 from rollbook.core.request import Receipt
 from rollbook.core.shard.state.call_index import SCANNED_CALLS
@@ -60,7 +60,7 @@ def test_a_late_try_with_a_key_makes_no_call_once_its_reply_has_a_child(shard, c
     assert shard.checkpoint() == {"retry": "delivered"}
 
 
-@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+@pytest.mark.parametrize("outcome", [RESET, UNKNOWN])
 def test_a_reply_that_may_have_arrived_goes_to_no_other_key(shard, outcome):
     shard.arrive("first", key=b"1")
     shard.record("first", Stamp(1))
@@ -70,7 +70,7 @@ def test_a_reply_that_may_have_arrived_goes_to_no_other_key(shard, outcome):
 
 
 def test_a_replaced_replay_may_ask_again(shard):
-    shard.send("x", Stamp(1), CUT)
+    shard.send("x", Stamp(1), RESET)
     shard.arrive("first", retry=1)
     assert isinstance(shard.arrive("second", retry=2), commands.Replay)
     assert (shard.record("first", Stamp(1)), shard.record("second", Stamp(1))) == (DISPLACED, Done())
@@ -131,7 +131,7 @@ def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_
     monkeypatch.setattr(limits, "REMEMBERED_REQUESTS", 8)
     for book in shard.book, shard.follower:
         book.summary.ticks = 2**16  # From here on, each takes as many bytes.
-    shard.send("x", Stamp(1), CUT, "other")
+    shard.send("x", Stamp(1), RESET, "other")
     shard.arrive("slow", "other")
     shard.send("y", Stamp(1), TAKEN)
     shard.send("z", Stamp(1), TAKEN, "third")
@@ -151,7 +151,7 @@ def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_
 def test_more_replays_may_be_open_at_once_than_requests_are_remembered(shard, monkeypatch):
     monkeypatch.setattr(limits, "REMEMBERED_REQUESTS", 2)
     for request in "abcd":
-        shard.send(request, Stamp(1), CUT, request)
+        shard.send(request, Stamp(1), RESET, request)
     for request in "abcd":
         assert isinstance(shard.arrive(f"{request}-again", request), commands.Replay)
     for request in "abcd":
@@ -178,7 +178,7 @@ def answered(shard, attempt, retry, outcome=TAKEN):
 
 
 @pytest.mark.parametrize(("late", "retry"), [(0, 1), (0, 2), (1, 2)])
-@pytest.mark.parametrize("outcome", [None, TAKEN, CUT, UNKNOWN, UNSENT])
+@pytest.mark.parametrize("outcome", [None, TAKEN, RESET, UNKNOWN, UNSENT])
 def test_a_late_try_makes_no_call_whatever_has_become_of_its_retry(shard, late, retry, outcome):
     shard.arrive("retry", retry=retry)
     shard.record("retry", Stamp(1))
@@ -320,7 +320,7 @@ def test_tries_that_were_seen_are_not_watched_for_though_one_with_no_count_came_
     shard.arrive("no count", retry=None)
     shard.arrive("try 2", retry=2)
     shard.record("try 2", Stamp(1))
-    shard.settle("try 2", CUT)
+    shard.settle("try 2", RESET)
     assert isinstance(shard.arrive("next", retry=1), commands.Replay)
 
 
@@ -402,7 +402,7 @@ def test_a_retry_ends_its_own_stream_that_has_begun_beside_a_later_one(shard):
 @pytest.mark.parametrize("replayed", [False, True])
 def test_a_sample_with_no_key_is_not_taken_for_the_lost_try_of_a_keyed_call(run, replayed):
     if replayed:
-        run.call("first", "q", key=b"key", retry=0, outcome=CUT)
-    run.call("x", "q", key=b"key", retry=1, outcome=CUT)
+        run.call("first", "q", key=b"key", retry=0, outcome=RESET)
+    run.call("x", "q", key=b"key", retry=1, outcome=RESET)
     run.arrive("replay", "q", retry=0)
     assert isinstance(run.arrive("another sample", "q", retry=0), commands.Generate)

@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.lineage import Link
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender
@@ -59,7 +59,7 @@ def test_one_samples_request_does_not_discard_anothers_unconfirmed_reply(run, si
         run.call("held", "q", key=b"2", held=True)
     elif sibling == "open":
         run.arrive("open", "q", key=b"2")
-    run.call("read", "q", key=b"1", outcome=CUT)
+    run.call("read", "q", key=b"1", outcome=RESET)
     run.round_trip()
     run.call("second", "q", key=b"2")
     run.call("next", after="read")
@@ -109,9 +109,11 @@ def test_a_fresh_key_that_gets_the_unconfirmed_reply_again_is_the_next_calls_par
     assert run.book.branch("r").calls["next"].parent.id == "again"
 
 
-@pytest.mark.parametrize("then", ["restores", "restores twice", "goes back before it", "gets a new twin"])
+@pytest.mark.parametrize(
+    "then", ["restores", "restores twice", "goes back before it", "gets a new lookalike"]
+)
 def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run, then):
-    def twin_and_restore(id):
+    def lookalike_and_restore(id):
         scope = run.seal()
         run.arrive(id, "q", key=id.encode())
         run.record(id, Stamp(run.epoch), reply="a")
@@ -120,11 +122,11 @@ def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run, t
 
     run.travel = "ledger"
     run.call("a", "q", key=b"a")
-    twin_and_restore("twin")
+    lookalike_and_restore("lookalike")
     before = run.seal()
     run.call("replay", "q", key=b"a")
-    if then == "gets a new twin":
-        twin_and_restore("another")
+    if then == "gets a new lookalike":
+        lookalike_and_restore("another")
     else:
         run.restore(before if then == "goes back before it" else run.seal())
     if then == "restores twice":
@@ -172,7 +174,7 @@ def test_a_restored_agent_that_may_have_an_owed_reply_can(run, sent):
     run.call("replay" if sent.startswith("before") else "x", "q", held=True)
     run.round_trip()
     if sent.startswith("since, and"):
-        run.call("again", "q", outcome=CUT)
+        run.call("again", "q", outcome=RESET)
         if sent.endswith("given up"):
             run.declare(abandon=True)
     elif sent == "since, with no outcome":
@@ -188,7 +190,7 @@ LOOKS_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The o
 
 @pytest.mark.parametrize("quoted_by", ["restored", pytest.param("old", marks=LOOKS_READ)])
 def test_a_held_reply_that_was_sent_before_stays_owed_if_an_old_agent_quotes_it(run, quoted_by):
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.call("replay", "q", held=True)
     run.round_trip()
     run.call("next", after="x")
@@ -198,7 +200,7 @@ def test_a_held_reply_that_was_sent_before_stays_owed_if_an_old_agent_quotes_it(
 @pytest.mark.parametrize("quoted_by", ["new", "old"])
 @pytest.mark.parametrize("key", [None, b"fresh"])
 def test_an_old_agents_quote_takes_no_held_reply_from_one_with_a_new_key(run, quoted_by, key):
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.call("replay", "q", held=True)
     run.round_trip()
     new = Sender(run.run.timeline, 1, "new")
@@ -262,7 +264,7 @@ def test_a_retry_gets_the_owed_reply_that_its_earlier_try_claimed(run, first_try
         run.record("first", Stamp(run.epoch))
         if first_try == "sending":
             assert run.arrive("second", "q", retry=2) == commands.Wait()
-        run.settle("first", TAKEN if first_try == "taken" else CUT)
+        run.settle("first", TAKEN if first_try == "taken" else RESET)
     elif first_try == "unsent":
         run.settle("first", UNSENT)
     assert run.arrive("second", "q", retry=2) == replay
@@ -291,7 +293,7 @@ def test_samples_wait_for_a_replay_that_would_deliver_its_call(run):
 
 
 def test_a_key_that_asks_again_gives_up_its_unconfirmed_reply_though_a_checkpoint_had_it_waiting(run):
-    run.call("cut", "q", key=b"1", outcome=CUT)
+    run.call("cut", "q", key=b"1", outcome=RESET)
     run.round_trip()
     run.arrive("made in the pause", "q", key=b"1", epoch=run.epoch + 1, in_pause=True)
     run.round_trip()

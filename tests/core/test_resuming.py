@@ -20,7 +20,7 @@ def test_every_checkpoint_lists_its_live_rollouts_whatever_came_after(block, mon
                 story.load(Story().play(random, random.randrange(20)))
             if random.random() < 0.6:
                 story.restore(random.choice(list(story.checkpoints)))
-            story.shelve()
+            story.offload()
             for scope, live in story.checkpoints.items():
                 assert story.listed(scope) == sorted(filter(live.get, live)), (seed, scope)
 
@@ -34,7 +34,7 @@ def test_ended_neighbours_are_not_read_even_if_they_lived_through_a_restore():
     for rollout in ended:
         story.finish(rollout)
     scope = story.checkpoint()
-    story.shelve()
+    story.offload()
     assert (story.listed(scope), story.reads) == (["live"], 1)
 
 
@@ -48,7 +48,7 @@ def test_what_a_restore_discarded_and_what_ended_straight_after_it_are_not_read(
     story.finish("ended")
     second = story.checkpoint()
     story.call("later")
-    story.shelve()
+    story.offload()
     assert (story.listed(second), story.reads) == (["live"], 1)
 
 

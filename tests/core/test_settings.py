@@ -5,9 +5,9 @@ from msgspec import msgpack
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.basis import Basis, Prefix
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Overrides, Settings, Source
-from tests.core.lives import Shard, code, mark
+from tests.core.lives import Shard, code, history_digest
 from tests.core.support import Unscanned
 
 JUDGE = Source("judge", trained=False)
@@ -20,7 +20,7 @@ def shard():
     return Shard()
 
 
-@pytest.fixture(params=["nothing", "shelve", "restart", "take_over"])
+@pytest.fixture(params=["nothing", "offload", "restart", "take_over"])
 def upset(request, shard):
     """Something that must change no answer."""
     return getattr(shard, request.param, lambda: None)
@@ -40,7 +40,7 @@ def call_of(shard, rollout, tokens, after=None, *, event=TAKEN, **fields):
     attempt, answer = shard.arrive(rollout, after, **fields)
     assert isinstance(answer, commands.Generate), answer
     basis = b"\x03" + msgpack.encode(Basis([Prefix(9, 0, b""), Prefix(9 + tokens, 0, b"")], ""))
-    draft = commands.Draft(mark(attempt), basis, attempt.encode())
+    draft = commands.Draft(history_digest(attempt), basis, attempt.encode())
     shard.ask(commands.Record(rollout, attempt, draft, Stamp(shard.run.epoch)))
     if event:
         shard.settle(attempt, event)
@@ -61,9 +61,11 @@ def test_an_untrained_call_passes_proof_on_and_is_left_out(shard, upset):
     shard.call("r", source=JUDGE)
     assert shard.declare("r", 1, ending="finished", ack=last) == commands.Declared("finished", 0, 2)
     upset()
-    heir = Shard()
-    loaded = heir.load(shard.save(scope := shard.checkpoint()), scope.epoch)
-    assert left_out(shard, "r") == left_out(heir, "r", loaded) == [None, "not_trained", None, "not_trained"]
+    successor = Shard()
+    loaded = successor.load(shard.save(scope := shard.checkpoint()), scope.epoch)
+    assert (
+        left_out(shard, "r") == left_out(successor, "r", loaded) == [None, "not_trained", None, "not_trained"]
+    )
 
 
 def test_a_start_is_repeatable_and_comes_before_the_first_call(shard, upset):
@@ -95,9 +97,11 @@ def test_a_start_during_a_checkpoint_belongs_to_the_next(shard, upset, checkpoin
 def test_settings_last_through_archives(shard, ended):
     start(shard, "r", train=False)
     shard.declare("r", 1, ack=shard.call("r"), ending="finished" if ended else None)
-    heir = Shard()
-    heir.restore(heir.load(shard.save(scope := shard.checkpoint()), scope.epoch))
-    assert left_out(heir, "r") == ["not_trained"] and [row.train for row in heir.rows(None)] == [False]
+    successor = Shard()
+    successor.restore(successor.load(shard.save(scope := shard.checkpoint()), scope.epoch))
+    assert left_out(successor, "r") == ["not_trained"] and [row.train for row in successor.rows(None)] == [
+        False
+    ]
 
 
 def test_a_rewind_keeps_the_settings_and_gives_the_budget_back(shard, upset):
@@ -211,6 +215,6 @@ def test_a_long_rollouts_budget_is_counted_without_a_look_at_every_call(shard, b
     assert code(shard.arrive("r")[1]) == SPENT
     branch = shard.book.branch("r")
     branch.calls = Unscanned(branch.calls)
-    shard.settle(cut_off, CUT)
+    shard.settle(cut_off, RESET)
     call_of(shard, "r", 3)
     assert code(shard.arrive("r")[1]) == SPENT

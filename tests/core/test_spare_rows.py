@@ -8,36 +8,40 @@ from tests.core.lives import Shard, code
 
 def kept(shard):
     """How many rows both copies count as alive, once a sweep has been."""
-    suspects = [card.rollout for card in shard.book.shelf.cards(None, 9) if upkeep.suspect(shard.book, card)]
+    suspects = [
+        locator.rollout
+        for locator in shard.book.disk_index.locators(None, 9)
+        if upkeep.suspect(shard.book, locator)
+    ]
     assert shard.book.summary.pinned
-    shard.decide(lambda entry: upkeep.shelve(entry, [*suspects, *shard.book.rollouts], shard.run.epoch))
-    assert shard.book.summary.live_bytes == shard.follower.summary.live_bytes == shard.book.card("r").size
+    shard.decide(lambda entry: upkeep.offload(entry, [*suspects, *shard.book.rollouts], shard.run.epoch))
+    assert shard.book.summary.live_bytes == shard.follower.summary.live_bytes == shard.book.locator("r").size
     return shard.decide(lambda _: len(shard.book.find("r").rows()))
 
 
-@pytest.mark.parametrize("shelved", [False, True])
-def test_a_deleted_load_gives_its_rows_back(shelved):
+@pytest.mark.parametrize("offloaded", [False, True])
+def test_a_deleted_load_gives_its_rows_back(offloaded):
     shard = Shard()
     calls, own = shard.line("r", 3), shard.checkpoint()
     for _ in range(3):
         loaded = shard.load(shard.save(own), own.epoch)
-        assert (kept(shard) if shelved else len(shard.book.find("r").rows())) == 6
+        assert (kept(shard) if offloaded else len(shard.book.find("r").rows())) == 6
         assert list(shard.kinds(loaded, "r")) == calls
         shard.forget(loaded)
     assert kept(shard) == 3
     assert list(shard.kinds(own, "r")) == list(shard.fates("r")) == calls
 
 
-@pytest.mark.parametrize("shelved", [False, True])
+@pytest.mark.parametrize("offloaded", [False, True])
 @pytest.mark.parametrize("swept", [False, True])
-def test_compaction_gets_past_a_lost_row_that_a_load_has_replaced(shelved, swept):
+def test_compaction_gets_past_a_lost_row_that_a_load_has_replaced(offloaded, swept):
     shard = Shard()
     calls, own = shard.line("r", 3), shard.checkpoint()
     lost, later = shard.rows(own)[0].stored, shard.call("r", calls[-1])
     loaded = shard.load(shard.save(own), own.epoch)
     del shard.records[lost]
-    if shelved:
-        shard.shelve()
+    if offloaded:
+        shard.offload()
     shard.restore(loaded)
     shard.forget(own)
     assert not swept or kept(shard) == 3

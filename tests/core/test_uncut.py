@@ -25,14 +25,14 @@ def test_running_rollouts_share_one_page_whatever_their_calls():
 
 
 @pytest.mark.parametrize("size", [1, 4, 7, 100])
-@pytest.mark.parametrize("shelved", [False, True])
-def test_pages_list_each_rollout_once_and_read_or_restore_only_a_few(monkeypatch, size, shelved):
+@pytest.mark.parametrize("offloaded", [False, True])
+def test_pages_list_each_rollout_once_and_read_or_restore_only_a_few(monkeypatch, size, offloaded):
     shard, names = Shard(), [f"r{number}" for number in range(20)]
     last = {name: shard.call(name) for name in names}
     scope = shard.checkpoint()
     shard.call("discarded")
-    if shelved:
-        shard.shelve()
+    if offloaded:
+        shard.offload()
     shard.restore(scope)
     for name in (running := names[::3]):
         shard.call(name, last[name])

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
-from tests.core.shard import mark, proofs
+from tests.core.shard import history_digest, proofs
 
 in_one_cluster = pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
 SHOWING_X = {"quoted": {"parent": "x"}, "marked": {"marks": (ToolMark("x"),)}, "echoed": {"echoes": (b"x",)}}
@@ -46,7 +46,7 @@ def test_a_proof_in_a_changed_history_lasts_through_restores(run, proof):
 
 
 @pytest.mark.parametrize("proof", SHOWING_X)
-@pytest.mark.parametrize("outcome", [UNKNOWN, CUT])
+@pytest.mark.parametrize("outcome", [UNKNOWN, RESET])
 @pytest.mark.parametrize("restored", [False, True])
 def test_every_proof_settles_a_doubt(run, proof, outcome, restored):
     run.call("x", outcome=outcome)
@@ -66,16 +66,16 @@ def test_the_mark_of_an_earlier_tool_call_proves_nothing(run, outcome, reason):
 
 
 @in_one_cluster
-@pytest.mark.parametrize("reply", ["is likely", "has a twin", "has a discarded twin"])
+@pytest.mark.parametrize("reply", ["is likely", "has a lookalike", "has a discarded lookalike"])
 def test_an_echo_proves_no_reply_that_may_be_anothers(run, reply):
     answer(run, "x", words := "ok" if reply == "is likely" else "words")
     scope = run.seal()
     if reply != "is likely":
-        run.arrive("twin")
-        draft = commands.Draft(replace(mark(words), chain=b"of another prompt"), b"", b"row")
-        run.ask(commands.Record("r", "twin", draft, Stamp(run.epoch)))
-        run.settle("twin", TAKEN)
-    if reply == "has a discarded twin":
+        run.arrive("lookalike")
+        draft = commands.Draft(replace(history_digest(words), chain=b"of another prompt"), b"", b"row")
+        run.ask(commands.Record("r", "lookalike", draft, Stamp(run.epoch)))
+        run.settle("lookalike", TAKEN)
+    if reply == "has a discarded lookalike":
         run.restore(scope)
     run.call("y", echoes=(words.encode(),))
     run.declare(ending="finished", ack="y")
@@ -109,11 +109,11 @@ def test_a_request_is_no_retry_of_the_call_that_it_names_as_its_parent(run):
     assert run.trained() == {"x"}
 
 
-@pytest.mark.parametrize("twins", [2, 20])
-def test_a_quote_of_equal_replies_proves_only_their_parent(run, twins):
+@pytest.mark.parametrize("lookalikes", [2, 20])
+def test_a_quote_of_equal_replies_proves_only_their_parent(run, lookalikes):
     run.call("a")
-    for n in range(twins):
-        answer(run, f"twin {n}", "same", request="q", after="a")
+    for n in range(lookalikes):
+        answer(run, f"lookalike {n}", "same", request="q", after="a")
     run.round_trip()
     run.call("next", after="same")
     run.declare(ending="finished", ack="next")
@@ -302,7 +302,7 @@ def test_a_last_call_that_a_copy_has_too_brings_in_no_later_thread(run, has_a_ke
     run.call("before")
     run.round_trip()
     run.call("x", sender=key(run, "a"))
-    run.call("b", after="x", sender=key(run, "b") if has_a_key else None, outcome=CUT)
+    run.call("b", after="x", sender=key(run, "b") if has_a_key else None, outcome=RESET)
     thread(run, "a", sender=key(run, "a"))
     run.declare(ending="finished", ack="x")
     for _ in range(2):
@@ -399,7 +399,7 @@ def test_an_ack_speaks_against_a_new_agent_that_asked_for_the_reply_and_was_sent
 
 
 @pytest.mark.parametrize(
-    ("outcome", "acked"), [(TAKEN, True), (TAKEN, False), (CUT, False), (UNKNOWN, False)]
+    ("outcome", "acked"), [(TAKEN, True), (TAKEN, False), (RESET, False), (UNKNOWN, False)]
 )
 def test_an_ack_of_a_held_reply_that_the_new_agent_was_sent_leaves_it_its_proofs(run, outcome, acked):
     run.call("x", "q", key=b"key", held=True)
@@ -414,14 +414,14 @@ def test_an_ack_of_a_held_reply_that_the_new_agent_was_sent_leaves_it_its_proofs
         run.round_trip()
 
 
-@pytest.mark.parametrize("outcome", [TAKEN, CUT])
-def test_an_ack_speaks_against_a_new_agent_that_quoted_its_twin_and_was_replayed_its_child(run, outcome):
+@pytest.mark.parametrize("outcome", [TAKEN, RESET])
+def test_an_ack_speaks_against_a_new_agent_that_quoted_its_lookalike_and_was_replayed_its_child(run, outcome):
     run.call("first")
     run.round_trip()
     new = {"timeline": run.run.timeline}
     answer(run, "x", "same", request="q", key=b"old")
-    run.call("child", "next", after="same", outcome=CUT)
-    answer(run, "twin", "same", request="q", key=b"new", **new)
+    run.call("child", "next", after="same", outcome=RESET)
+    answer(run, "lookalike", "same", request="q", key=b"new", **new)
     assert isinstance(run.call("replay", "next", after="same", outcome=outcome, **new), commands.Replay)
     thread(run, "new", **new)
     run.declare(ack="x", abandon=True)
@@ -532,7 +532,7 @@ def test_an_agent_of_one_prompt_a_step_loses_no_named_reply_that_was_replayed(ru
 
 
 @pytest.mark.parametrize("replayed", [False, True])
-def test_a_request_that_names_one_of_two_twins_proves_it_even_if_it_is_replayed(run, replayed):
+def test_a_request_that_names_one_of_two_lookalikes_proves_it_even_if_it_is_replayed(run, replayed):
     for id in "ab":
         answer(run, id, "same", request="q", key=id.encode())
     if replayed:
@@ -542,7 +542,7 @@ def test_a_request_that_names_one_of_two_twins_proves_it_even_if_it_is_replayed(
     assert run.trained() == {"a"}
 
 
-def test_a_replay_that_names_one_of_two_twins_leaves_their_parent_its_proof(run):
+def test_a_replay_that_names_one_of_two_lookalikes_leaves_their_parent_its_proof(run):
     run.call("root")
     for id in "ab":
         answer(run, id, "same", request="q", after="root", key=id.encode())
@@ -785,14 +785,14 @@ def test_latest_is_refused_if_an_acked_draw_may_be_the_last(run, acked):
 
 def test_latest_is_refused_if_the_last_call_is_unconfirmed(run):
     run.call("thrown away")
-    run.call("x", outcome=CUT)
+    run.call("x", outcome=RESET)
     run.round_trip()
     assert run.declare(ending="finished", latest=True, one_agent=True).code == "latest_unknown"
 
 
 def test_an_unconfirmed_calls_request_is_still_proof_once_a_restore_has_cancelled_its_rollout(run):
     run.call("a")
-    run.call("x", after="a", outcome=CUT)
+    run.call("x", after="a", outcome=RESET)
     run.ask(commands.Exclude(run.epoch, ["r"]))
     run.round_trip()
     assert run.trained() == {"a"}
@@ -802,7 +802,9 @@ def test_a_reply_with_no_mark_is_the_parent_though_a_marked_earlier_turn_had_its
     run.call("a")
     run.arrive("b", after="a", marks=(ToolMark("a"),))
     run.ask(
-        commands.Record("r", "b", commands.Draft(replace(mark("b"), whole=(b"a",)), b"", b"row"), Stamp(1))
+        commands.Record(
+            "r", "b", commands.Draft(replace(history_digest("b"), whole=(b"a",)), b"", b"row"), Stamp(1)
+        )
     )
     run.settle("b", TAKEN)
     run.call("c", after="b", marks=(ToolMark("a"),))
@@ -831,10 +833,10 @@ def test_an_archive_keeps_the_proofs_that_follow_an_ack_of_an_unconfirmed_reply(
 
 def test_of_equal_requests_that_became_no_rows_a_restore_keeps_the_earliest(run):
     run.call("a")
-    run.call("cut", "q", outcome=CUT)
+    run.call("cut", "q", outcome=RESET)
     run.arrive("dropped", parent="a")
     run.call("x")
-    assert isinstance(run.call("again", "q", parent="a", outcome=CUT), commands.Replay)
+    assert isinstance(run.call("again", "q", parent="a", outcome=RESET), commands.Replay)
     run.declare(abandon=True)
     run.round_trip()
     run.declare(ending="finished", ack="x")

@@ -8,11 +8,11 @@ from random import Random
 from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.shard.state import rollout, verdicts
-from tests.core.shard import Run, mark, roll
+from tests.core.shard import Run, history_digest, roll
 
 
 def read(run, scope=None, **options):
@@ -29,10 +29,10 @@ def lasting(branch, scope):
 
 
 def loaded(saved, scope):
-    heir, rows = Run("archive"), {call.id: b"row" for each in saved for call in each.calls}
-    heir.ask(commands.Import(-1, saved, rows))
-    heir.ask(commands.Freeze(commands.Scope(-1, scope.epoch)))
-    return lasting(heir.book.branch("r", -1), scope)
+    successor, rows = Run("archive"), {call.id: b"row" for each in saved for call in each.calls}
+    successor.ask(commands.Import(-1, saved, rows))
+    successor.ask(commands.Freeze(commands.Scope(-1, scope.epoch)))
+    return lasting(successor.book.branch("r", -1), scope)
 
 
 class Transcript:
@@ -63,9 +63,9 @@ class Transcript:
         sender = name and Sender(run.run.timeline, self.branch.life, name)
         if isinstance(run.arrive(id, sender=sender, **request, **when), commands.Refused):
             return
-        outcome = TAKEN if held else UNSENT if unsent else rng.choice([TAKEN, TAKEN, UNKNOWN, CUT, UNSENT])
+        outcome = TAKEN if held else UNSENT if unsent else rng.choice([TAKEN, TAKEN, UNKNOWN, RESET, UNSENT])
         if outcome is not UNSENT:
-            draft = commands.Draft(replace(mark(id), telling=rng.random() < 0.5), b"", b"row")
+            draft = commands.Draft(replace(history_digest(id), telling=rng.random() < 0.5), b"", b"row")
             run.ask(commands.Record("r", id, draft, Stamp(run.epoch, held)))
         run.settle(id, outcome)
 
@@ -128,7 +128,7 @@ class Transcript:
         book = self.run.book
         for scope, (found, risked, _) in self.checkpoints.items():
             assert (read(self.run, scope), read(self.run, scope, train_unproven=True)) == (found, risked)
-            if known := book.find("r"):  # The shelf and a snapshot both hold this record.
+            if known := book.find("r"):  # The disk index and a snapshot both hold this record.
                 stored = rollout.from_record(rollout.record_of(known))
                 assert verdicts.judge(book.derived(stored, scope.timeline, scope.epoch), scope.epoch) == found
 

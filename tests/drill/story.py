@@ -23,7 +23,7 @@ class Story:
 
     def ask(self, request, parent=None, **fields):
         """A request that gets no reply."""
-        now, fields = self._step(), {"sole": self.timeline == 1} | fields
+        now, fields = self._step(), {"from_this_life": self.timeline == 1} | fields
         attempt = Attempt(ROLLOUT, self.timeline, "w", request, parent, 1, now, ended=now + 1, **fields)
         self.record.attempts.append(attempt)
         return attempt

@@ -228,7 +228,7 @@ def test_an_unconfirmed_call_is_not_replayed(story):
 def test_an_agent_goes_on_from_an_unconfirmed_call_unless_it_asked_again(story, asked_again, violations):
     restored_unconfirmed(story)
     if asked_again:
-        story.call("twin", "a", request="b")
+        story.call("lookalike", "a", request="b")
     story.ask("c", "b", status=410, error="410 discarded_history")
     assert story.violations() == violations
 
@@ -370,7 +370,7 @@ def test_a_slow_cancel_is_excused_only_as_far_as_calls_were_slow(
 
 @pytest.mark.parametrize("arrived", [False, True])
 @pytest.mark.parametrize(("asked", "wrong"), [("q", False), ("another", True)])
-def test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_twin(story, arrived, asked, wrong):
+def test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_lookalike(story, arrived, asked, wrong):
     story.call("b", "a", request="q")
     if arrived:
         story.call("x", "a", request=asked, reply="b", reset=True, fate="abandoned")

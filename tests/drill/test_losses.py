@@ -43,13 +43,13 @@ def test_a_reply_that_was_read_is_unconfirmed_only_if_its_acknowledgement_was_lo
     assert story.violations() == (set() if excused else {"wrongly unconfirmed", "taken but not delivered"})
 
 
-@pytest.mark.parametrize("twins", [False, True])
-def test_a_quote_outranks_a_lost_acknowledgement_unless_it_fits_two_replies(story, twins):
-    story.call("twin", "a", request="b", reply="b" if twins else "other")
+@pytest.mark.parametrize("lookalikes", [False, True])
+def test_a_quote_outranks_a_lost_acknowledgement_unless_it_fits_two_replies(story, lookalikes):
+    story.call("lookalike", "a", request="b", reply="b" if lookalikes else "other")
     story.call("b", "a", fate="abandoned")
     story.call("c", "b")
     story.record.unheard.append(Unheard(1, "b", 0, cut_s=0.03))
-    assert ("taken but not delivered" in story.violations()) != twins
+    assert ("taken but not delivered" in story.violations()) != lookalikes
 
 
 @pytest.mark.parametrize(

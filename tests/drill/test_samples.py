@@ -132,13 +132,13 @@ def test_a_cluster_that_drops_a_sample(real_run):
 
 
 def test_a_cluster_that_keeps_a_reply_that_no_agent_read(real_run):
-    """The ledger gains a twin of a call, as a retry would leave, and a sample trains on it."""
+    """The ledger gains a lookalike of a call, as a retry would leave, and a sample trains on it."""
     record = records.load(real_run)
     history, call = History(record), lone_sample(record)[0].calls[-1]
     audit, made = next(history.listings("audit")), history.first_receipt[call]
-    audit.rows.append(replace(history.audit(audit.timeline)[call], id="twin"))
-    record.attempts.append(replace(made, call="twin", reply="another", taken=False))
-    record.samples[0].accounts[made.rollout].trained.append(("twin", "socket"))
+    audit.rows.append(replace(history.audit(audit.timeline)[call], id="lookalike"))
+    record.attempts.append(replace(made, call="lookalike", reply="another", taken=False))
+    record.samples[0].accounts[made.rollout].trained.append(("lookalike", "socket"))
     assert "lacked reply trained on" in Report.of(record).verdicts[5].violations
 
 

@@ -121,7 +121,7 @@ def frozen_before_the_checkpoint(story):
 )
 def an_agent_with_a_new_key_that_reruns_its_tool(story):
     frozen_before_the_checkpoint(story)
-    story.call("rerun", "a", sole=True)
+    story.call("rerun", "a", from_this_life=True)
 
 
 def a_memory_image_that_starts_a_new_thread(story, one_agent):

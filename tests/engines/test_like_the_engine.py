@@ -30,8 +30,8 @@ async def test_a_reply_that_went_on_has_its_reasoning_under_its_engines_name(nam
 @pytest.mark.parametrize("truncates", [False, True])
 async def test_an_sglang_that_would_cut_prompts_is_refused(truncates):
     async def about(_):
-        card = {"owned_by": "sglang", "max_model_len": 9}
-        return web.json_response({"allow_auto_truncate": truncates, "data": [card]})
+        listed_model = {"owned_by": "sglang", "max_model_len": 9}
+        return web.json_response({"allow_auto_truncate": truncates, "data": [listed_model]})
 
     app = web.Application()
     app.router.add_route("*", "/{path:.*}", about)

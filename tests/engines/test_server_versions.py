@@ -159,8 +159,10 @@ async def test_a_version_that_the_trainer_did_not_announce_is_known_before_a_rol
 )
 async def test_an_adapter_is_asked_for_under_the_name_that_applies_it(owner, name, sent):
     async def models(_):
-        cards = {"id": "m", "max_model_len": 99}, {"id": "lora", "parent": "m"}
-        return web.json_response({"data": [card | {"owned_by": owner} for card in cards]})
+        listed_models = {"id": "m", "max_model_len": 99}, {"id": "lora", "parent": "m"}
+        return web.json_response(
+            {"data": [listed_model | {"owned_by": owner} for listed_model in listed_models]}
+        )
 
     async def options(_):
         return web.json_response({"served_model_name": "own"})

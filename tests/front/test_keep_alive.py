@@ -59,7 +59,7 @@ async def test_an_sdk_assembles_the_reply_that_follows_them(front, dialect):
         assert (id, text) == ("call-1", "Secret text.")
         assert not (await front.worker.settling).unacknowledged
         await sdk.ask([user("Hi"), *echo], False)
-    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].history_digest)
 
 
 @every_dialect

@@ -60,7 +60,7 @@ async def test_the_sdk_gets_tool_calls_and_its_echo_quotes_them(front, sdk, stre
     messages = [user("Hi"), choice.message.model_dump(), result("a", "1"), result("b", "2")]
     second = await complete(sdk, streamed, model="m", messages=messages, tools=TOOLS)
     assert (second.choices[0].message.content, second.choices[0].logprobs) == ("Hello.", None)
-    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].history_digest)
     for headers, body in front.engine.seen:
         assert front.token not in str(headers) and "stream" not in body and "stream_options" not in body
 

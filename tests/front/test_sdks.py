@@ -35,7 +35,7 @@ async def test_what_an_sdk_echoes_quotes_the_reply(front, dialect, streamed, rep
         assert (id, text) == ("call-1", REPLIES[reply]["content"] or "")
         await sdk.ask([user("Hi"), *echo, user("Go on.")], streamed)
     assert front.worker.requests[0].id_prefix == dialect.prefix
-    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].history_digest)
 
 
 @pytest.mark.parametrize("finish", ["tool_calls", "length"])

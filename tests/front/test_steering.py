@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from rollbook.core.spots import Spot
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.worker.engines import Health
 from rollbook.engines.servers.pool import reaching_by
 from rollbook.engines.upstream import Upstreams
@@ -14,7 +14,7 @@ async def ranks_asked(engine, placed_on, *, ranks=4, state="ok", retry=0):
     async with Upstreams([engine.url]) as upstreams:
         upstreams.pool.obey([Health(engine.url, state, ranks=ranks)])
         if visit := upstreams.pool.visit():
-            visit.told(Spot(engine.url, placed_on))
+            visit.told(EngineQueue(engine.url, placed_on))
         with reaching_by(now() + 30, retry, visit):
             await upstreams.generate("task-7", b"{}")
     return [headers.get("X-data-parallel-rank") for headers, _ in engine.seen]
@@ -51,7 +51,7 @@ async def test_a_call_does_not_insist_on_a_rank_that_may_be_broken(start_engine)
 async def test_a_worker_that_has_not_heard_of_the_ranks_trusts_the_rollouts(start_engine):
     engine, other = await start_engine(), await start_engine()
     async with Upstreams([engine.url, other.url]) as upstreams:
-        (visit := upstreams.pool.visit()).told(Spot(engine.url, 3))
+        (visit := upstreams.pool.visit()).told(EngineQueue(engine.url, 3))
         with reaching_by(now() + 30, 0, visit):
             await upstreams.generate("task-7", b"{}")
     assert [headers["X-data-parallel-rank"] for headers, _ in engine.seen] == ["3"]

@@ -146,13 +146,13 @@ def peer_bytes(data):
 
 def _serve(dialect, chat, generated):
     """All that a worker does with a generation, and all that a reader later does with its row."""
-    mark = chat.mark(generated)
+    history_digest = chat.history_digest(generated)
     reply = dumps(chat.reply("call", generated))
     basis, row = chat.row(reply, generated, None)
     loads(dialect.reply(reply))
     dialect.keep_alive("call", 0)
     dialect.events(loads(reply))
-    msgpack.encode(commands.Draft(mark, basis, row, generated.weight_version))
+    msgpack.encode(commands.Draft(history_digest, basis, row, generated.weight_version))
     assert rows.tokens_of(row, None).token_ids == generated.token_ids
     loads(rows.reply_of(row))
     rows.delta_of(row)
@@ -225,13 +225,13 @@ def archive_index(data):
     asked = [
         commands.ListCalls(scope, None, False),
         commands.ListOutlines(None),
-        commands.FindCut(scope),
+        commands.FindSeal(scope),
     ]
     for rollout in rollouts:
         calls = book.branch(rollout.id).calls
         for at, each in enumerate(calls.values()):
             assert not each.parent.id or each.parent.id in list(calls)[:at]
-            fingerprint = Fingerprint(each.request, each.mark, each.steps)
+            fingerprint = Fingerprint(each.request, each.history_digest, each.steps)
             asked.append(commands.ReadAncestry(rollout.id, each.id))
             asked.append(commands.Arrive(f"new-{at}", CallRequest(rollout.id, fingerprint), 4))
         asked.append(commands.Declare(rollout.id, 4, ending="finished"))

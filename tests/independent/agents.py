@@ -25,24 +25,24 @@ class Agent(threading.Thread):
         self.count += 1
         return self.compose(f"{self.prefix}.{self.count}", [], None, self.random.random() < 0.25)
 
-    def compose(self, rollout, history, parent, twin, edited=False):
+    def compose(self, rollout, history, parent, lookalike, edited=False):
         self.count += 1
         tag, draw = f"{self.prefix}q{self.count}", self.random
         words = [tag, f"wait={draw.choice([0, 0.05, 0.1, 0.2, 0.4, 0.8] * 3 + [3]) * self.world.pace}"] + [
-            "twin"
-        ] * twin
+            "lookalike"
+        ] * lookalike
         words += [word for word in ("drift", "abort-once") if draw.random() < 0.04]
         request = {"tag": tag, "rollout": rollout, "turns": [*history, " ".join(words)], "parent": parent}
-        request |= {"twin": twin, "edited": edited, "dialect": draw.choice(self.world.dialects)}
+        request |= {"lookalike": lookalike, "edited": edited, "dialect": draw.choice(self.world.dialects)}
         request["keyed"] = draw.random() < 0.3
         self.record["requests"][tag] = request
         return request
 
     def follow(self, request, call, text):
-        rollout, turns, twin, draw = (
+        rollout, turns, lookalike, draw = (
             request["rollout"],
             request["turns"],
-            request["twin"],
+            request["lookalike"],
             self.random.random(),
         )
         if len(turns) > 8 and draw > 0.75:
@@ -50,10 +50,10 @@ class Agent(threading.Thread):
         if draw < 0.06:
             return request
         if draw < 0.12:
-            return self.compose(rollout, turns[:-1], request["parent"], twin, request["edited"])
+            return self.compose(rollout, turns[:-1], request["parent"], lookalike, request["edited"])
         if draw < 0.16:
-            return self.compose(rollout, [*turns, text + " "], None, twin, edited=True)
-        return self.compose(rollout, [*turns, text], call, twin)
+            return self.compose(rollout, [*turns, text + " "], None, lookalike, edited=True)
+        return self.compose(rollout, [*turns, text], call, lookalike)
 
     def run(self):
         while not self.world.over:
@@ -175,7 +175,7 @@ class Agent(threading.Thread):
         if self.random.random() < 0.4:
             last = self.log[-1][1]
             again = self.compose(
-                last["rollout"], last["turns"][:-1], last["parent"], last["twin"], last["edited"]
+                last["rollout"], last["turns"][:-1], last["parent"], last["lookalike"], last["edited"]
             )
             self.log.append((time.time(), again, []))
         return self.log[-1][1]["tag"]

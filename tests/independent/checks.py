@@ -326,8 +326,10 @@ def continuous(h):
     disowned = {receipt["id"] for receipt in h.receipts if h.disowned(receipt)}
     for row, request in links(h):
         if request["parent"] and request["parent"] not in disowned:
-            twins = request["twin"] and len(h.made[asked[request["parent"]]]) > 1
-            fine = row["parent"]["link"] == "verified" or (twins and row["parent"]["reason"] == "ambiguous")
+            lookalikes = request["lookalike"] and len(h.made[asked[request["parent"]]]) > 1
+            fine = row["parent"]["link"] == "verified" or (
+                lookalikes and row["parent"]["reason"] == "ambiguous"
+            )
             yield fine, (brief(row), request)
 
 
@@ -445,8 +447,8 @@ def samples(h):
         whole = {call: row["prompt_token_ids"] + row["token_ids"] for call, row in rows.items()}
         above = {call: row["parent"]["id"] for call, row in rows.items() if row["parent"]["id"] in rows}
         sampled = {call for sample in t["samples"] for call in sample["calls"]}
-        sole = {call: row["parent"].get("candidates", ()) for call, row in rows.items()}
-        above |= {call: ids[0] for call, ids in sole.items() if len(ids) == 1 and ids[0] in sampled}
+        from_this_life = {call: row["parent"].get("candidates", ()) for call, row in rows.items()}
+        above |= {call: ids[0] for call, ids in from_this_life.items() if len(ids) == 1 and ids[0] in sampled}
         extends = {c: p for c, p in above.items() if rows[c]["prompt_token_ids"][: len(whole[p])] == whole[p]}
         trained = Counter()
         for sample in t["samples"]:
@@ -477,7 +479,7 @@ def seen(h):
         rows, read = {row["id"]: row for row in t["rows"]}, set(t["read"])
         had = {(h.tag(rows[call]), rows[call]["reply"]["content"]) for call in read & rows.keys()}
         for row in (rows[call] for call in trained_in(t)):
-            # A twin has the very same prompt and reply.
+            # A lookalike has the very same prompt and reply.
             yield (
                 (h.tag(row), row["reply"]["content"]) in had,
                 (t["number"], brief(row), h.by_tag[h.tag(row)]),

@@ -100,8 +100,10 @@ class Server(ThreadingHTTPServer):
 
 class Handler(model.Handler):
     def do_GET(self):
-        card = {"id": "m", "object": "model", "owned_by": "vllm", "max_model_len": 32768}
-        self.answer(*((200, {"object": "list", "data": [card]}) if self.path == "/v1/models" else (404, {})))
+        listed_model = {"id": "m", "object": "model", "owned_by": "vllm", "max_model_len": 32768}
+        self.answer(
+            *((200, {"object": "list", "data": [listed_model]}) if self.path == "/v1/models" else (404, {}))
+        )
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

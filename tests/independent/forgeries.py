@@ -202,7 +202,7 @@ def train_on_a_prompt(h):
 @forges("6 seen: under faults, a rollout")
 def train_on_an_unread_reply_to_a_request_that_was_made_again(h):
     def unread(t, row):
-        again = row["reply"] and len(h.made[h.tag(row)]) > 1 and not h.requests[h.tag(row)]["twin"]
+        again = row["reply"] and len(h.made[h.tag(row)]) > 1 and not h.requests[h.tag(row)]["lookalike"]
         # A call whose generation was adopted has the very reply that was read.
         same = (r["id"] for r in t["rows"] if h.generation(r) is h.generation(row))
         return again and "read" in t and not set(same) & set(t["read"])

@@ -1,8 +1,8 @@
 """A vLLM-shaped model server that remembers when each call reached it and which tokens it gave.
 
-The last user turn steers it: its first word tags the request, and `wait=S`, `hold`, `twin`, `drift`,
+The last user turn steers it: its first word tags the request, and `wait=S`, `hold`, `lookalike`, `drift`,
 `abort-once`, `tool`, `big` and `status=N` do what they say. `step` holds each generation by itself, under
-its text. Equal requests get different replies unless they say `twin`.
+its text. Equal requests get different replies unless they say `lookalike`.
 The first logprob numbers the generation, and `rare` makes the others low.
 """
 
@@ -79,7 +79,7 @@ class Model(ThreadingHTTPServer):
         tag, options = words[0], dict(word.partition("=")[::2] for word in words[1:])
         aborted = "abort-once" in options and tag not in self.requests
         self.requests[tag] = None if "padded" in options else (request, headers)
-        text = f"re {tag} é☃ " + ("same" if "twin" in options else f"g{number}")
+        text = f"re {tag} é☃ " + ("same" if "lookalike" in options else f"g{number}")
         text += " " + "x" * int(options["big"] or 8_000_000) if "big" in options else ""
         prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]
         prompt += tokens_of("<assistant>")

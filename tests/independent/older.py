@@ -5,7 +5,7 @@
 writes them with that program and opens them with this one. `--keep` stores them for `test_from_outside.py`.
 
 09acfcb is from before segments. 85cd057 has snapshots and an index of format 1: so that this little
-history would make some, it ran with segments of 2 KiB and shelved idle rollouts after 0.6 s.
+history would make some, it ran with segments of 2 KiB and offloaded idle rollouts after 0.6 s.
 `--more`, for 0f3e9b8, does the same by `hurried/`, and adds all that `write_more` does.
 """
 
@@ -53,7 +53,7 @@ def write_more(b):
     b.equal(b.step("bulky", "commit", metadata=BULKY), (200, "committed"), "bulky metadata")
     for name in ("bulky", more["unreadable"]):
         b.equal(b.post(f"checkpoints/{name}/save", to=str(b.cluster.folder / "archive")).status, 200, "save")
-    time.sleep(3)  # So that rollouts are shelved.
+    time.sleep(3)  # So that rollouts are offloaded.
     more["doubt"] = b.in_doubt("x-doubt")
     more["doubt"] += (b.model.seen(more["doubt"][0][0].split()[0])[0]["text"],)
     return more

@@ -85,8 +85,11 @@ def write_calls(b, age):
     has["keyed"] = b.say(f"{age}-keyed", ["keyed"], KEYED)
     b.say(f"{age}-keyed", ["keyed"], KEYED | RETRY)
     has["counted"] = b.say(f"{age}-counted", ["counted"], RETRY)
-    b.say(f"{age}-twins", ["twins twin"])
-    b.say(f"{age}-twins", ["twins twin", b.say(f"{age}-twins", ["twins twin"])[1], "ambiguous"])
+    b.say(f"{age}-lookalikes", ["lookalikes lookalike"])
+    b.say(
+        f"{age}-lookalikes",
+        ["lookalikes lookalike", b.say(f"{age}-lookalikes", ["lookalikes lookalike"])[1], "ambiguous"],
+    )
     b.say(f"{age}-unresolved", ["a", "nobody said this", "b"])
     b.say(f"{age}-tool", ["tool tool"])
     b.send(f"{age}-failed", ["failed status=400"]).done()
@@ -190,7 +193,7 @@ def write(b, later):
         if later:
             write_on_a_base(b, age, facts[age])
         if cluster.hurried:
-            time.sleep(3)  # So that rollouts are shelved.
+            time.sleep(3)  # So that rollouts are offloaded.
             cluster.stop()
             cluster.hurried = False
             cluster.start()

@@ -27,9 +27,9 @@ def stage(b):
     got = {r: b.say(r, [r]) for r in ("m-live", "m-done", "m-cancelled", "m-late")}
     got["response"] = b.say("m-resp", ["m-resp"], dialect="responses")
     got["keyed"] = b.say("m-key", ["m-key"], {"Idempotency-Key": "k"})
-    twins = [b.say("m-twins", ["m-twins twin"]) for _ in range(2)]
-    got["twin"] = twins[0]
-    b.post("rollouts/m-twins/ack", call=twins[0][0])
+    lookalikes = [b.say("m-lookalikes", ["m-lookalikes lookalike"]) for _ in range(2)]
+    got["lookalike"] = lookalikes[0]
+    b.post("rollouts/m-lookalikes/ack", call=lookalikes[0][0])
     b.post("rollouts/m-done/finish", last_call=got["m-done"][0], metadata={"reward": 2**70})
     b.post("rollouts/m-cancelled/cancel")
     b.post("rollouts/m-unborn/cancel")
@@ -114,8 +114,10 @@ def move(b):
     turns = ["m-live", got["m-live"][1], "after"]
     b.equal(link("m-live", turns)["id"], got["m-live"][0], "a continuation")
     b.equal(link("m-live", [*turns, got["after"][1], "on"])["link"], "unresolved", "from an unsaved call")
-    twin = link("m-twins", ["m-twins twin", got["twin"][1], "on"])
-    b.equal(twin["id"] in (None, got["twin"][0]) or twin, True, "the child of the acked twin")
+    lookalike = link("m-lookalikes", ["m-lookalikes lookalike", got["lookalike"][1], "on"])
+    b.equal(
+        lookalike["id"] in (None, got["lookalike"][0]) or lookalike, True, "the child of the acked lookalike"
+    )
     previous = got["response"][0]
     parent = link("m-resp", ["on"], dialect="responses", previous_response_id=previous)
     b.equal(parent["id"], previous, "previous_response_id")

@@ -130,17 +130,23 @@ def parents(b):
     b.equal(
         link("par", [{"role": "system", "content": "s"}, user("a"), user("b")]), "root", "no assistant turn"
     )
-    twins = [b.say("par", ["tw twin"]) for _ in range(2)]
-    b.equal(link("par", [user("tw twin"), said | {"content": twins[0][1]}, user("x")]), "ambiguous", "twins")
-    exchange = b.generating("par3", "lost", "twin")
+    lookalikes = [b.say("par", ["tw lookalike"]) for _ in range(2)]
+    b.equal(
+        link("par", [user("tw lookalike"), said | {"content": lookalikes[0][1]}, user("x")]),
+        "ambiguous",
+        "lookalikes",
+    )
+    exchange = b.generating("par3", "lost", "lookalike")
     b.step("par", "prepare")
     b.release("lost", held=1)
     exchange.close()
     b.await_fates("par3", "abandoned")
     b.step("par", "abort")
-    call, text = b.say("par3", ["lost hold twin"])
+    call, text = b.say("par3", ["lost hold lookalike"])
     b.equal(
-        link("par3", [user("lost hold twin"), said | {"content": text}, user("x")]), call, "an unsent twin"
+        link("par3", [user("lost hold lookalike"), said | {"content": text}, user("x")]),
+        call,
+        "an unsent lookalike",
     )
 
 
@@ -230,17 +236,17 @@ def dialects(b):
         b.equal(b.say(r, ["dia"], RETRY, two), (call, text), f"a replay of {one} in {two}")
         child, _ = b.say(r, ["dia", text, "on"], dialect=two)
         b.equal(b.row(r, child)["parent"]["id"], call, f"{one}, then {two}")
-    twins = [b.say("prev", ["prev twin"], dialect="responses")[0] for _ in range(2)]
+    lookalikes = [b.say("prev", ["prev lookalike"], dialect="responses")[0] for _ in range(2)]
     name = b.checkpoint()
-    for call in twins:
+    for call in lookalikes:
         child, _ = b.say("prev", ["next"], dialect="responses", previous_response_id=call)
-        b.equal(b.row("prev", child)["parent"]["id"], call, "previous_response_id among twins")
+        b.equal(b.row("prev", child)["parent"]["id"], call, "previous_response_id among lookalikes")
     b.step(name, "restore")
     for rollout, call, want in [
-        ("prev", twins[0], (200, None)),
+        ("prev", lookalikes[0], (200, None)),
         ("prev", child, (410, "discarded_history")),
         ("prev", "resp_none", (400, "previous_response_not_found")),
-        ("prev2", twins[0], (400, "previous_response_not_found")),
+        ("prev2", lookalikes[0], (400, "previous_response_not_found")),
     ]:
         answer = b.send(rollout, ["again"], dialect="responses", previous_response_id=call).done()
         b.equal((answer.status, answer.json.get("error") and answer.code), want, "previous_response_id")

@@ -217,13 +217,13 @@ def training(b):
         samples = b.rows(f"rollouts/{rollout}/samples")
         return sorted(span["call"] for s in samples for span in s["spans"] if s["loss_mask"][span["start"]])
 
-    twins = [b.say("t", ["t"])[0] for _ in range(3)]
+    lookalikes = [b.say("t", ["t"])[0] for _ in range(3)]
     b.equal(masked("t"), [], "unquoted repeats")
     name = b.checkpoint()
     frozen = b.rows(f"checkpoints/{name}/samples")
-    for call in twins[:2]:
+    for call in lookalikes[:2]:
         b.post("rollouts/t/ack", call=call)
-    b.equal(masked("t"), sorted(twins[:2]), "acked repeats")
+    b.equal(masked("t"), sorted(lookalikes[:2]), "acked repeats")
     b.post("rollouts/t/finish", metadata={"reward": 1})
     b.equal(b.rows(f"checkpoints/{name}/samples") == frozen, True, "a checkpoint's samples stay")
     for value in METADATA:

@@ -116,14 +116,14 @@ def around_restores(b):
     b.post("rollouts/ar/abandon", request_id="once")
     early = b.generating("ar2", "ar-early")
     late, _ = b.say("ar2", ["ar-late"])
-    held = [b.generating("ar3", "ar-twins", "twin") for _ in range(2)]
+    held = [b.generating("ar3", "ar-lookalikes", "lookalike") for _ in range(2)]
     child = b.send("ar", ["ar", text, "ar-child hold"])
     until(lambda: b.model.seen("ar-child"), "the call at the model")
     b.step("ar", "prepare")
     b.release("ar-early")
-    b.release("ar-twins", held=3)
+    b.release("ar-lookalikes", held=3)
     timeline = b.post("checkpoints/ar/commit").json["timeline"]
-    twins, early = {x.done().reply[0] for x in held}, early.done().reply
+    lookalikes, early = {x.done().reply[0] for x in held}, early.done().reply
     entry = next(e for e in b.rows("checkpoints/ar/rollouts") if e["rollout"] == "ar2")
     b.equal(
         entry,
@@ -136,7 +136,11 @@ def around_restores(b):
     b.equal(b.step("ar", "commit"), (200, "committed"), "a commit repeated after a restore")
     b.equal(child.done(20).status, 410, "the carried call")
     b.equal(b.say("ar", ["ar"])[0], first, "restored, with a child that the checkpoint lacks")
-    b.equal({b.say("ar3", ["ar-twins hold twin"])[0] for _ in range(2)}, twins, "two equal owed calls")
+    b.equal(
+        {b.say("ar3", ["ar-lookalikes hold lookalike"])[0] for _ in range(2)},
+        lookalikes,
+        "two equal owed calls",
+    )
     b.post("rollouts/ar2/abandon")
     b.equal(b.row("ar2", early[0])["fate"], "owed", "owed, after abandon")
     b.step("ar-b", "prepare")

@@ -76,7 +76,7 @@ def slow_uploads(b):
 
 @probe("overtaking: a first try that comes late is a second sample only if it states no count")
 def second_sample(b):
-    for options in ("", "twin"):
+    for options in ("", "lookalike"):
         r = b.fresh()
         turns = [f"{r} hold {options}"]
         early, counted, late = (slow_upload(b, r, turns, each) for each in (marks(0), marks(0), {}))
@@ -162,7 +162,7 @@ def keyless(b):
     stale.close()
     b.await_fates(r, "abandoned")
     tries = [b.generating(r, r, headers=marks(count)) for count in (1, 2)]
-    b.equal(verdict(tries[0])[1], "call_replaced", "an old abandoned twin absorbs no second retry")
+    b.equal(verdict(tries[0])[1], "call_replaced", "an old abandoned lookalike absorbs no second retry")
     b.release(r)
     b.equal(tries[1].done().status, 200, "the last retry")
 

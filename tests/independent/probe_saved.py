@@ -54,8 +54,8 @@ def through_rewinds(b):
             began, told = time.time(), b.post(f"checkpoints/{name}/rewind", **body).json["rollouts"]
             heads = {each["rollout"]: each["key"].rpartition(".")[0] for each in told}
             b.post(f"rollouts/{rollouts[0]}/abandon", request_id=b.fresh(), life=life + 1)
-            twins = {r: [send(r, heads[r], url), send(r, heads[r], url)] for r in rollouts}
-            for rollout, pair in twins.items():
+            lookalikes = {r: [send(r, heads[r], url), send(r, heads[r], url)] for r in rollouts}
+            for rollout, pair in lookalikes.items():
                 both = [[p for p in pieces(rollout, x) if p["start"] < began] for x in pair]
                 fresh, kept = sorted(both, key=len)
                 want = [p for p in saved if p["tag"] == rollout and rollout != rollouts[0]]

@@ -91,7 +91,7 @@ def at_own_risk(b):
 
 
 @probe("seen: an older snapshot's agent repeats a request that had two replies")
-def older_twin(b):
+def older_lookalike(b):
     for equal_requests in (1, 2):
         r = b.fresh()
         *_, (old, text) = (b.say(r, [r]) for _ in range(equal_requests))

@@ -140,7 +140,7 @@ def for_ever(b):
         ghosts[r] = ["lost", text], call
     delete(those("later, deleted"))
     for r in ("reused", "reused-deleted"):
-        b.say(r, ["lost twin"])
+        b.say(r, ["lost lookalike"])
     delete(["reused-deleted"])
     b.step("origin", "restore")
     delete(those("deleted after"))
@@ -159,12 +159,12 @@ def for_ever(b):
 
     def start_again(r):
         """A rollout that a restore discarded is free, even to get the very same reply."""
-        call, text = b.say(r, ["lost twin"])
-        parent = b.row(r, b.say(r, ["lost twin", text, "on"])[0])["parent"]
+        call, text = b.say(r, ["lost lookalike"])
+        parent = b.row(r, b.say(r, ["lost lookalike", text, "on"])[0])["parent"]
         # The agent from before the restore has the same key, and would send the very same.
         b.equal((parent["link"], parent["reason"]), ("unresolved", "ambiguous"), f"{r}, started again")
         present = f"/t/{b.get('timeline').json['timeline']}"
-        child, _ = b.say(r, ["lost twin", text, "and on"], prefix=present)
+        child, _ = b.say(r, ["lost lookalike", text, "and on"], prefix=present)
         b.equal(b.row(r, child)["parent"]["id"], call, f"{r}, started again, naming its timeline")
 
     haunt("at first")

@@ -3,9 +3,9 @@
 import random
 
 from rollbook.core import commands, limits
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import RESET, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.shard.state import call_index
-from tests.limits.shard import Shard, mark
+from tests.limits.shard import Shard, history_digest
 
 
 def test_a_full_rollout_refuses_a_new_call_but_not_a_retry_or_a_replay():
@@ -56,9 +56,9 @@ def test_the_index_decides_as_a_scan_does(monkeypatch):
             answers.append(shard.arrive(f"c{n}", f"q{rng.randrange(8)}", quote=quote, **marks))
             claims.append(f"c{n}")
             if len(claims) > 3:
-                attempt, event = claims.pop(rng.randrange(4)), rng.choice([TAKEN, CUT, UNKNOWN, UNSENT])
+                attempt, event = claims.pop(rng.randrange(4)), rng.choice([TAKEN, RESET, UNKNOWN, UNSENT])
                 if event is not UNSENT:
-                    draft = commands.Draft(mark(f"reply {rng.randrange(30)}"), b"", b"row")
+                    draft = commands.Draft(history_digest(f"reply {rng.randrange(30)}"), b"", b"row")
                     shard.ask(commands.Record("r", attempt, draft, Stamp(1)))
                 shard.ask(commands.Settle("r", attempt, event, "test"))
         if index := shard.book.branch("r").index:

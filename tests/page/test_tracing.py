@@ -3,13 +3,13 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, Stamp
+from rollbook.core.call import RESET, Stamp
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.shard.reads.queries import PAGE_CALLS
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.state.lookup import Wanted
 from rollbook.core.shard.storage import upkeep
-from tests.limits.shard import Shard, mark
+from tests.limits.shard import Shard, history_digest
 
 BY_DIGEST = commands.TraceCall(None, "a", None, rollout_digest("r"))
 
@@ -18,8 +18,10 @@ def cut_off(times):
     shard = Shard()
     for attempt in ["a", *map(str, range(1, times))]:
         shard.arrive(attempt, "hello")
-        shard.ask(commands.Record("r", attempt, commands.Draft(mark("reply"), b"", b"row"), Stamp(1)))
-        shard.ask(commands.Settle("r", attempt, CUT, f"cut {attempt}"))
+        shard.ask(
+            commands.Record("r", attempt, commands.Draft(history_digest("reply"), b"", b"row"), Stamp(1))
+        )
+        shard.ask(commands.Settle("r", attempt, RESET, f"cut {attempt}"))
     return shard
 
 
@@ -27,7 +29,7 @@ def test_a_digest_finds_a_rollout_on_disk_with_one_read_and_its_trail_is_whole()
     shard = cut_off(2)
     shard.ask(commands.Declare("r", 1, ending="cancelled"))
     in_memory = shard.ask(BY_DIGEST)
-    upkeep.shelve(decision := Decision(shard.book, 1000), ["r"], 1, None)
+    upkeep.offload(decision := Decision(shard.book, 1000), ["r"], 1, None)
     shard.book.lend({})
     with pytest.raises(Wanted) as wanted:
         shard.ask(BY_DIGEST)

@@ -13,9 +13,9 @@ def test_each_branch_has_the_experts_of_its_own_tokens(engine, tmp_path):
     with running_scene(tmp_path, engine, "--routed-experts", routed_experts=True) as scene:
         book, agent = Rollbook.from_dir(scene.cluster.dir), scene.agent()
         agent.turn()
-        twin = agent.snapshot()
-        twin.messages[-1] = {"role": "user", "content": "Try another way."}
-        book.finish(agent.rollout, used=[agent.turn(), twin.turn(), agent.turn()])
+        clone = agent.snapshot()
+        clone.messages[-1] = {"role": "user", "content": "Try another way."}
+        book.finish(agent.rollout, used=[agent.turn(), clone.turn(), agent.turn()])
         [ended] = book.follow(wait=False, routed_experts=True)
         assert len(ended.samples) == 2
         for sample in ended.samples:

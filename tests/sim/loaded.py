@@ -24,7 +24,7 @@ def perform_with_rows(script, row_bytes, seed=1, plant=None, **shape):
     async def generate_large(self, call, *more):
         draft = await generate(self, call, *more)
         draft = replace(draft, row=draft.row + bytes(row_bytes))
-        self._world.history.calls[call] = Generated(self.exchange, draft.mark, draft.row)
+        self._world.history.calls[call] = Generated(self.exchange, draft.history_digest, draft.row)
         return draft
 
     with ExitStack() as stack:

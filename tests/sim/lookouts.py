@@ -7,7 +7,7 @@ from functools import wraps
 from random import Random
 from types import SimpleNamespace
 
-from rollbook.core.spots import Spot
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.worker.engines import Sighting
 from rollbook.core.worker.loads import Loads, Visit
 from rollbook.protocol.waiting import Crew, now
@@ -130,8 +130,11 @@ class Fleet:
     """Each of its workers has loads of its own."""
 
     def __init__(self, workers, servers, seed=0):
-        self.random, self.spots = Random(seed), [Spot(f"s{number}") for number in range(servers)]
-        names, probes = [f"w{n}" for n in range(workers)], {url: Server(url) for url, _ in self.spots}
+        self.random, self.engine_queues = (
+            Random(seed),
+            [EngineQueue(f"s{number}") for number in range(servers)],
+        )
+        names, probes = [f"w{n}" for n in range(workers)], {url: Server(url) for url, _ in self.engine_queues}
         self.run = SimpleNamespace(
             first_worker="w0", roster=names, weight_version=None, served_as=None, pause=None
         )
@@ -139,7 +142,7 @@ class Fleet:
         for name in names:
             random, view = Random(f"{seed} {name}"), SimpleNamespace(run=self.run)
             loads = self.loads[name] = Loads(random)
-            loads.offer_only(self.spots)
+            loads.offer_only(self.engine_queues)
             pool = SimpleNamespace(
                 loads=loads, report_loads=loads.report, probes=probes.copy, sightings=list, obey=len
             )
@@ -158,9 +161,9 @@ class Fleet:
 
     async def keep_busy(self, *calls, worker=None):
         """With that many calls of older rollouts on each server."""
-        for spot, count in zip(self.spots, calls, strict=False):
+        for engine_queue, count in zip(self.engine_queues, calls, strict=False):
             for _ in range(count):
-                self.arrive(worker).told(spot)
+                self.arrive(worker).told(engine_queue)
         await asyncio.sleep(3)
 
     async def start(self, rollouts, over_s=0.0, *, brief=False):
@@ -172,10 +175,10 @@ class Fleet:
             if brief:
                 visit.end()
             await asyncio.sleep(over_s / rollouts)
-        return [placed[spot] for spot in self.spots]
+        return [placed[engine_queue] for engine_queue in self.engine_queues]
 
     async def play(self, turns):
-        """One whole rollout, with each call at a random worker. Returns its spot."""
+        """One whole rollout, with each call at a random worker. Returns its engine queue."""
         home = None
         for _ in range(turns):
             (visit := self.arrive()).told(home)
@@ -188,7 +191,7 @@ class Fleet:
         """Each starts as the one before ends. Returns how many of the last one's each server got."""
         for _ in range(count):
             homes = await asyncio.gather(*(self.play(turns) for _ in range(rollouts)))
-        return [*map(homes.count, self.spots)]
+        return [*map(homes.count, self.engine_queues)]
 
     async def flow(self, count, rollouts, turns):
         """The same with no barrier: each rollout starts as another ends."""
@@ -196,4 +199,4 @@ class Fleet:
         return [*map(sum, zip(*lanes, strict=True))]
 
     def shown(self):
-        return {load.spot.server: load.calls for load in self.lookouts["w1"].loads}
+        return {load.engine_queue.server: load.calls for load in self.lookouts["w1"].loads}

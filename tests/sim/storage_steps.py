@@ -68,7 +68,7 @@ async def an_id_with_no_call_is_remembered_for_so_many_rollouts(stage):
 
     async def remembered():
         await trim_past(stage, log_on(stage, stage.leader).end)  # Compaction has looked at every rollout.
-        return bool(log_on(stage, stage.leader).book.shelf.card("r"))
+        return bool(log_on(stage, stage.leader).book.disk_index.locator("r"))
 
     upkeep.TOMBSTONE_ROLLOUTS = 4  # `play` puts it back.
     await some_calls(stage, 1)

@@ -279,10 +279,10 @@ def test_a_host_that_took_a_starved_keepers_lead_can_be_drained(keeper):
         await asyncio.sleep(2)
         if keeper == "resting":
             ends.pop()()
-        heir = placements[shard].leader
-        await stage.start("h0/w0", hosts.drain(stage.program("h0/w0").process.view, heir))
+        successor = placements[shard].leader
+        await stage.start("h0/w0", hosts.drain(stage.program("h0/w0").process.view, successor))
         await asyncio.sleep(60)
-        assert not any(heir in each.members for each in placements.values())
+        assert not any(successor in each.members for each in placements.values())
         for end in ends:
             assert "h1" not in leaders(stage)
             end()

@@ -55,7 +55,7 @@ async def story(stage):
         prepared = await stage.prepare(worker, name := f"c{step}")
         kept[name] = (checkpoint := await stage.requests.commit(name, prepared.epoch)), set(deleted)
         await stage.start(worker, delete([f"late{step}"]))
-        await asyncio.sleep(timing.SHELVE_ENDED + 2 * timing.UPKEEP)
+        await asyncio.sleep(timing.OFFLOAD_ENDED + 2 * timing.UPKEEP)
         manifest = await saved(checkpoint)
         if step % 7 == 6:
             file, stored = (
@@ -72,7 +72,7 @@ async def story(stage):
 
 @pytest.mark.parametrize(("seed", "unsettled"), [(1, 0), (2, 2)])
 def test_a_save_has_every_deleted_id_and_passes_over_the_old_ones(seed, unsettled, monkeypatch):
-    monkeypatch.setattr(parts, "PART_GRAVES", 10)
+    monkeypatch.setattr(parts, "PART_TOMBSTONES", 10)
     monkeypatch.setattr(transfer, "_PAGE_BYTES", 2**14)
     monkeypatch.setattr(transfer, "_UNSETTLED_EPOCHS", unsettled)
     assert perform(story, seed, shards=2, archive_s=0.002, habits=("archives",)) is None

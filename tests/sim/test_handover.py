@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 from msgspec import msgpack
 
-from rollbook.archive.handover import errand_runner
+from rollbook.archive.handover import job_runner
 from rollbook.archive.parts import SaveWhole
 from rollbook.core.cluster.metadata import slim
 from rollbook.protocol.ports import ControlUnavailable
@@ -16,7 +16,7 @@ async def a_read_of_the_control_store_fails(stage):
     await stage.call(worker)
     prepared = await stage.requests.prepare("c", 0, 28, "refuse")
     checkpoint = await stage.requests.commit("c", prepared.epoch)
-    run, job = errand_runner(stage.program(worker)), msgpack.encode(SaveWhole("/a", (), slim(checkpoint)))
+    run, job = job_runner(stage.program(worker)), msgpack.encode(SaveWhole("/a", (), slim(checkpoint)))
     with patch.object(stage.program(worker).process.view, "checkpoints", side_effect=ControlUnavailable):
         refusal = await stage.start(worker, run(job))
     assert (refusal.status, refusal.code) == (503, "control_unavailable"), refusal

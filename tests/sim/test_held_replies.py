@@ -320,12 +320,14 @@ async def another_held_reply_leaves_and_then_a_host_is_lost(stage):
 async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
     prompt = stage.fleet.first_prompt()
     stuck = generating_until(stage, stage.workers[0], lambda: True, prompt)
-    twin = generating_until(stage, stage.workers[1], lambda: stuck.exchange.written_at < NEVER, prompt)
-    stuck.generate_s, twin.generate_s, stuck.stalls_s = 1, 0.1, 0.8 * timing.DELAYED_ACK
-    await asyncio.gather(stuck.over, twin.over)
+    lookalike = generating_until(stage, stage.workers[1], lambda: stuck.exchange.written_at < NEVER, prompt)
+    stuck.generate_s, lookalike.generate_s, stuck.stalls_s = 1, 0.1, 0.8 * timing.DELAYED_ACK
+    await asyncio.gather(stuck.over, lookalike.over)
     await asyncio.sleep(1)
-    assert twin.exchange.taken_at < stuck.exchange.taken_at < stuck.exchange.written_at + timing.DELAYED_ACK
-    assert stage.delivery(twin.exchange) < stage.delivery(stuck.exchange), "It counts as the earlier."
+    assert (
+        lookalike.exchange.taken_at < stuck.exchange.taken_at < stuck.exchange.written_at + timing.DELAYED_ACK
+    )
+    assert stage.delivery(lookalike.exchange) < stage.delivery(stuck.exchange), "It counts as the earlier."
 
 
 async def retried_after_a_crash(stage, first, *keepers, restart):
@@ -348,8 +350,8 @@ async def its_worker_restarts_with_every_keeper(stage):
 
 @script(Plant(Replica.append, "log.end < request.goal", "False"), "started again")
 async def its_host_is_lost_once_a_copy_has_caught_up(stage):
-    heir = next(host for host in stage.cluster.store.placements[0].voters if host != stage.leader)
-    stage.world.scheduler.after(12, stage.faults.crash(keeper_name(heir)))
+    successor = next(host for host in stage.cluster.store.placements[0].voters if host != stage.leader)
+    stage.world.scheduler.after(12, stage.faults.crash(keeper_name(successor)))
     _, first = await with_a_held_reply(stage, stage.workers[0])
     await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
 

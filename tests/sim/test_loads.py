@@ -92,5 +92,7 @@ async def test_nothing_is_remembered_of_calls_that_are_long_over():
 async def test_children_join_their_parent_only_while_its_server_has_room():
     fleet = Fleet(2, 3)
     await fleet.keep_busy(10, 15, 30)
-    assert [fleet.loads["w0"].take_room(spot, 64) for spot in reversed(fleet.spots)] == [0, 3, 8]
-    assert fleet.loads["w0"].take_room(fleet.spots[0]._replace(server="removed"), 64) == 0
+    assert [
+        fleet.loads["w0"].take_room(engine_queue, 64) for engine_queue in reversed(fleet.engine_queues)
+    ] == [0, 3, 8]
+    assert fleet.loads["w0"].take_room(fleet.engine_queues[0]._replace(server="removed"), 64) == 0

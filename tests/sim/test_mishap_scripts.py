@@ -49,13 +49,13 @@ async def ask(stage, command):
         return error.code
 
 
-async def shelved(stage):
-    """A finished rollout's only call, and its card."""
+async def offloaded(stage):
+    """A finished rollout's only call, and its locator."""
     [exchange] = await some_calls(stage, 1)
     await stage.requests.declare("finish", rollout := exchange.prompt.rollout)
-    shelf = log_on(stage, stage.leader).book.shelf
-    await stage.until(lambda: (card := shelf.card(rollout)) and card.places)
-    return exchange, shelf.card(rollout)
+    disk_index = log_on(stage, stage.leader).book.disk_index
+    await stage.until(lambda: (locator := disk_index.locator(rollout)) and locator.places)
+    return exchange, disk_index.locator(rollout)
 
 
 async def rot(stage, stored):
@@ -74,7 +74,7 @@ def restore_disks(stage):
         drive.files[0].flips = {}
 
 
-@script(Plant(record_cache.RecordCache.keep, "if is_long(card.record)", "if False"), "decoded it")
+@script(Plant(record_cache.RecordCache.keep, "if is_long(locator.record)", "if False"), "decoded it")
 @script(Plant(Leader._records, "if long and long <= self._reading", "if False"), "read it")
 @script(Plant(late._of, "if not (ending", "if True or (ending"), "decoded it")
 async def late_calls_to_a_long_rollout_read_it_once(stage):
@@ -85,7 +85,7 @@ async def late_calls_to_a_long_rollout_read_it_once(stage):
         assert {each.exchange.error for each in connections} == {"rollout_ended"}
 
     record_cache.LONG_BYTES, janitor.SEGMENT_BYTES = 1, 2**24  # `play` puts them back.
-    exchange, _ = await shelved(stage)
+    exchange, _ = await offloaded(stage)
     await stage.requests.pad_logs(60)
     await asyncio.sleep(1)
     log = log_on(stage, stage.leader)
@@ -112,12 +112,12 @@ async def late_calls_to_a_long_rollout_read_it_once(stage):
 )
 async def a_record_that_no_copy_has_fails_only_its_own_requests(stage):
     with patch.object(janitor, "WASTE", 1):
-        _, card = await shelved(stage)
-        await rot(stage, card.record)
-        request = CallRequest(card.rollout, Fingerprint(b"late", None))
+        _, locator = await offloaded(stage)
+        await rot(stage, locator.record)
+        request = CallRequest(locator.rollout, Fingerprint(b"late", None))
         answer = await ask(stage, commands.Arrive("late", request, 1))
         assert answer == "calls_lost", f"It got {answer}."
-        assert await ask(stage, commands.Settle(card.rollout, "late", UNSENT, answer)) == commands.Done()
+        assert await ask(stage, commands.Settle(locator.rollout, "late", UNSENT, answer)) == commands.Done()
         await some_calls(stage, 1)
         assert (await checkpoint(stage, "c")).committed
         worker = next(each for each in stage.workers if each.startswith(stage.leader))
@@ -127,7 +127,7 @@ async def a_record_that_no_copy_has_fails_only_its_own_requests(stage):
         restart = stage.faults.crash(keeper_name(followers(stage)[0]))
         ledger = stage.program(worker).session.ledger
         with pytest.raises(ApiError) as refusal:
-            await stage.start(worker, ledger.ask(0, commands.TraceRollout(card.rollout, 0), 0, 1))
+            await stage.start(worker, ledger.ask(0, commands.TraceRollout(locator.rollout, 0), 0, 1))
         assert refusal.value.code == "ledger_unavailable", "It gave up too soon."
         restore_disks(stage)
         restart()
@@ -159,7 +159,7 @@ async def calls_in(stage, scope):
         if isinstance(page := await ask(stage, query), str):
             return page
         query, rows = page.cursor and replace(query, cursor=page.cursor), rows + page.items
-    cut = await ask(stage, commands.FindCut(scope))
+    cut = await ask(stage, commands.FindSeal(scope))
     assert Tally.of_all(rows, held=False) == cut.tally, "The digest is wrong."
     return {row.rollout for row in rows}
 
@@ -169,29 +169,29 @@ async def calls_in(stage, scope):
 @script(Plant(upkeep.keep_unread, "next(pins, None)", "None"), "earlier", small_buffers=True)
 async def a_rollout_whose_record_no_copy_has_can_be_deleted(stage):
     async def late_call():
-        request = CallRequest(card.rollout, Fingerprint(b"late", None))
+        request = CallRequest(locator.rollout, Fingerprint(b"late", None))
         return await ask(stage, commands.Arrive("late", request, stage.cluster.store.run.epoch))
 
     with patch.object(janitor, "WASTE", 1):
-        _, card = await shelved(stage)
+        _, locator = await offloaded(stage)
         earlier = await checkpoint(stage, "earlier")
-        await rot(stage, card.record)
+        await rot(stage, locator.record)
         flips, epoch = stage.cluster.drives[stage.leader].files[0].flips, stage.cluster.store.run.epoch
-        answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
+        answer = await ask(stage, commands.Delete(locator.rollout, epoch, epoch))
         assert isinstance(answer, commands.Declared), f"It got {answer}."
         assert await late_call() == "rollout_ended"
         later = await checkpoint(stage, "later")
         found = await calls_in(stage, later.committed.scope)
-        assert isinstance(found, set) and card.rollout not in found, found
+        assert isinstance(found, set) and locator.rollout not in found, found
         found = await ask(stage, commands.ListCalls(earlier.committed.scope, None, False))
         assert found == "calls_lost", "The earlier one passes for whole."
         restore_disks(stage)
-        assert card.rollout in await calls_in(stage, earlier.committed.scope)
+        assert locator.rollout in await calls_in(stage, earlier.committed.scope)
         for drive in stage.cluster.drives.values():
             drive.files[0].flips = dict(flips)
         await stage.requests.delete_checkpoint(earlier)
     await stage.requests.pad_logs(60)
-    await stage.until(lambda: all(log_on(stage, h).first > card.record.entry for h in stage.cluster.hosts))
+    await stage.until(lambda: all(log_on(stage, h).first > locator.record.entry for h in stage.cluster.hosts))
     assert await late_call() == "rollout_ended"
     check_books(stage.world, stage.cluster)
 
@@ -205,11 +205,11 @@ def test_a_lost_rollout_that_a_restore_has_cut_short_can_be_deleted():
     async def delete_it(stage):
         with patch.object(janitor, "WASTE", 1):
             pause = await checkpoint(stage, "c")
-            _, card = await shelved(stage)
-            await rot(stage, card.record)
+            _, locator = await offloaded(stage)
+            await rot(stage, locator.record)
             await restore(stage, pause)
             epoch = stage.cluster.store.run.epoch
-            answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
+            answer = await ask(stage, commands.Delete(locator.rollout, epoch, epoch))
             assert isinstance(answer, commands.Declared), answer
         stage.world.scheduler.stopped = True
         await asyncio.sleep(1)
@@ -222,14 +222,14 @@ async def grown_and_lost(stage, before_the_loss=None):
     pauses = [await checkpoint(stage, "empty")]
     exchanges = [(await some_calls(stage, 1))[0] for _ in range(2)]
     pauses.append(await checkpoint(stage, "short"))
-    ids, shelf = [each.prompt.rollout for each in exchanges], log_on(stage, stage.leader).book.shelf
+    ids, disk_index = [each.prompt.rollout for each in exchanges], log_on(stage, stage.leader).book.disk_index
     for exchange, rollout in zip(exchanges, ids, strict=True):
         await stage.send(stage.workers[0], stage.fleet.next_prompt(exchange)).over
         await stage.requests.declare("finish", rollout)
-    await stage.until(lambda: all((card := shelf.card(id)) and card.places for id in ids))
+    await stage.until(lambda: all((locator := disk_index.locator(id)) and locator.places for id in ids))
     pauses.append(await checkpoint(stage, "ended"))
     pauses += [await before_the_loss(stage, ids)] if before_the_loss else []
-    records = [shelf.card(id).record for id in ids]
+    records = [disk_index.locator(id).record for id in ids]
     await rot(stage, max(records))
     for drive in stage.cluster.drives.values():
         drive.files[0].flips = {each.entry + frames.HEADER_SIZE: 1 for each in records}
@@ -247,21 +247,23 @@ async def delete(stage, rollouts):
 
 
 @pytest.mark.parametrize("restored", [0, 1, 2])
-@pytest.mark.parametrize("cards", ["present", "earlier"])
-def test_lost_rollouts_are_deleted_after_any_restore_and_the_digests_stay_right(cards, restored):
+@pytest.mark.parametrize("locators", ["present", "earlier"])
+def test_lost_rollouts_are_deleted_after_any_restore_and_the_digests_stay_right(locators, restored):
     async def delete_them(stage):
         with patch.object(janitor, "WASTE", 1):
-            with patch.object(shares, "pasts_of", lambda *_: None) if cards == "earlier" else nullcontext():
-                await shelved(stage)
+            with (
+                patch.object(shares, "pasts_of", lambda *_: None) if locators == "earlier" else nullcontext()
+            ):
+                await offloaded(stage)
                 ids, pauses = await grown_and_lost(stage)
             for _ in range(2):  # The second restore undoes the deletions.
                 await restore(stage, pauses[restored])
-                await shelved(stage)
+                await offloaded(stage)
                 await some_calls(stage, 1)
-                if cards == "earlier":
+                if locators == "earlier":
                     refusal = await delete(stage, ids[:1])
                     assert refusal.code == "calls_lost" and all(id in refusal.message for id in ids), refusal
-                for batch in [ids] if cards == "earlier" else [ids[:1], ids[1:]]:
+                for batch in [ids] if locators == "earlier" else [ids[:1], ids[1:]]:
                     assert not (error := await delete(stage, batch)), error
                 later = await checkpoint(stage, f"later{stage.cluster.store.run.epoch}")
                 found = await calls_in(stage, later.committed.scope)
@@ -276,11 +278,13 @@ def test_lost_rollouts_are_deleted_after_any_restore_and_the_digests_stay_right(
     assert perform(delete_them, 1, churns=True, small_buffers=True) is None
 
 
-def with_lost_rollouts(cards, story, before_the_loss=None):
+def with_lost_rollouts(locators, story, before_the_loss=None):
     async def play(stage):
         with patch.object(janitor, "WASTE", 1):
-            with patch.object(shares, "pasts_of", lambda *_: None) if cards == "earlier" else nullcontext():
-                await shelved(stage)
+            with (
+                patch.object(shares, "pasts_of", lambda *_: None) if locators == "earlier" else nullcontext()
+            ):
+                await offloaded(stage)
                 await story(stage, *await grown_and_lost(stage, before_the_loss))
             check_books(stage.world, stage.cluster)
         stage.world.scheduler.stopped = True
@@ -289,30 +293,30 @@ def with_lost_rollouts(cards, story, before_the_loss=None):
     assert perform(play, 1, churns=True, small_buffers=True) is None
 
 
-@pytest.mark.parametrize("cards", ["present", "earlier"])
-def test_deletions_of_a_lost_rollout_that_overlap_count_once(cards):
+@pytest.mark.parametrize("locators", ["present", "earlier"])
+def test_deletions_of_a_lost_rollout_that_overlap_count_once(locators):
     async def story(stage, ids, _):
         assert await asyncio.gather(*(delete(stage, ids) for _ in range(3))) == [None] * 3
         found = await calls_in(stage, (await checkpoint(stage, "later")).committed.scope)
         assert isinstance(found, set) and found and found.isdisjoint(ids), found
         restore_disks(stage)
 
-    with_lost_rollouts(cards, story)
+    with_lost_rollouts(locators, story)
 
 
-@pytest.mark.parametrize("cards", ["present", "earlier"])
-def test_deleting_a_lost_rollout_again_changes_no_checkpoint(cards):
+@pytest.mark.parametrize("locators", ["present", "earlier"])
+def test_deleting_a_lost_rollout_again_changes_no_checkpoint(locators):
     async def delete_one(stage, ids):
         assert not await delete(stage, ids[:1])
         return await checkpoint(stage, "between")
 
     async def story(stage, ids, pauses):
         assert not await delete(stage, ids)
-        assert all(log_on(stage, stage.leader).book.shelf.card(id).remains for id in ids)
+        assert all(log_on(stage, stage.leader).book.disk_index.locator(id).remains for id in ids)
         restore_disks(stage)
         assert await calls_in(stage, pauses[-1].committed.scope) & set(ids) == {ids[1]}
 
-    with_lost_rollouts(cards, story, delete_one)
+    with_lost_rollouts(locators, story, delete_one)
 
 
 @pytest.mark.xfail(strict=True, raises=ApiError, reason="Only the sum of their digests is known.")
@@ -341,20 +345,20 @@ async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
     def broken(rollout, *more):
         if rollout.id == rollouts[0]:
             raise OverflowError
-        return grave_of(rollout, *more)
+        return tombstone_of(rollout, *more)
 
-    rule_failures.CONTAINED, grave_of = (Exception,), tombstones.grave_of  # `play` puts it back.
-    rollouts = [(await shelved(stage))[1].rollout for _ in range(6)]
+    rule_failures.CONTAINED, tombstone_of = (Exception,), tombstones.tombstone_of  # `play` puts it back.
+    rollouts = [(await offloaded(stage))[1].rollout for _ in range(6)]
     pause, term = await checkpoint(stage, "c"), stage.cluster.store.placements[0].term
     for rollout in rollouts:
         await stage.requests.delete_rollout(rollout)
     await asyncio.sleep(1)
-    with patch.object(tombstones, "grave_of", broken):
+    with patch.object(tombstones, "tombstone_of", broken):
         await stage.requests.delete_checkpoint(pause)
         await asyncio.sleep(30)
         await some_calls(stage, 1)
         book = log_on(stage, stage.leader).book
-        assert list(filter(book.shelf.card, rollouts)) == rollouts[:1], "It holds up the others."
+        assert list(filter(book.disk_index.locator, rollouts)) == rollouts[:1], "It holds up the others."
         assert stage.cluster.store.placements[0].term <= term + 6
     check_books(stage.world, stage.cluster)
 

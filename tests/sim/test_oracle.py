@@ -245,7 +245,7 @@ async def an_agent_acts_on_a_part_of_a_reply_that_equals_the_one_before(stage):
         first = await stage.call(worker)
         await (second := stage.send(worker, stage.fleet.next_prompt(first))).over
         earlier, later = (world.history.calls[each.call] for each in (first, second.exchange))
-        if later.acts and earlier.mark.whole == later.mark.whole:
+        if later.acts and earlier.history_digest.whole == later.history_digest.whole:
             break
     await stage.send(worker, stage.fleet.after_a_part(second.exchange)).over
     await stage.requests.calls(None)

@@ -1,7 +1,7 @@
 """A save that is only ever put off shows as failing."""
 
 from rollbook.archive import setting
-from rollbook.archive.errands import Errands
+from rollbook.archive.dispatch import Dispatcher
 from rollbook.core.errors import ApiError
 from tests.sim.stage import perform
 
@@ -17,7 +17,7 @@ def test_a_lasting_503_is_noted_until_the_save_succeeds(monkeypatch):
         worker, store = stage.workers[0], stage.cluster.store
         await stage.start(worker, follow())
         with monkeypatch.context() as patch:
-            patch.setattr(Errands, "require_shared", nobody)
+            patch.setattr(Dispatcher, "require_shared", nobody)
             await stage.requests.commit("c", (await stage.prepare(worker, "c")).epoch)
             await stage.until(lambda: store.run.failing)
             assert store.run.failing == {"c": "Nobody could look."}

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
-from rollbook.core.cluster.space import Marks, Room, publish
+from rollbook.core.cluster.space import Room, Thresholds, publish
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
@@ -137,11 +137,11 @@ def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
         disk, keeper, store = FakeSpace(), keeper_name("h1"), stage.cluster.store
 
         def watch():
-            stage.start(keeper, watch_space(stage.cluster.lives[keeper].program._process, disk, Marks()))
+            stage.start(keeper, watch_space(stage.cluster.lives[keeper].program._process, disk, Thresholds()))
 
         other, low = keeper_name("h0"), FakeSpace()
         low.free = 200  # Or else the full host would stand aside.
-        stage.start(other, watch_space(stage.program(other)._process, low, Marks()))
+        stage.start(other, watch_space(stage.program(other)._process, low, Thresholds()))
         watch()
         store.cut_off[keeper] += 1
         disk.free = 50

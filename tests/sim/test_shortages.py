@@ -32,7 +32,7 @@ def rows_of(monkeypatch):
     async def generate_large(size, self, call, *more):
         draft = await generate(self, call, *more)
         draft = replace(draft, row=draft.row + bytes(size))
-        self._world.history.calls[call] = Generated(self.exchange, draft.mark, draft.row)
+        self._world.history.calls[call] = Generated(self.exchange, draft.history_digest, draft.row)
         return draft
 
     def use(size):

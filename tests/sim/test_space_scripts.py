@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import keeper_name, shard_of
-from rollbook.core.cluster.space import Marks, Room
+from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Declare, Delete
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
@@ -37,8 +37,8 @@ class SmallDisk:
         self._drive, self._others = stage.cluster.drives[host], 0
         self.leave(free)
         keeper = stage.program(keeper_name(host))
-        keeper.headroom = partial(headroom, self, Marks())
-        stage.start(keeper_name(host), watch_space(keeper._process, self, Marks()))
+        keeper.headroom = partial(headroom, self, Thresholds())
+        stage.start(keeper_name(host), watch_space(keeper._process, self, Thresholds()))
 
     @property
     def free(self):

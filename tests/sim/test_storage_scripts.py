@@ -149,7 +149,7 @@ async def a_leader_is_deposed_while_its_compaction_waits(stage):
 @script(Plant(Janitor._snapshot_bytes.fget, "left < log.snapshot_rollouts", "False"), "keeps its waste")
 async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     log = log_on(stage, stage.leader)
-    with patch.object(timing, "SHELVE_IDLE", 999), patch.object(timing, "SHELVE_ENDED", 999):
+    with patch.object(timing, "OFFLOAD_IDLE", 999), patch.object(timing, "OFFLOAD_ENDED", 999):
         rollouts = [each.prompt.rollout for each in await some_calls(stage, 40)]
         for rollout in rollouts:
             await stage.requests.declare("cancel", rollout)
@@ -175,9 +175,9 @@ async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
         await stage.until(lambda: log.segments[-1] > last)
 
 
-@script(Plant(Janitor._shelve_idle, "upkeep.discarded_whole(book, rollout)", "False"), "still in memory")
+@script(Plant(Janitor._offload_idle, "upkeep.discarded_whole(book, rollout)", "False"), "still in memory")
 async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle(stage):
-    with patch.object(timing, "SHELVE_IDLE", 120):
+    with patch.object(timing, "OFFLOAD_IDLE", 120):
         [kept], pause = await some_calls(stage, 1), await checkpoint(stage, "c")
         [discarded] = await some_calls(stage, 1)
         await stage.requests.restore("c")
@@ -185,7 +185,7 @@ async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle
         await asyncio.sleep(3)
         book = log_on(stage, stage.leader).book
         assert list(book.rollouts) == [kept.prompt.rollout], "It is still in memory."
-        assert not book.shelf.card(discarded.prompt.rollout)
+        assert not book.disk_index.locator(discarded.prompt.rollout)
 
 
 @script(Plant(Log.load, " or self.end < self.indexed", ""), "kept its index")
@@ -214,17 +214,19 @@ async def a_snapshot_goes_bad_between_two_reads_of_a_restart(stage):
 
 
 async def pinned_rollout(stage):
-    """Returns a deleted rollout on the shelf, and the checkpoint that keeps it."""
+    """Returns a deleted rollout offloaded, and the checkpoint that keeps it."""
     [exchange] = await some_calls(stage, 1)
     pause, rollout = await checkpoint(stage, "pin"), exchange.prompt.rollout
     await stage.requests.declare("finish", rollout)
     await stage.requests.delete_rollout(rollout)
-    await stage.until(lambda: (card := log_on(stage, stage.leader).book.shelf.card(rollout)) and card.pin)
+    await stage.until(
+        lambda: (locator := log_on(stage, stage.leader).book.disk_index.locator(rollout)) and locator.pin
+    )
     return rollout, pause
 
 
 @script(Plant(Janitor._sweep, "book.summary.pinned and ", ""), "looked again")
-async def deleting_a_checkpoint_reads_no_card_while_none_is_pinned(stage):
+async def deleting_a_checkpoint_reads_no_locator_while_none_is_pinned(stage):
     await some_calls(stage, 5)
     _, pause = await pinned_rollout(stage)
     await stage.requests.delete_checkpoint(pause)
@@ -233,10 +235,10 @@ async def deleting_a_checkpoint_reads_no_card_while_none_is_pinned(stage):
         await stage.requests.delete_checkpoint(await checkpoint(stage, "c"))
         await asyncio.sleep(3)
     assert not list(upkeep.seals(log_on(stage, stage.leader).book))
-    assert not suspect.called, "It looked again at every card."
+    assert not suspect.called, "It looked again at every locator."
 
 
-@script(Plant(Janitor._sweep, "pinned |= bool(card and card.pin)", "pass"), "has cards to sweep")
+@script(Plant(Janitor._sweep, "pinned |= bool(locator and locator.pin)", "pass"), "has locators to sweep")
 @script(Plant(Janitor._free_deleted, "!= shard.swept", "!= 0"), "looked again")
 async def a_new_leader_does_not_repeat_a_sweep(stage):
     await pinned_rollout(stage)
@@ -248,7 +250,7 @@ async def a_new_leader_does_not_repeat_a_sweep(stage):
         stage.faults.crash(*map(keeper_name, stage.cluster.hosts))()
         await stage.health()
         await asyncio.sleep(3)
-    assert not suspect.called, "It looked again at every card."
+    assert not suspect.called, "It looked again at every locator."
 
 
 @script(Plant(Janitor._free_deleted, "released != shard.swept", "False"), "never ended")
@@ -264,7 +266,7 @@ async def a_new_leader_finishes_a_sweep(stage):
             await stage.until(lambda: dead)
         stage.faults.heal()
         await stage.health()
-        await stage.until(lambda: not log_on(stage, stage.leader).book.shelf.card(rollout))
+        await stage.until(lambda: not log_on(stage, stage.leader).book.disk_index.locator(rollout))
 
 
 @script(
@@ -277,12 +279,15 @@ async def upkeep_says_once_that_damage_holds_it_up(stage):
     [exchange] = await some_calls(stage, 1)
     log, file = log_on(stage, "h0"), stage.cluster.drives["h0"].files[0]
     with patch.object(janitor, "WASTE", 1):
-        while not (card := log.book.shelf.card(exchange.prompt.rollout)) or log.indexed <= card.record.entry:
+        while (
+            not (locator := log.book.disk_index.locator(exchange.prompt.rollout))
+            or log.indexed <= locator.record.entry
+        ):
             await stage.requests.pad_logs(20)
             await asyncio.sleep(0.5)
         await stage.requests.pad_logs(200)
         await asyncio.sleep(1)
-        file.flips = {card.record.entry + frames.HEADER_SIZE: 1}
+        file.flips = {locator.record.entry + frames.HEADER_SIZE: 1}
     with patch.object(janitor.logger, "warning") as warning:
         await asyncio.sleep(3)
     assert warning.call_count == 1, f"It said so {warning.call_count} times."
@@ -536,7 +541,7 @@ async def a_copy_is_removed_while_it_is_read(stage):
     await asyncio.sleep(1)
 
 
-@script(Plant(Keeper._heirs, "sound if len(sound) >= 2 and", "[own] if"), "was removed", hosts=4)
+@script(Plant(Keeper._remaining_copies, "sound if len(sound) >= 2 and", "[own] if"), "was removed", hosts=4)
 async def a_copy_is_not_removed_on_the_word_of_a_placement_alone(stage):
     await some_calls(stage, 2)
     placement = stage.cluster.store.placements[0]
@@ -585,7 +590,7 @@ async def damage_that_no_peer_can_mend_is_reported_while_it_lasts(stage):
 
 
 @script(PLANTS["no_tombstone"], "was admitted")
-@script(PLANTS["graves_trimmed"], "was admitted")
+@script(PLANTS["tombstones_trimmed"], "was admitted")
 async def a_deleted_rollout_is_turned_away_by_copies_that_have_only_the_log(stage):
     upkeep.TOMBSTONE_ROLLOUTS = 0  # As if any number of rollouts had come since. `play` puts it back.
     [first] = await some_calls(stage, 1)
@@ -602,7 +607,7 @@ async def a_deleted_rollout_is_turned_away_by_copies_that_have_only_the_log(stag
     assert late.exchange.error == "rollout_ended", "It was admitted."
 
 
-script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")(
+script(Plant(upkeep._locator, "- rollout.buried >=", ">="), "too soon")(
     an_id_with_no_call_is_remembered_for_so_many_rollouts
 )
 

@@ -112,7 +112,7 @@ def test_an_echo_counts_though_a_discarded_call_with_another_prompt_said_the_sam
     def generate(*arguments, real=engine.generate):
         made = real(*arguments)
         same = {} if made.exchange.prompt.quote else {"whole": (b"words",), "telling": True}
-        return made._replace(mark=replace(made.mark, **same))
+        return made._replace(history_digest=replace(made.history_digest, **same))
 
     async def say_it_again(stage):
         base = await save(stage, "c")

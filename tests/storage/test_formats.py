@@ -11,13 +11,13 @@ from rollbook.core import facts
 from rollbook.core.asked import Asked
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.cluster.placement import Placement
-from rollbook.core.lineage import Link, Mark, Quote
+from rollbook.core.lineage import HistoryDigest, Link, Quote
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard.state import legacy_snapshots, summary
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.roll import Roll, RolloutHold
 from rollbook.core.shard.state.rollout import Branch, Rollout, from_record
-from rollbook.core.shard.state.shelf import Shelf
 from rollbook.core.shard.state.summary import Block, Summary, Timeline
 from rollbook.core.shard.storage import frames
 from rollbook.core.tally import Tally
@@ -26,21 +26,21 @@ STORED = json.loads(Path(__file__).with_name("formats.json").read_text())
 
 # Fields go by name and differ in value, so that a change in their order shows.
 ENDED = facts.Ended(rollout="r", ending="finished", epoch=5, metadata=b"{}")
-CARD = facts.Card(
+LOCATOR = facts.Locator(
     rollout="r", number=1, record=Stored(entry=2, size=3, crc=4), oldest=5, size=6, calls=7,
     places=(8, 9), timeline=10, changed_in=11, pin=(-12, 13),
 )  # fmt: skip
 SHARED = dict(  # noqa: C408
     id="a", worker="h0/w0", request=b"q", key=b"k", parent=Link("verified", "p"),
-    stamp=Stamp(epoch=1, held=True), steps=b"s", mark=Mark(b"c", b"i", b"r"), basis=b"b",
+    stamp=Stamp(epoch=1, held=True), steps=b"s", history_digest=HistoryDigest(b"c", b"i", b"r"), basis=b"b",
     weight_version="v", acked_in=2, quoted_in=3, delivery=4,
 )  # fmt: skip
 SAVED = SavedCall(**SHARED, size=5, crc=6, place=Place(pack="0" * 32, offset=7))
 FACTS = [
     facts.Deleted(rollout="r", epoch=1),
     facts.Relocated(rollout="r", moves={1: 2}),
-    facts.Shelved(rollout="r", number=1, was=None, card=CARD),
-    facts.Revived(card=CARD, record=b"record"),
+    facts.Offloaded(rollout="r", number=1, was=None, locator=LOCATOR),
+    facts.Revived(locator=LOCATOR, record=b"record"),
     facts.Released(timeline=1, epoch=2),
     facts.Trimmed(start=3),
     facts.Imported(timeline=-1, rollouts=[facts.SavedRollout(id="r", ended=ENDED, calls=[SAVED])]),
@@ -51,7 +51,7 @@ FACTS_2 = [
     facts.Struck(number=1, epoch=2, tally=Tally(rows=3, held=4, digest=5)),
     facts.Stowed(
         timeline=-1,
-        cards=[structs.replace(CARD, deletions=((14, 15),))],
+        locators=[structs.replace(LOCATOR, deletions=((14, 15),))],
         tallies={Stamp(2): Tally(3)},
         delivery=4,
     ),
@@ -91,13 +91,15 @@ def test_the_end_of_a_sweep():
     assert msgpack.decode(bytes.fromhex("931803c2"), type=facts.Fact) == facts.Swept(released=3, pinned=False)
 
 
-def test_what_a_card_says_of_a_branch():
+def test_what_a_locator_says_of_a_branch():
     past = facts.Past(
         timeline=1, first=2, tallies=((3, Tally(4, 0, 5)),), ended=(6, "finished"), deleted_in=7
     )
     stored = [1, 2, [[3, [4, 0, 5]]], [6, "finished"], 7]
-    card = [*msgpack.decode(msgpack.encode(CARD))[:12], None, None, [stored]]
-    assert msgpack.decode(msgpack.encode(card), type=facts.Card) == structs.replace(CARD, pasts=(past,))
+    locator = [*msgpack.decode(msgpack.encode(LOCATOR))[:12], None, None, [stored]]
+    assert msgpack.decode(msgpack.encode(locator), type=facts.Locator) == structs.replace(
+        LOCATOR, pasts=(past,)
+    )
 
 
 def test_a_record():
@@ -128,7 +130,7 @@ def test_what_format_2_added():
 
 
 EVIDENCE = dict(unconfirmed=(1, 2), left_behind=(3,), tries=((4, 5),))  # noqa: C408
-GRAVE = facts.Grave(rollout="r", deletions=((1, "finished", 2, 3),), echoes=b"echo")
+TOMBSTONE = facts.Tombstone(rollout="r", deletions=((1, "finished", 2, 3),), echoes=b"echo")
 EVIDENCE_FACTS = [
     facts.Restored(timeline=1, first_epoch=2, base_timeline=-3, base_epoch=4, taken_in=5),
     facts.Sealed(epoch=1, lists_begun=True),
@@ -144,9 +146,9 @@ EVIDENCE_FACTS = [
     facts.Counted(rollout="r", call="a", epoch=1, retry=2),
     facts.Displaced(rollout="r", attempt="t"),
     facts.Excluded(rollout="r", epoch=1),
-    facts.Buried(grave=GRAVE, replaced=4),
-    facts.Exhumed(grave=GRAVE),
-    facts.Reburied(graves=[GRAVE], since=4),
+    facts.Buried(tombstone=TOMBSTONE, replaced=4),
+    facts.Exhumed(tombstone=TOMBSTONE),
+    facts.Reburied(tombstones=[TOMBSTONE], since=4),
 ]
 RECORD_2 = Rollout(
     "r",
@@ -156,7 +158,7 @@ RECORD_2 = Rollout(
 )
 
 
-def test_evidence_and_graves():
+def test_evidence_and_tombstones():
     assert frames.decode(bytes.fromhex(STORED["evidence"]), 0, 100).facts == EVIDENCE_FACTS
     assert from_record(bytes.fromhex(STORED["record_2"])) == RECORD_2
 
@@ -200,7 +202,12 @@ def test_adoption():
 
 
 QUOTE = Quote(call="p", gist=b"g")
-KEPT = dict(quote=QUOTE, resent=True, superseded_by="b", mark=Mark(b"c", b"i", b"r", gist=b"g", tokens=b"t"))  # noqa: C408
+KEPT = dict(  # noqa: C408
+    quote=QUOTE,
+    resent=True,
+    superseded_by="b",
+    history_digest=HistoryDigest(b"c", b"i", b"r", gist=b"g", tokens=b"t"),
+)
 UNANSWERED = {b"q": [b"k", None]}
 FACTS_4 = [
     facts.Arrived(
@@ -242,7 +249,15 @@ def test_a_requests_proofs_and_an_endings_life():
 
     stored = [1, 2, 3, 4, True, "k", ["q"], ["m"], ["e"]]
     asked = Asked(
-        epoch=1, tick=2, timeline=3, life=4, sole=True, key="k", quoted=("q",), marked=("m",), echoed=("e",)
+        epoch=1,
+        tick=2,
+        timeline=3,
+        life=4,
+        from_this_life=True,
+        key="k",
+        quoted=("q",),
+        marked=("m",),
+        echoed=("e",),
     )
     arrived = [5, "r", "a", ["w", 1], 2, b"q", None, {"link": "root"}, None, b"", None, 0, None, [], False, 0]
     assert decode([*arrived, False, None, stored]).asked == asked
@@ -263,10 +278,10 @@ def test_an_index(tmp_path):
     connection.close()
     index = Database(tmp_path / "i")
     index.inherit(True)
-    shelf = Shelf(index)
-    assert shelf.card("r") == CARD
-    assert (shelf.by_number(0, 9), shelf.by_age(9)) == ([(1, "r")], [(5, "r")])
-    assert shelf.by_ending(0, 9) == [(8, "r"), (9, "r")]
+    disk_index = DiskIndex(index)
+    assert disk_index.locator("r") == LOCATOR
+    assert (disk_index.by_number(0, 9), disk_index.by_age(9)) == ([(1, "r")], [(5, "r")])
+    assert disk_index.by_ending(0, 9) == [(8, "r"), (9, "r")]
 
 
 def test_a_placement_of_the_first_version_has_declined_nothing():

@@ -105,7 +105,7 @@ def test_no_page_that_missed_a_write_gives_an_old_answer(tmp_path, sound, runnin
     """Only a whole earlier index may pass, and only at a start, since its mark says how far it goes."""
     old_model, old = sound
     keys, path = sorted(old_model), tmp_path / "i"
-    changes = {keys[20] + b"new": b"card", keys[60]: bytes(90), keys[100]: None}
+    changes = {keys[20] + b"new": b"locator", keys[60]: bytes(90), keys[100]: None}
     model = {key: value for key, value in (old_model | changes).items() if value}
     path.write_bytes(old)
     (database := Database(path)).write(changes)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollbook.adapters.storage.space import LedgerSpace
-from rollbook.core.cluster.space import Marks
+from rollbook.core.cluster.space import Thresholds
 from rollbook.core.limits import MIB
 
 
@@ -28,11 +28,11 @@ async def test_it_is_given_up_when_another_program_takes_the_rest(tmp_path, disk
         disk.others = others * MIB
         await space.keep_reserve()
         (room,) = await space.measure()
-        seen.append((room.free / MIB, room.reserved / MIB, Marks().headroom([room]).working / MIB))
+        seen.append((room.free / MIB, room.reserved / MIB, Thresholds().headroom([room]).working / MIB))
     assert seen == [(40, 1, 30), (2, 1, 0.75), (1, 0, 0.75), (4, 0, 3), (5, 1, 3.75)]
 
 
 async def test_hosts_on_one_disk_share_its_room(tmp_path, disk):
     dirs = [tmp_path / name for name in ("h0", "h1", "elsewhere")]
     space, _ = (LedgerSpace(each / "ledger", None, dirs) for each in dirs[:2])
-    assert Marks().headroom(await space.measure()) == (15 * MIB, 15 * MIB)
+    assert Thresholds().headroom(await space.measure()) == (15 * MIB, 15 * MIB)

@@ -78,12 +78,12 @@ async def listings(log):
     return found
 
 
-async def shelved(path):
+async def offloaded(path):
     """Four segments: the rows, their records, nothing much, and the latest snapshot."""
     shutil.copytree(ONE_FILE, path, ignore=shutil.ignore_patterns("*.json"))
     log = await opened(path)
     await roll(log)
-    await append(log, lambda decision: upkeep.shelve(decision, list(log.book.rollouts), 99))
+    await append(log, lambda decision: upkeep.offload(decision, list(log.book.rollouts), 99))
     await roll(log)
     await roll(log)
     assert not log.book.rollouts
@@ -96,7 +96,7 @@ async def compact(log):
     rows = await log.rows(old)
     new = await append(log, lambda decision: [decision.attach(row) for row in rows])
     moves = {before.entry: after.entry for before, after in zip(old, new, strict=True)}
-    await append(log, lambda decision: upkeep.shelve(decision, ids, 99, moves))
+    await append(log, lambda decision: upkeep.offload(decision, ids, 99, moves))
     await append(log, lambda decision: decision.add(facts.Trimmed(start)))
 
 
@@ -122,9 +122,9 @@ async def test_a_log_from_before_segments_opens_whole(tmp_path):
     assert await listings(log) == LISTINGS
 
 
-@pytest.mark.parametrize("index", ["kept", "lost", "old"])
-async def test_it_reads_the_same_once_shelved_and_compacted(tmp_path, index):
-    log = await shelved(tmp_path / "a")
+@pytest.index_position.parametrize("index", ["kept", "lost", "old"])
+async def test_it_reads_the_same_once_offloaded_and_compacted(tmp_path, index):
+    log = await offloaded(tmp_path / "a")
     assert await listings(await opened(tmp_path / "a")) == LISTINGS
     shutil.copytree(tmp_path / "a", tmp_path / "old")
     await compact(log)
@@ -142,7 +142,7 @@ async def test_it_reads_the_same_once_shelved_and_compacted(tmp_path, index):
 
 
 async def test_a_damaged_index_is_refused_once_and_then_made_again(tmp_path):
-    _open = await shelved(tmp_path / "a")  # Once it is collected, SQLite removes files under the copy.
+    _open = await offloaded(tmp_path / "a")  # Once it is collected, SQLite removes files under the copy.
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     (tmp_path / "b/shard-0000.index-wal").unlink(missing_ok=True)
     (tmp_path / "b/shard-0000.index").write_bytes(b"not a database" * 999)
@@ -151,9 +151,9 @@ async def test_a_damaged_index_is_refused_once_and_then_made_again(tmp_path):
     assert await listings(await opened(tmp_path / "b")) == LISTINGS
 
 
-@pytest.mark.parametrize("which", range(4))
+@pytest.index_position.parametrize("which", range(4))
 async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
-    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    peer, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
     segment(path, peer.segments[which]).unlink()
     log = await opened(path, peer)
@@ -171,9 +171,9 @@ async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
     assert await listings(alone) == LISTINGS
 
 
-@pytest.mark.parametrize("which", range(2))
+@pytest.index_position.parametrize("which", range(2))
 async def test_a_segment_that_no_copy_has_fails_only_its_readers_until_it_is_put_back(tmp_path, which):
-    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
     segment(path, sound.segments[which]).unlink()
     for _ in range(2):
@@ -188,9 +188,9 @@ async def test_a_segment_that_no_copy_has_fails_only_its_readers_until_it_is_put
     assert await listings(log) == LISTINGS
 
 
-@pytest.mark.parametrize("which", range(2))
+@pytest.index_position.parametrize("which", range(2))
 async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, which):
-    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path, ignore=shutil.ignore_patterns("*.index*"))
     flip(segment(path, sound.segments[1]), 50) if which else segment(path, 0).unlink()
     files = {file.name: file.read_bytes() for file in path.glob("*.*.log")}
@@ -203,7 +203,7 @@ async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, w
     assert (await opened(path)).end == log.end
 
 
-@pytest.mark.parametrize("settled", [False, True])
+@pytest.index_position.parametrize("settled", [False, True])
 async def test_another_shards_segment_is_damage(tmp_path, settled):
     logs = [Log(*await Directory(tmp_path / "a").open(shard), Crew(), shard) for shard in range(2)]
     for shard, log in enumerate(logs):
@@ -258,7 +258,7 @@ async def test_an_earlier_releases_segment_of_another_shard_is_not_given_to_a_fo
         await log.read(0)
 
 
-@pytest.mark.parametrize("inside", [False, True])
+@pytest.index_position.parametrize("inside", [False, True])
 async def test_another_shards_stray_segment_vouches_for_nothing(tmp_path, inside):
     ledger, load = earlier_release(tmp_path)
     if not inside:
@@ -295,9 +295,9 @@ def break_block(monkeypatch, file, at):
     monkeypatch.setattr(os, "pwrite", pwrite)
 
 
-@pytest.mark.parametrize("finder", [scrub, listings])
+@pytest.index_position.parametrize("finder", [scrub, listings])
 async def test_a_block_that_cannot_be_read_is_mended(tmp_path, monkeypatch, caplog, finder):
-    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    peer, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
     break_block(monkeypatch, segment(path, 0), 4096)
     log = await opened(path, peer)
@@ -309,19 +309,23 @@ async def test_a_block_that_cannot_be_read_is_mended(tmp_path, monkeypatch, capl
 
 
 async def test_a_last_block_that_cannot_be_read_is_not_taken_for_a_torn_write(tmp_path, monkeypatch):
-    sound = await shelved(tmp_path / "a")
+    sound = await offloaded(tmp_path / "a")
     last = segment(tmp_path / "a", sound.segments[-1])
     break_block(monkeypatch, last, (last.stat().st_size - 1) // 4096 * 4096)
     log = await opened(tmp_path / "a")
     assert log.end < log.floor
 
 
-@pytest.mark.parametrize("damaged", [False, True])
+@pytest.index_position.parametrize("damaged", [False, True])
 async def test_an_index_of_format_2_serves_only_if_the_log_cannot_make_one(tmp_path, damaged):
-    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
     remove_index(path / "shard-0000.index")
-    items = [(b"", b""), (b"@", msgpack.encode(sound._mark()[:2])), *sound._index.scan(b"a", b"z", 999)]
+    items = [
+        (b"", b""),
+        (b"@", msgpack.encode(sound._index_position()[:2])),
+        *sound._index.scan(b"a", b"z", 999),
+    ]
     if damaged:
         flip(segment(path, 0), 10)
     else:  # As if its pages were old.
@@ -338,7 +342,7 @@ async def test_an_index_of_format_2_serves_only_if_the_log_cannot_make_one(tmp_p
 
 
 async def test_a_damaged_row_is_never_served_and_is_mended_once_a_peer_answers(tmp_path):
-    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    peer, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
     flip(
         segment(path, 0),
@@ -355,7 +359,7 @@ async def test_a_damaged_row_is_never_served_and_is_mended_once_a_peer_answers(t
 
 
 async def test_damage_after_the_last_snapshot_stops_the_keeper_and_then_shows(tmp_path):
-    log = await shelved(tmp_path / "a")
+    log = await offloaded(tmp_path / "a")
     flip(segment(tmp_path / "a", log.indexed), 50)
     with pytest.raises(Damaged):
         await scrub(log)
@@ -364,7 +368,7 @@ async def test_damage_after_the_last_snapshot_stops_the_keeper_and_then_shows(tm
 
 
 async def test_a_copy_that_began_in_the_middle_counts_only_once_it_has_every_rollout(tmp_path):
-    peer = await shelved(tmp_path / "a")
+    peer = await offloaded(tmp_path / "a")
     await compact(peer)
     data = await (await opened(tmp_path / "a")).read(peer.first)
     for name, part in [("half", data[: len(data) // 2]), ("all", data)]:
@@ -377,7 +381,7 @@ async def test_a_copy_that_began_in_the_middle_counts_only_once_it_has_every_rol
 
 
 async def test_a_segment_that_a_crash_left_empty_is_dropped(tmp_path):
-    end = (await shelved(tmp_path / "a")).end
+    end = (await offloaded(tmp_path / "a")).end
     segment(tmp_path / "a", end).touch()
     log = await opened(tmp_path / "a")
     await append(log, lambda decision: None)
@@ -386,13 +390,13 @@ async def test_a_segment_that_a_crash_left_empty_is_dropped(tmp_path):
 
 
 async def test_removing_a_copy_leaves_no_file(tmp_path):
-    await shelved(tmp_path / "a")
+    await offloaded(tmp_path / "a")
     await Directory(tmp_path / "a").remove(0)
     assert not list(tmp_path.glob("a/*"))
 
 
 async def test_mending_from_a_copy_that_has_two_segments_in_one_file(tmp_path):
-    sound = await shelved(tmp_path / "sound")
+    sound = await offloaded(tmp_path / "sound")
     for name in "merged", "damaged":
         shutil.copytree(tmp_path / "sound", tmp_path / name)
     segment(tmp_path / "merged", sound.segments[1]).unlink()
@@ -473,7 +477,7 @@ async def test_a_read_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
 
 
 async def test_confirmed_entries_that_a_leader_lacks_are_set_aside(tmp_path):
-    log = await shelved(tmp_path / "a")
+    log = await offloaded(tmp_path / "a")
     files = {file.name: file.read_bytes() for file in tmp_path.glob("a/*.log")}
     assert await Replica(0, log, 9, 0).agree(9, [(9, 0)], 0)
     assert not log.end and not list(tmp_path.glob("a/*.log"))

@@ -24,9 +24,9 @@ class Agent:
 
     def snapshot(self):
         """The agent as a sandbox snapshot taken now would bring it back."""
-        twin = Agent(self.scene, self.rollout, self.fields)
-        twin.messages = list(self.messages)
-        return twin
+        clone = Agent(self.scene, self.rollout, self.fields)
+        clone.messages = list(self.messages)
+        return clone
 
     def send(self, headers=None, *, at=None, prefix="", narrow=False, slow=False, **fields):
         url = f"{at or self.cluster.next_worker()}{prefix}/r/{self.rollout}/v1/chat/completions"

@@ -137,11 +137,15 @@ def outcome(kind, text, place, released):
     stored = [row, chat.row(b"{}", made, basis)[1]] if chat.fingerprint.quote else [row]
     texts = [chat.for_engine, *map(rows.request_of, stored)]
     if not released:
-        hashes = msgspec.msgpack.encode([chat.fingerprint, chat.mark(made), basis]).hex()
+        hashes = msgspec.msgpack.encode([chat.fingerprint, chat.history_digest(made), basis]).hex()
         return hashes, [json.dumps(json.loads(each), sort_keys=True) for each in texts]
     request, quote, steps, follows, *_ = msgspec.structs.astuple(chat.fingerprint)
-    quote, mark = (each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.mark(made)))
-    hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, b"\x02" + basis[1:]]).hex()
+    quote, history_digest = (
+        each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.history_digest(made))
+    )
+    hashes = msgspec.msgpack.encode(
+        [[request, quote, steps, follows], history_digest, b"\x02" + basis[1:]]
+    ).hex()
     return hashes, [json.dumps(as_released(json.loads(each)), sort_keys=True) for each in texts]
 
 

@@ -75,7 +75,7 @@ def generation(*args, **fields):
     return read_generation(json.dumps(answer(*args, **fields)).encode())
 
 
-def as_quoted(mark):
+def as_quoted(history_digest):
     """A chat call's mark also has its tokens and its sketch, of which a request of messages knows nothing."""
-    assert mark.size and mark.tokens
-    return replace(mark, size=0, tokens=b"", outline=b"")
+    assert history_digest.size and history_digest.tokens
+    return replace(history_digest, size=0, tokens=b"", outline=b"")

@@ -20,8 +20,10 @@ TOOLS = [
 
 
 def verifies(written, echoed):
-    mark = replace(request([user("Hi")], tools=TOOLS).mark(generation(written)), outline=b"")
-    return request([user("Hi"), echoed, result("c", "ok")], tools=TOOLS).fingerprint.quote == mark
+    history_digest = replace(
+        request([user("Hi")], tools=TOOLS).history_digest(generation(written)), outline=b""
+    )
+    return request([user("Hi"), echoed, result("c", "ok")], tools=TOOLS).fingerprint.quote == history_digest
 
 
 @pytest.mark.parametrize(
@@ -105,12 +107,12 @@ def test_a_request_for_compaction_is_not_answered_as_a_turn():
 )
 def test_a_call_that_claude_code_has_tidied_is_linked_if_it_keeps_its_id(written, echoed, id, expected):
     reply = assistant(None, call("c", "run", json.dumps(written)))
-    made = SimpleNamespace(mark=request([user("Hi")]).mark(generation(reply)))
+    made = SimpleNamespace(history_digest=request([user("Hi")]).history_digest(generation(reply)))
     history = [user("Hi"), assistant(None, call(id, "run", json.dumps(echoed))), result(id, "ok")]
     assert bool(best_matches(request(history).fingerprint.quote, [made])) is expected
 
 
 def test_in_responses_an_id_stands_for_what_was_stored():
     reply = assistant(None, call("c", "run", '{"command": "cd /repo && ls"}'))
-    mark = understood(Responses, {"input": "Hi"})[1].mark(generation(reply))
-    assert mark.chains == (mark.chain,)
+    history_digest = understood(Responses, {"input": "Hi"})[1].history_digest(generation(reply))
+    assert history_digest.chains == (history_digest.chain,)

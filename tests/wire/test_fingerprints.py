@@ -16,9 +16,9 @@ from tests.wire.samples import assistant, call, generation, request, result, und
 from tests.wire.strategies import TOOLS, changes, conversations, respelled_value, seeded
 
 
-def mark_of(messages, **fields):
+def digest_after(messages, **fields):
     """As much of it as a quote has."""
-    return replace(request(messages[:-1], **fields).mark(generation(messages[-1])), outline=b"")
+    return replace(request(messages[:-1], **fields).history_digest(generation(messages[-1])), outline=b"")
 
 
 def quote_of(messages, **fields):
@@ -66,14 +66,14 @@ def respelled(message, rng):
 def test_respelling_verifies(messages, rng):
     echoed = [piece for message in messages for piece in respelled(message, rng)]
     tools = [tool | {"cache_control": {"type": "ephemeral"}} for tool in respelled_value(TOOLS, rng)]
-    assert quote_of(echoed, tools=tools) == mark_of(messages, tools=TOOLS)
+    assert quote_of(echoed, tools=tools) == digest_after(messages, tools=TOOLS)
     assert request(echoed, tools=tools).fingerprint == request(messages, tools=TOOLS).fingerprint
 
 
 @seeded
 @given(conversations())
 def test_changing_never_verifies(messages):
-    chain, digest = mark_of(messages).chain, request(messages).fingerprint.request
+    chain, digest = digest_after(messages).chain, request(messages).fingerprint.request
     for changed in changes(messages):
         quote = quote_of(changed)
         assert quote is None or quote.chain != chain, changed
@@ -99,8 +99,8 @@ def test_changing_never_verifies(messages):
 )
 def test_arguments_that_differ_in_meaning(one, other):
     histories = [[user("Hi"), assistant(None, call("c", arguments=text))] for text in (one, other)]
-    assert mark_of(histories[0]) == quote_of(histories[0])
-    assert mark_of(histories[0]).chain != quote_of(histories[1]).chain
+    assert digest_after(histories[0]) == quote_of(histories[0])
+    assert digest_after(histories[0]).chain != quote_of(histories[1]).chain
 
 
 def test_tools_and_images_are_part_of_the_history():
@@ -108,9 +108,9 @@ def test_tools_and_images_are_part_of_the_history():
         return [user([{"type": "image_url", "image_url": image}]), assistant("A cat.")]
 
     cat = seeing({"url": "data:a"})
-    assert quote_of(seeing({"url": "data:a", "detail": "auto"}), tools=[]) == mark_of(cat)
-    assert quote_of(seeing({"url": "data:b"})).chain != mark_of(cat).chain
-    assert len({mark_of(cat, tools=tools).chain for tools in (None, TOOLS, TOOLS[:1], TOOLS[::-1])}) == 4
+    assert quote_of(seeing({"url": "data:a", "detail": "auto"}), tools=[]) == digest_after(cat)
+    assert quote_of(seeing({"url": "data:b"})).chain != digest_after(cat).chain
+    assert len({digest_after(cat, tools=tools).chain for tools in (None, TOOLS, TOOLS[:1], TOOLS[::-1])}) == 4
 
 
 def test_ids_and_reasoning_only_break_ties():
@@ -125,12 +125,12 @@ def test_ids_and_reasoning_only_break_ties():
         ]
 
     served, renamed = history(*"abab"), history(*"xyxy")
-    mark = mark_of(served)
-    assert quote_of(renamed).chain == mark.chain and quote_of(renamed).ids != mark.ids
-    assert quote_of(history(*"abba")).chain != mark.chain
+    history_digest = digest_after(served)
+    assert quote_of(renamed).chain == history_digest.chain and quote_of(renamed).ids != history_digest.ids
+    assert quote_of(history(*"abba")).chain != history_digest.chain
     dropped, rethought = history(*"abab", reasoning=None), history(*"abab", reasoning="Oh.")
-    assert (quote_of(dropped).chain, quote_of(dropped).reasoning) == (mark.chain, b"")
-    assert quote_of(rethought).reasoning not in (b"", mark.reasoning)
+    assert (quote_of(dropped).chain, quote_of(dropped).reasoning) == (history_digest.chain, b"")
+    assert quote_of(rethought).reasoning not in (b"", history_digest.reasoning)
     assert len({request(h).fingerprint.request for h in (served, renamed, dropped, rethought)}) == 4
 
 
@@ -138,18 +138,18 @@ def test_the_quote_ends_at_the_last_assistant_turn_even_if_it_is_empty():
     first = [user("Hi"), assistant("One.")]
     second = [*first, user("More"), assistant("")]
     assert request([user("Hi"), user("Again")]).fingerprint.quote is None
-    assert quote_of([*first, user("More")]) == mark_of(first)
-    assert quote_of(second) == mark_of(second) != mark_of(first)
+    assert quote_of([*first, user("More")]) == digest_after(first)
+    assert quote_of(second) == digest_after(second) != digest_after(first)
 
 
 def test_a_prefill_and_its_reply_are_one_turn():
     earlier = [user("Hi"), assistant("Hello."), user("2+2?")]
     prefilled = request([*earlier, assistant("It is")])
-    mark = replace(prefilled.mark(generation(assistant(" 4."))), outline=b"")
-    assert prefilled.fingerprint.quote.chain not in (mark_of(earlier[:2]).chain, mark.chain)
-    assert quote_of([*earlier, assistant("It is 4.")]) == mark
-    assert quote_of([*earlier, assistant("It is"), assistant(" 4.")]) == mark
-    assert quote_of([*earlier, assistant(" 4.")]).chain != mark.chain
+    history_digest = replace(prefilled.history_digest(generation(assistant(" 4."))), outline=b"")
+    assert prefilled.fingerprint.quote.chain not in (digest_after(earlier[:2]).chain, history_digest.chain)
+    assert quote_of([*earlier, assistant("It is 4.")]) == history_digest
+    assert quote_of([*earlier, assistant("It is"), assistant(" 4.")]) == history_digest
+    assert quote_of([*earlier, assistant(" 4.")]).chain != history_digest.chain
 
 
 def test_the_request_digest_covers_settings_but_not_streaming():

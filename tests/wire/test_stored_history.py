@@ -12,7 +12,7 @@ from tests.wire.samples import assistant, call, generation, request, result, und
 
 def recorded(messages, made, basis=None, **fields):
     chat = request(messages, **fields)
-    return chat.mark(made), *chat.row(dumps(chat.reply("id", made)), made, basis)
+    return chat.history_digest(made), *chat.row(dumps(chat.reply("id", made)), made, basis)
 
 
 def going_on(*line):
@@ -25,10 +25,11 @@ def test_results_stay_in_the_order_that_they_had(ids):
         {key: value for key, value in result(id, str(at)).items() if value} for at, id in enumerate(ids)
     ]
     messages = [user("Hi"), assistant(None, call("a"), call("b")), *results]
-    mark, _, row = recorded(messages, generation())
+    history_digest, _, row = recorded(messages, generation())
     chat = going_on(row)
     assert (
-        json.loads(chat.for_engine)["messages"][:4] == messages and chat.fingerprint.quote.chain == mark.chain
+        json.loads(chat.for_engine)["messages"][:4] == messages
+        and chat.fingerprint.quote.chain == history_digest.chain
     )
 
 
@@ -38,12 +39,12 @@ def test_a_stop_string_is_there_if_it_was_put_back(prefill, put_back):
     first = [user("Hi"), *[assistant(prefill)] * bool(prefill)]
     stopped = generation(assistant("<run>ls"), stop_reason="</run>")
     _, basis, parent = recorded(first, stopped, continue_final_message=bool(prefill))
-    mark, _, row = recorded(
+    history_digest, _, row = recorded(
         [user("Hi"), assistant(f"{prefill}<run>ls{put_back}"), user("ok")], generation(), basis
     )
     chat = going_on(parent, row)
     assert json.loads(chat.for_engine)["messages"][len(first)]["content"] == f"<run>ls{put_back}"
-    assert chat.fingerprint.quote.chain == mark.chain
+    assert chat.fingerprint.quote.chain == history_digest.chain
 
 
 def test_a_stop_string_is_put_back_after_a_parent_that_an_earlier_release_recorded():

@@ -3,7 +3,7 @@
 from rollbook.core import limits
 from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.commands import ListReplies, Replies
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.shard.reads import replies
 from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.rollout import Branch, Rollout
@@ -18,7 +18,10 @@ def rollout_of(*exchanges):
     for prompt, reply in exchanges:
         made, id = Generation({}, rows.ids_text(prompt), reply, [-1.0] * len(reply)), f"call-{len(calls)}"
         call = calls[id] = Call(id, "r", "w", b"", None, Link("root"), Stamp(1), None, DELIVERED)
-        call.mark, call.basis = token_lineage.mark(made), rows.pack(b"{}", b"{}", made, None)[0]
+        call.history_digest, call.basis = (
+            token_lineage.history_digest(made),
+            rows.pack(b"{}", b"{}", made, None)[0],
+        )
     return Rollout("r", 0, {1: Branch(calls)})
 
 
@@ -32,7 +35,7 @@ def fingerprint(ids, rollout):
 
 
 def test_a_discarded_reply_is_found_by_its_echo():
-    known = Replies([], tombstones.grave_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
+    known = Replies([], tombstones.tombstone_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
     quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
     assert tombstones.echo(quote.chain) in tombstones.echoes_in(known.echoes)
     assert not token_lineage.read(b"", b"1,2,31,4,5,", known)[0].quote
@@ -41,8 +44,8 @@ def test_a_discarded_reply_is_found_by_its_echo():
 def test_a_discarded_chat_reply_is_found_by_its_echo():
     rollout, made = rollout_of(([1, 2], [30, 4])), Generation({}, b"1,2,", [30, 4], [-1.0] * 2)
     [call] = rollout.calls()
-    call.mark = token_lineage.with_tokens(Mark(b"of messages", b"", b""), made, call.basis)
-    known = Replies([], tombstones.grave_of(rollout, set()).echoes)
+    call.history_digest = token_lineage.with_tokens(HistoryDigest(b"of messages", b"", b""), made, call.basis)
+    known = Replies([], tombstones.tombstone_of(rollout, set()).echoes)
     quote = token_lineage.read(b"", b"1,2,30,4,5,", known)[0].quote
     assert tombstones.echo(quote.chain) in tombstones.echoes_in(known.echoes)
 

@@ -48,7 +48,12 @@ def outcome(make):
     stored = [loads(rows.request_of(chat.row(b"{}", generation(), None)[1]))]
     if chat.fingerprint.quote:
         stored.append(loads(rows.request_of(chat.row(b"{}", generation(), BASIS)[1])))
-    return chat.fingerprint, chat.mark(generation(assistant("", call("z")))), loads(chat.for_engine), stored
+    return (
+        chat.fingerprint,
+        chat.history_digest(generation(assistant("", call("z")))),
+        loads(chat.for_engine),
+        stored,
+    )
 
 
 def test_the_fingerprint_is_the_one_that_ledgers_hold():

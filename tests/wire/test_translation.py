@@ -181,7 +181,7 @@ def test_custom_and_namespaced_tools_go_there_and_back():
     ]
     echoed = [user("Hi"), thought | {"content": None}, *items]
     assert understood(Responses, body | {"input": echoed})[1].fingerprint.quote == replace(
-        chat.mark(generation(reply)), outline=b""
+        chat.history_digest(generation(reply)), outline=b""
     )
 
 
@@ -295,18 +295,18 @@ def test_a_reply_in_one_dialect_verifies_however_another_spells_it(messages, fir
         history = [message | {"reasoning": None} for message in history]
     body = decorated(second.body(history, TOOLS), rng, "input_text" if second.name == "responses" else "text")
     quote = understood(KINDS[second.name], respelled_value(body, rng))[1].fingerprint.quote
-    mark = chat.mark(generation(reply))
+    history_digest = chat.history_digest(generation(reply))
     assert (quote.chain, quote.ids, quote.reasoning) == (
-        mark.chain,
-        mark.ids,
-        b"" if drops else mark.reasoning,
+        history_digest.chain,
+        history_digest.ids,
+        b"" if drops else history_digest.reasoning,
     )
 
 
 @seeded
 @given(conversations().map(with_prompt), dialects, dialects)
 def test_a_changed_history_verifies_in_no_dialect(messages, first, second):
-    chain = spoken(first, messages[:-1])[1].mark(generation(messages[-1])).chain
+    chain = spoken(first, messages[:-1])[1].history_digest(generation(messages[-1])).chain
     for changed in changes(messages):
         if not any("name" in message for message in changed):  # Only Chat Completions has speakers.
             quote = spoken(second, [*changed, user("Go on.")])[1].fingerprint.quote

@@ -25,7 +25,7 @@ from rollbook.archive.stores import NoRoom
 
 logger = logging.getLogger(__name__)
 
-LIST_SUFFIX, _MARK = ".list", ".doomed"
+LIST_SUFFIX, _SUFFIX = ".list", ".doomed"
 _MARKED_AT_ONCE = 8
 """So few that their directory is unlikely to need another block."""
 
@@ -47,7 +47,7 @@ async def dooming(archive: Archive, sizes: dict[str, int]) -> AsyncIterator[Doom
     except NoRoom:
         doomed = Doomed(sorted(sizes, key=sizes.__getitem__)[-_MARKED_AT_ONCE:], [])
         own = uuid.uuid4().hex
-        records = [f"{MANIFESTS}/{own}.{file.partition('/')[2]}{_MARK}" for file in doomed.files]
+        records = [f"{MANIFESTS}/{own}.{file.partition('/')[2]}{_SUFFIX}" for file in doomed.files]
         for name in records:
             await archive.store.write(name, b"")
     yield doomed
@@ -65,8 +65,8 @@ async def _doom(archive: Archive, files: Collection[str]) -> str:
 
 async def doomed_files(archive: Archive) -> frozenset[str]:
     """With the names of the damaged lists, which are the salt."""
-    marks = (name for name in await archive.store.entries(MANIFESTS) if name.endswith(_MARK))
-    found = {f"{DATA}/{name.removesuffix(_MARK).partition('.')[2]}" for name in marks}
+    markers = (name for name in await archive.store.entries(MANIFESTS) if name.endswith(_SUFFIX))
+    found = {f"{DATA}/{name.removesuffix(_SUFFIX).partition('.')[2]}" for name in markers}
     for name in await archive.store.entries(DOOMED):
         if name.endswith(LIST_SUFFIX):
             found.update(await _listed(archive, name))

@@ -1,4 +1,6 @@
-"""Whether a load fits on the hosts' disks and leaves them above their `full` marks, so that calls go on."""
+"""Whether a load fits on the hosts' disks and leaves them above their `full` thresholds, so that calls go
+on.
+"""
 
 from collections import Counter
 

@@ -6,7 +6,7 @@ from functools import partial
 from rollbook.archive import releasing
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.custody import find_saved
-from rollbook.archive.errands import Errands
+from rollbook.archive.dispatch import Dispatcher
 from rollbook.archive.loader import Loader
 from rollbook.archive.newest import find_needed, find_newest
 from rollbook.archive.parts import FindNeeded, FindNewest, FindSaved, Moved, OfReleased, SaveWhole, Whole
@@ -15,8 +15,8 @@ from rollbook.protocol.messages import Reply
 from rollbook.protocol.workers.worker import Worker
 
 
-def errand_runner(worker: Worker, folder: Transcripts | None = None) -> Callable[[bytes], Awaitable[Reply]]:
-    return Errands(worker, partial(_do_whole, folder)).run
+def job_runner(worker: Worker, folder: Transcripts | None = None) -> Callable[[bytes], Awaitable[Reply]]:
+    return Dispatcher(worker, partial(_do_whole, folder)).run
 
 
 async def _do_whole(folder: Transcripts | None, worker: Worker, job: Whole) -> Moved:
@@ -25,7 +25,7 @@ async def _do_whole(folder: Transcripts | None, worker: Worker, job: Whole) -> M
         assert folder
         return await releasing.do(worker, folder, job)
     if isinstance(job, FindSaved):
-        return await find_saved(worker.process.view.run, job, errands=Errands(worker))
+        return await find_saved(worker.process.view.run, job, dispatcher=Dispatcher(worker))
     if isinstance(job, FindNewest):
         return await find_newest(job, worker.process.view.run)
     if isinstance(job, FindNeeded):

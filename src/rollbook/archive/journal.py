@@ -56,7 +56,7 @@ async def has_commit_after(archive: Archive, number: int, prefix: str) -> bool:
     for name in await archive.names():
         with suppress(*DAMAGE):
             manifest = await archive.find(name) if name.startswith(prefix) else None
-            if manifest and manifest.number > number and not manifest.guest:
+            if manifest and manifest.number > number and not manifest.only_loaded:
                 return True
     return False
 
@@ -98,6 +98,6 @@ async def _numbers_after(archive: Archive, journal: Journal, event: Event, began
                 continue
             if manifest.origin == event.cluster:
                 found += [manifest.number] * has_passed(manifest.way, event)
-            elif has_passed(manifest.way, event if manifest.guest else Event(event.cluster, began)):
+            elif has_passed(manifest.way, event if manifest.only_loaded else Event(event.cluster, began)):
                 found.append(before_turn_of(manifest.number))
     return found

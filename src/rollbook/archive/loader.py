@@ -10,7 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from rollbook.archive import files, fitting
-from rollbook.archive.errands import Errands
+from rollbook.archive.dispatch import Dispatcher
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import Load, LoadPart, Moved
 from rollbook.archive.readback import noting_damage
@@ -50,7 +50,7 @@ class Loader:
         guard = Guard("load", request_id and f"{name} {request_id}", after)
         job = Load(location, (files.manifest_file(name),), name, timeline, guard)
         try:
-            moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
+            moved = await Dispatcher(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
         except ApiError as error:
             if error.code == "archive_damaged":
                 await self.abandon(name)
@@ -92,7 +92,7 @@ class Loader:
             return Moved(loaded=found)
         begun = retention.load_under_way(reading.run, manifest.loaded)
         assert begun
-        async with noting_damage(location, manifest, Errands(self._worker).tell_damage):
+        async with noting_damage(location, manifest, Dispatcher(self._worker).tell_damage):
             metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
         await self._import(begun, location, manifest.parts)
@@ -104,7 +104,7 @@ class Loader:
         rows_in = 0
         if begun:
             try:
-                rows_in = files.total(await self._cuts(commands.CountLoaded(begun.scope))).rows
+                rows_in = files.total(await self._seals(commands.CountLoaded(begun.scope))).rows
             except ApiError as error:
                 if error.code != "checkpoint_lost":
                     raise
@@ -115,7 +115,7 @@ class Loader:
         session = await self._worker.enrolled()
         try:
             await Metadata(self._worker).fill(checkpoint)
-            if await self._cuts(commands.FindCut(checkpoint.scope)) != checkpoint.cuts:
+            if await self._seals(commands.FindSeal(checkpoint.scope)) != checkpoint.seals:
                 return False
             async for _ in records.checkpoint_calls(Shards(session), checkpoint, with_data=True):
                 pass
@@ -125,21 +125,21 @@ class Loader:
             return False
         return True
 
-    async def _cuts(self, command: commands.Command) -> tuple[commands.Cut, ...]:
+    async def _seals(self, command: commands.Command) -> tuple[commands.ShardSeal, ...]:
         ledger = (await self._worker.enrolled()).ledger
         answers = await every(ledger.ask(shard, command, 0) for shard in ledger.shards)
-        return tuple(cut for cut in answers if isinstance(cut, commands.Cut))
+        return tuple(shard_seal for shard_seal in answers if isinstance(shard_seal, commands.ShardSeal))
 
     async def _import(self, loaded: Checkpoint, location: str, parts: list[Part]) -> None:
-        witness, errands = (files.manifest_file(loaded.name),), Errands(self._worker)
+        witness, dispatcher = (files.manifest_file(loaded.name),), Dispatcher(self._worker)
         jobs = [LoadPart(location, witness, loaded.scope, part) for part in parts]
         try:
-            await errands.share(jobs)
+            await dispatcher.share(jobs)
         except ApiError as error:
             if (error.status, error.code) != (500, "ledger_damaged"):
                 raise
             await self._write_off(loaded)
-            await errands.share(jobs)
+            await dispatcher.share(jobs)
 
     async def _write_off(self, loaded: Checkpoint) -> None:
         """All lost records go, since a listing of the checkpoint would look at each."""
@@ -161,7 +161,7 @@ class Loader:
     ) -> Checkpoint:
         """It counts first, since a sealed timeline takes nothing more."""
         for command in commands.CountLoaded(loaded.scope), commands.Freeze(loaded.scope):
-            if files.total(cuts := await self._cuts(command)) != files.total(manifest.checkpoint.cuts):
+            if files.total(seals := await self._seals(command)) != files.total(manifest.checkpoint.seals):
                 file = files.manifest_file(loaded.name)
                 raise Damaged(location, file, "has digests that its calls do not match")
 
@@ -170,7 +170,7 @@ class Loader:
                 return None  # Another try has finished it.
             # Writing the run too makes this lose to, or beat, any other decision about the name.
             replacing = bool(found and found.scope != loaded.scope)
-            return retention.note_load(run, replace(loaded, cuts=cuts), replacing=replacing)
+            return retention.note_load(run, replace(loaded, seals=seals), replacing=replacing)
 
         stored = (await self._view.update(write, loaded.name)).stored
         assert stored

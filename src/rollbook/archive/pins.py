@@ -3,7 +3,7 @@
     checkpoints/PREFIX.pinned        no count removes a checkpoint with that prefix, until it is released
     checkpoints/DATE_NAME.released   the trainer is done with that one
 
-So a checkpoint is safe from its first save on, and a mark that could not be written only costs room.
+So a checkpoint is safe from its first save on, and a marker that could not be written only costs room.
 """
 
 import re
@@ -20,9 +20,9 @@ _RELEASED = re.compile(rf"{MANIFESTS}/[0-9]+\.[0-9]+_(.+)\.released")
 
 class Pins:
     def __init__(self, files: Collection[str]) -> None:
-        self.prefixes = tuple(mark[1] for mark in map(_PINNED.fullmatch, files) if mark)
-        self.released = {mark[0]: mark[1] for mark in map(_RELEASED.fullmatch, files) if mark}
-        """Each mark's file, and the name of its checkpoint."""
+        self.prefixes = tuple(marker[1] for marker in map(_PINNED.fullmatch, files) if marker)
+        self.released = {marker[0]: marker[1] for marker in map(_RELEASED.fullmatch, files) if marker}
+        """Each marker's file, and the name of its checkpoint."""
 
     def is_released(self, checkpoint: Checkpoint) -> bool:
         return released_file(checkpoint) in self.released

@@ -29,16 +29,16 @@ class _Reading(NamedTuple):
     task: asyncio.Task[None]
     since: float
     """No part of it was read before this."""
-    marks: dict[str, Entry]
-    """The archive's marks of damage in its files, as they were then."""
+    markers: dict[str, Entry]
+    """The archive's markers of damage in its files, as they were then."""
 
     @property
     def is_sound(self) -> bool:
         return self.task.done() and not self.task.cancelled() and not self.task.exception()
 
-    def is_overruled_by(self, marks: dict[str, Entry]) -> bool:
-        """One that has failed stands, and may have left those marks itself."""
-        return marks != self.marks and (self.is_sound or not self.task.done())
+    def is_overruled_by(self, markers: dict[str, Entry]) -> bool:
+        """One that has failed stands, and may have left those markers itself."""
+        return markers != self.markers and (self.is_sound or not self.task.done())
 
 
 def _files_of(read: Part | Manifest) -> Set[str]:
@@ -125,23 +125,23 @@ async def noting_damage(location: str, read: Part | Manifest, tell: Tell | None)
             await tell(location, files)
         with suppress(ApiError):
             for file in files:
-                await Archive(location).store.write(_mark(file), b"")
+                await Archive(location).store.write(_marker_for(file), b"")
         raise
 
 
-def _mark(file: str) -> str:
+def _marker_for(file: str) -> str:
     return f"{_MARKS}/{file.partition('/')[2]}"
 
 
-async def _marks(archive: Archive, manifest: Manifest) -> dict[str, Entry]:
+async def _markers(archive: Archive, manifest: Manifest) -> dict[str, Entry]:
     found = await archive.store.entries(_MARKS)
-    return {mark: found[mark] for mark in found.keys() & map(_mark, manifest.files)}
+    return {marker: found[marker] for marker in found.keys() & map(_marker_for, manifest.files)}
 
 
 async def marked_files(archive: Archive, manifest: Manifest) -> set[str]:
     """Those among which any reading has ever met damage."""
-    marks = await _marks(archive, manifest)
-    return {file for file in manifest.files if _mark(file) in marks}
+    markers = await _markers(archive, manifest)
+    return {file for file in manifest.files if _marker_for(file) in markers}
 
 
 def damage_met(location: str) -> dict[str, float]:
@@ -175,14 +175,14 @@ async def read_back(
     await archive.require_files(manifest)
     reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
     unread = ApiError(409, UNREAD, f"The archive's copy of {name} is being read back. Ask again later.")
-    marks = await _marks(archive, manifest)
-    if (kept := reader.readings.get(key)) and (afresh or kept.is_overruled_by(marks)):
+    markers = await _markers(archive, manifest)
+    if (kept := reader.readings.get(key)) and (afresh or kept.is_overruled_by(markers)):
         if not kept.task.done():
             raise unread
         del reader.readings[key]
     if own := key not in reader.readings:
         task = asyncio.create_task(reader.read(archive, manifest, since, tell))
-        reader.readings[key] = _Reading(manifest, task, since, marks)
+        reader.readings[key] = _Reading(manifest, task, since, markers)
     _, reading, read_since, _ = reader.readings[key]
 
     def forget() -> None:

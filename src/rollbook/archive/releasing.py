@@ -10,7 +10,7 @@ from hashlib import blake2b
 from msgspec.structs import replace
 
 from rollbook.archive import transcripts
-from rollbook.archive.errands import Errands, result_of
+from rollbook.archive.dispatch import Dispatcher, result_of
 from rollbook.archive.files import Damaged
 from rollbook.archive.parts import (
     FindReleased,
@@ -46,10 +46,10 @@ _NAMES, _READ_AT_ONCE, _READ_BYTES = 10_000, 256, 2**22
 
 async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> None:
     """Each goes to the worker that its id picks, so hosts fill evenly and a repeat replaces the first."""
-    errands, view, left, failed = Errands(worker), worker.process.view, set(rollouts), set[str]()
+    dispatcher, view, left, failed = Dispatcher(worker), worker.process.view, set(rollouts), set[str]()
 
     async def send(name: str, own: list[str]) -> None:
-        if result_of(await errands.send(name, KeepReleased("", (), own, timeline))):
+        if result_of(await dispatcher.send(name, KeepReleased("", (), own, timeline))):
             left.difference_update(own)
         else:
             failed.add(host_of(name))
@@ -82,14 +82,16 @@ class Released:
     """Reads transcripts as `SampleReader` reads the ledger. Rows are those of the one that was last given."""
 
     def __init__(self, worker: Worker) -> None:
-        self._errands, self._view = Errands(worker), worker.process.view
+        self._dispatcher, self._view = Dispatcher(worker), worker.process.view
         self.timeline = self._view.run.timeline
         self.restored_rolls: tuple[str, ...] = ()
         self._rows: dict[str, bytes | None] = {}
 
     async def find(self, rollout: str) -> Transcript | None:
         hosts = _workers_by_host(self._view.run, set())
-        asked = (self._errands.send(workers[0], FindReleased("", (), rollout)) for workers in hosts.values())
+        asked = (
+            self._dispatcher.send(workers[0], FindReleased("", (), rollout)) for workers in hosts.values()
+        )
         files = (
             file for reply in await every(asked) if (got := result_of(reply)) for file in got.files.items()
         )
@@ -126,7 +128,7 @@ class Released:
 
     async def _ask(self, host: str, job: Job) -> Moved:
         for name in _workers_by_host(self._view.run, set()).get(host, ()):
-            if done := result_of(await self._errands.send(name, job)):
+            if done := result_of(await self._dispatcher.send(name, job)):
                 return done
         raise _Silent
 

@@ -6,7 +6,7 @@ from functools import partial
 
 from rollbook.archive import pins, upkeep
 from rollbook.archive.custody import Custody
-from rollbook.archive.errands import Errands
+from rollbook.archive.dispatch import Dispatcher
 from rollbook.archive.files import Archive, Damaged, Manifest, manifest_file
 from rollbook.archive.parts import CheckPart
 from rollbook.core.errors import ApiError
@@ -48,7 +48,7 @@ async def keep_thinning(worker: Worker, location: str | None, count: int | None)
         with trouble.catching(ApiError, ControlUnavailable):
             unread = bool(count) and await _thin_cluster(worker, location, count or 0)
             if location and (count or owed or (await pins.read(Archive(location))).released):
-                owed = True  # If it is cut short, spare files may be left with no mark to show it.
+                owed = True  # If it is cut short, spare files may be left with no marker to show it.
                 owed = await _thin_archive(worker, Archive(location), count)
             done = None if unread or owed else seen
         await asyncio.sleep(trouble.pause_s(_RETRY_S, _LONGEST_RETRY_S))
@@ -76,7 +76,7 @@ async def _thin_archive(worker: Worker, archive: Archive, count: int | None) -> 
             await archive.require_files(each)
             await archive.checkpoint(each)
             file = manifest_file(each.checkpoint.name)
-            read = await Errands(worker).share(
+            read = await Dispatcher(worker).share(
                 [CheckPart(archive.location, (file,), at) for at in each.parts]
             )
             if not all(moved.parts for moved in read):

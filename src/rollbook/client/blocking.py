@@ -23,16 +23,16 @@ W = TypeVar("W")
 W_co = TypeVar("W_co", covariant=True)
 
 
-class _Twin(Protocol[W_co]):
+class _HasAsyncClient(Protocol[W_co]):
     @property
     def _async(self) -> W_co: ...
 
 
 def _blocking(
     method: Callable[Concatenate[W, P], Coroutine[Any, Any, T]],
-) -> Callable[Concatenate[_Twin[W], P], T]:
+) -> Callable[Concatenate[_HasAsyncClient[W], P], T]:
     @functools.wraps(method)
-    def call(self: _Twin[W], /, *args: P.args, **kwargs: P.kwargs) -> T:
+    def call(self: _HasAsyncClient[W], /, *args: P.args, **kwargs: P.kwargs) -> T:
         return run_apart(method(self._async, *args, **kwargs))
 
     return call
@@ -127,10 +127,10 @@ class Rollbook(ClientBase):
 
     @functools.cached_property
     def _async(self) -> AsyncRollbook:
-        twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
-        twin._unanswered, twin._timeline = self._unanswered, self._timeline
-        twin._cluster, twin._launched = self._cluster, self._launched
-        return twin
+        clone = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
+        clone._unanswered, clone._timeline = self._unanswered, self._timeline
+        clone._cluster, clone._launched = self._cluster, self._launched
+        return clone
 
     def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> BlockingRoll:
         """Take snapshots for another process's roll. Hand that one its `snapshots` and `without`."""

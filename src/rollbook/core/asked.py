@@ -22,7 +22,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """The shard's `ticks`, so it arrived before each request or delivery with a higher one."""
     timeline: int
     life: int
-    sole: bool
+    from_this_life: bool
     """No agent from before this life can have sent it."""
     key: str | None = None
     """The random part of its API key. In a rollout's first life it is None, but for a second agent's key."""
@@ -53,7 +53,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
 
     @property
     def sender(self) -> tuple[LifeName, bool, str | None]:
-        return self.life_name, self.sole, self.key
+        return self.life_name, self.from_this_life, self.key
 
     @property
     def order(self) -> tuple[int, int, int]:

@@ -7,7 +7,7 @@ usual rules, and nothing counts it, lists it, replays it or trains on it. See jo
 from msgspec import Struct
 
 from rollbook.core.call import FORKED, Call, Stamp, Stored
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.models import Source
 
 
@@ -23,7 +23,7 @@ class Prefix(Struct, frozen=True, array_like=True, gc=False):
     root: bool
     """The call quoted no other."""
     steps: bytes
-    mark: Mark
+    history_digest: HistoryDigest
     basis: bytes
     source: Source | None
 
@@ -40,7 +40,7 @@ class Prefix(Struct, frozen=True, array_like=True, gc=False):
             claim=None,
             state=FORKED,
             steps=self.steps,
-            mark=self.mark,
+            history_digest=self.history_digest,
             basis=self.basis,
             stored=stored,
             arrived_in=epoch,

@@ -86,7 +86,7 @@ async def _converse(check: Check, engine: Upstreams, model: str, url: str, setti
         """Goes as far as the row, since each step has checks of its own."""
         chat = ChatRequest({"model": model, "messages": list(messages), **brief})
         made = await engine.generate(_ROLLOUT, chat.for_engine, _ROLLOUT, basis, logprobs=False)
-        chat.mark(made)
+        chat.history_digest(made)
         return made, chat.row(dumps(chat.reply(_ROLLOUT, made)), made, basis)[0]
 
     # Some hosted models refuse both `max_tokens` and a temperature.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from rollbook.adapters.net import kernel_check as kernel
 from rollbook.config import Config
-from rollbook.core.cluster.space import Marks, Room
+from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.limits import MIB
 from rollbook.doctor.finding import Check, Finding
 from rollbook.system import paths
@@ -85,7 +85,7 @@ def _space(check: Check, config: Config, folder: Path) -> Finding:
     room = Room(usage.f_bavail * usage.f_frsize, usage.f_blocks * usage.f_frsize)
     found = f"It is on {kind}, with {room.free / 1e9:,.1f} GB free."
     low, full = (mib and mib * MIB for mib in (config.disk.low_mib, config.disk.full_mib))
-    level = Marks(low, full).level([room], None)
+    level = Thresholds(low, full).level([room], None)
     if kind in _VOLATILE:
         return check.fail(f"{found} That is memory, so a restart of the machine empties it.", "Change `dir`.")
     if level == "full":

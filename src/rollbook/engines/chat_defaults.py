@@ -148,18 +148,22 @@ class ChatDefaults:
         own = {key: config[key] for key in unset if config.get(key) is not None}
         if not own or source == "model":
             return own
-        return {} if source or questions.is_vllm(await self._card(rollout, conversation.model)) else own
+        return (
+            {} if source or questions.is_vllm(await self._listed_model(rollout, conversation.model)) else own
+        )
 
     async def limit(self, rollout: str, model: Any, used: int) -> int:
         """A chat completion with no limit may fill the context. A text completion has to say so."""
-        if not (card := await self._card(rollout, model)):
+        if not (listed_model := await self._listed_model(rollout, model)):
             raise invalid("Set `max_tokens`: the model server does not list its `max_model_len`.")
         ask = partial(questions.look_up, path=b"/server_info", root=True)
         options = (
-            await self._remembered(rollout, "options", ask) if card.get("owned_by") == "sglang" else None
+            await self._remembered(rollout, "options", ask)
+            if listed_model.get("owned_by") == "sglang"
+            else None
         )
-        room = questions.room_for_reply(card, used, options)
-        if questions.is_vllm(card) and (self._config or {}).get("max_new_tokens"):
+        room = questions.room_for_reply(listed_model, used, options)
+        if questions.is_vllm(listed_model) and (self._config or {}).get("max_new_tokens"):
             question = partial(questions.reply_limit, model=model, asked=None)
             most = await self._remembered(rollout, ("limit", str(model)), question)
             room = min(room, most or room)
@@ -167,12 +171,12 @@ class ChatDefaults:
 
     async def context(self, rollout: str, model: Any) -> int | None:
         with suppress(ApiError):  # A gateway may list no models.
-            if card := await self._card(rollout, model):
-                return int(card["max_model_len"])
+            if listed_model := await self._listed_model(rollout, model):
+                return int(listed_model["max_model_len"])
         return None
 
-    async def _card(self, rollout: str, model: Any) -> Json | None:
-        return questions.model_card(await self._remembered(rollout, "models", _models), model)
+    async def _listed_model(self, rollout: str, model: Any) -> Json | None:
+        return questions.find_listed_model(await self._remembered(rollout, "models", _models), model)
 
     async def _remembered(self, rollout: str, key: Hashable, question: Question[T]) -> T | None:
         """One call asks again when an answer is old, while the others go on with that one."""

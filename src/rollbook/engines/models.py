@@ -39,7 +39,7 @@ class Models:
         """The names that an agent may ask for, the trained ones first. With no tables, the servers say."""
         if not self._by_name:
             return await self._each[0].models(rollout)
-        cards = [
+        listed_models = [
             {"id": name, "object": "model", "created": 0, "owned_by": "rollbook"} for name in self._by_name
         ]
-        return dumps({"object": "list", "data": cards})
+        return dumps({"object": "list", "data": listed_models})

@@ -6,10 +6,10 @@ from pathlib import Path
 
 from rollbook.adapters.storage.space import LedgerSpace
 from rollbook.archive import thinning
-from rollbook.archive.handover import errand_runner
+from rollbook.archive.handover import job_runner
 from rollbook.archive.transcripts import Transcripts
 from rollbook.config import Config
-from rollbook.core.cluster.space import Marks
+from rollbook.core.cluster.space import Thresholds
 from rollbook.core.limits import MIB
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.workers.worker import Worker
@@ -19,17 +19,17 @@ logger = logging.getLogger(__name__)
 _EVERY_S = 2.0
 
 
-def space_of(config: Config, ledger: Path) -> tuple[LedgerSpace, Marks]:
+def space_of(config: Config, ledger: Path) -> tuple[LedgerSpace, Thresholds]:
     disk, host_dirs = config.disk, [config.host_dir(each.name) for each in config.hosts]
     low, full, quota = (mib and mib * MIB for mib in (disk.low_mib, disk.full_mib, disk.quota_mib))
-    return LedgerSpace(ledger, quota, host_dirs), Marks(low, full)
+    return LedgerSpace(ledger, quota, host_dirs), Thresholds(low, full)
 
 
 def follow(worker: Worker, config: Config, *, thins: bool) -> None:
     """One worker of each host `thins` its transcripts."""
     crew, host_dir, rule = worker.process.crew, config.host_dir(worker.process.host), config.retention
     folder = Transcripts(host_dir, rule.released_s)
-    worker.run_errand = errand_runner(worker, folder)
+    worker.run_archive_job = job_runner(worker, folder)
     if config.archive or rule.checkpoints:
         crew.spawn(thinning.keep_thinning(worker, config.archive, rule.checkpoints))
     if thins:
@@ -42,8 +42,8 @@ async def _keep_thinning(folder: Transcripts, config: Config, ledger: Path) -> N
     while True:
         with trouble.catching(OSError):
             if size := await asyncio.to_thread(folder.size):
-                space, marks = await asyncio.to_thread(space_of, config, ledger)
-                excess = size - marks.for_released(await space.measure(), size)
+                space, thresholds = await asyncio.to_thread(space_of, config, ledger)
+                excess = size - thresholds.for_released(await space.measure(), size)
                 if await asyncio.to_thread(folder.thin, excess) and not told:
                     logger.info("Released rollouts now go before their time, to leave the disk room.")
                     told = True

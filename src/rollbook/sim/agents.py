@@ -52,7 +52,7 @@ class Fleet(Prompter):
 
         Not before a second cluster's first restore: the oracle would take its timeline 1 for the first's.
         """
-        if self._restoring and not (self._world.heirloom and self.timeline == 1):
+        if self._restoring and not (self._world.resumed_from and self.timeline == 1):
             self._world.counts["call.started_in_a_restore"] += 1
             self._start_task()
 
@@ -271,7 +271,7 @@ class Fleet(Prompter):
     def _branch_out(self, parent: str, at: str) -> None:
         """The oracle tells settings by a rollout's id, and equal replies only within one rollout."""
         world = self._world
-        if settings_of(parent) or digest(b"") in world.history.calls[at].mark.whole:
+        if settings_of(parent) or digest(b"") in world.history.calls[at].history_digest.whole:
             return
         stem = "rmf" if parent.startswith("rm") else "rf"
         family = Family(ForkedFrom(parent, at), [self.name(stem) for _ in range(world.random.randint(1, 3))])

@@ -26,42 +26,48 @@ class Fold:
         self.data = data
         self.book = Book()
         self.relocations = self.reburials = 0
-        self._graves: dict[str, int] = {}
+        self._tombstones: dict[str, int] = {}
         """Where the log last has each."""
         for frame in frames.split(data, 0):
             for fact in frame.facts:
                 self.book.apply(fact, frame.start)
                 self.relocations += _moves_rows(fact)
                 if isinstance(fact, facts.Buried):
-                    self._graves[fact.grave.rollout] = frame.start
+                    self._tombstones[fact.tombstone.rollout] = frame.start
                 elif isinstance(fact, facts.Reburied):
-                    self.reburials += len(fact.graves)
-                    self._graves |= {grave.rollout: frame.start for grave in fact.graves}
+                    self.reburials += len(fact.tombstones)
+                    self._tombstones |= {tombstone.rollout: frame.start for tombstone in fact.tombstones}
 
     def read(self, stored: Stored) -> bytes:
         start = stored.entry + frames.HEADER_SIZE
         return self.data[start : start + stored.size]
 
     def rollouts(self) -> list[Rollout]:
-        cards = self.book.shelf.cards(None, _ALL)
-        shelved = [self.book.unpack(card, self.read(card.record)) for card in cards]
-        return [*self.book.rollouts.values(), *shelved]
+        locators = self.book.disk_index.locators(None, _ALL)
+        offloaded = [self.book.unpack(locator, self.read(locator.record)) for locator in locators]
+        return [*self.book.rollouts.values(), *offloaded]
 
     def problem(self) -> str | None:
         book = self.book
-        cards = book.shelf.cards(None, _ALL)
-        needed = [card.record for card in cards] + [row for each in self.rollouts() for row in each.rows()]
+        locators = book.disk_index.locators(None, _ALL)
+        needed = [locator.record for locator in locators] + [
+            row for each in self.rollouts() for row in each.rows()
+        ]
         for stored in [*needed, *book.summary.pieces.values()]:
             if stored.entry < book.summary.start or crc32(self.read(stored)) != stored.crc:
                 return f"needs {stored}, which the log from {book.summary.start} on lacks"
-        if lost := [rollout for rollout, position in self._graves.items() if position < book.summary.start]:
-            return f"has the graves of {lost} only before the log's start"
-        if not book.summary.pinned and any(card.pin or upkeep.suspect(book, card) for card in cards):
-            return "has cards to sweep, and says that it has none"
+        if lost := [
+            rollout for rollout, position in self._tombstones.items() if position < book.summary.start
+        ]:
+            return f"has the tombstones of {lost} only before the log's start"
+        if not book.summary.pinned and any(
+            locator.pin or upkeep.suspect(book, locator) for locator in locators
+        ):
+            return "has locators to sweep, and says that it has none"
         if problem := self._wrong_share():
             return problem
-        live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
-        live += sum(map(tombstones.size_of, book.shelf.graves("", _ALL))) + book.summary.piece_bytes
+        live = sum(locator.size for locator in locators) + sum(each.size for each in book.rollouts.values())
+        live += sum(map(tombstones.size_of, book.disk_index.tombstones("", _ALL))) + book.summary.piece_bytes
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"
         return None
@@ -72,31 +78,37 @@ class Fold:
         for rollout in self.rollouts():
             branch = book.derived(rollout, book.summary.timeline)
             total += (tally := Tally.of_all(branch.calls_in(NEVER), held=False))
-            if (card := book.shelf.card(rollout.id)) and card.pasts is not None and not card.remains:
-                share = shares.share_of(book, card)
+            if (
+                (locator := book.disk_index.locator(rollout.id))
+                and locator.pasts is not None
+                and not locator.remains
+            ):
+                share = shares.share_of(book, locator)
                 if not share or share.tally != tally or share.deleted_in not in (0, branch.deleted_in):
-                    return f"has a card that gives {share} for {rollout.id}, whose record gives {tally}"
+                    return f"has a locator that gives {share} for {rollout.id}, whose record gives {tally}"
         if not book.unfinished_base and not book.present.lost and total != book.present.tally(NEVER):
             return f"has a tally of {book.present.tally(NEVER)}, and its rollouts add up to {total}"
         return None
 
 
 def _moves_rows(fact: facts.Fact) -> bool:
-    if isinstance(fact, facts.Shelved):
-        return bool(fact.was and fact.card and fact.card.calls and fact.card.oldest > fact.was.oldest)
+    if isinstance(fact, facts.Offloaded):
+        return bool(
+            fact.was and fact.locator and fact.locator.calls and fact.locator.oldest > fact.was.oldest
+        )
     return isinstance(fact, facts.Relocated)
 
 
 def _contents(book: Book) -> dict[str, object]:
     """A leader keeps the branches that it derives for a query, so every branch is compared as derived."""
-    shelf = book.shelf
+    disk_index = book.disk_index
     return {
         "summary": book.summary,
         "order of pieces": list(book.summary.pieces),
         "unsettled calls": book.unsettled,
-        "cards": shelf.cards(None, _ALL),
-        "graves": shelf.graves("", _ALL),
-        "orders": (shelf.by_number(0, _ALL), shelf.by_ending(0, _ALL), shelf.by_age(_ALL)),
+        "locators": disk_index.locators(None, _ALL),
+        "tombstones": disk_index.tombstones("", _ALL),
+        "orders": (disk_index.by_number(0, _ALL), disk_index.by_ending(0, _ALL), disk_index.by_age(_ALL)),
         "rollouts": {
             id: (
                 *(each.number, each.obeyed, each.changed_in, each.size, each.oldest),

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec import msgpack
 
-from rollbook.core.shard.state.shelf import Changes
+from rollbook.core.shard.state.disk_index import Changes
 from rollbook.core.shard.storage import frames
 from rollbook.protocol.waiting import resolve, running_loop
 from rollbook.sim.loop import Loop

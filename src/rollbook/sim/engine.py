@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollbook.core.basis import Basis, Prefix, decode_basis
 from rollbook.core.errors import ApiError
-from rollbook.core.lineage import Mark
+from rollbook.core.lineage import HistoryDigest
 from rollbook.core.worker.samples import TOKEN_BYTES, Delta
 from rollbook.sim.history import Exchange, Generated, Prompt
 from rollbook.sim.world import World, digest
@@ -25,8 +25,11 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     recurs = "equal_replies" in world.habits and not chain[2] % 3  # Other prompts get these words too.
     words = digest(b"" if recurs else chain)
     telling = "long_replies" in world.habits and bool(chain[3] % 4)
-    mark = Mark(chain, _ids(prompt, name), b"", whole=(words,), telling=telling)
-    asked, reply = _render(prompt, calls), mark.chain[:TOKEN_BYTES] * (1 + mark.chain[-1] % 2)
+    history_digest = HistoryDigest(chain, _ids(prompt, name), b"", whole=(words,), telling=telling)
+    asked, reply = (
+        _render(prompt, calls),
+        history_digest.chain[:TOKEN_BYTES] * (1 + history_digest.chain[-1] % 2),
+    )
     base = calls.get(call_in(basis)) if basis else None
     known = base.prompt + base.reply if base else b""
     shared = len(known) // TOKEN_BYTES
@@ -35,7 +38,9 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     rest = asked[shared * TOKEN_BYTES :]
     padding = world.random.randbytes(world.random.randrange(32))
     row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
-    return Generated(exchange, mark, row, asked, reply, "tools" in world.habits and bool(chain[4] % 4))
+    return Generated(
+        exchange, history_digest, row, asked, reply, "tools" in world.habits and bool(chain[4] % 4)
+    )
 
 
 def server_of(call: str) -> str:
@@ -53,9 +58,11 @@ def failure_of(call: str) -> ApiError:
 
 def rename(source: Generated, exchange: Exchange, call: str) -> Generated:
     """The same tokens, for another request."""
-    mark = replace(source.mark, ids=_ids(exchange.prompt, call.encode()))
+    history_digest = replace(source.history_digest, ids=_ids(exchange.prompt, call.encode()))
     return source._replace(
-        exchange=exchange, mark=mark, row=b"<%b>%b" % (call.encode(), source.row.partition(b">")[2])
+        exchange=exchange,
+        history_digest=history_digest,
+        row=b"<%b>%b" % (call.encode(), source.row.partition(b">")[2]),
     )
 
 
@@ -68,8 +75,12 @@ def flatten(line: Sequence[bytes]) -> bytes:
     return b"<%b>" % call_of(line[-1]).encode() + sizes + tokens
 
 
-def quote_of(prompt: Prompt, calls: dict[str, Generated]) -> Mark | None:
-    return replace(calls[prompt.prefix].mark, whole=(), telling=False) if prompt.prefix else prompt.quote
+def quote_of(prompt: Prompt, calls: dict[str, Generated]) -> HistoryDigest | None:
+    return (
+        replace(calls[prompt.prefix].history_digest, whole=(), telling=False)
+        if prompt.prefix
+        else prompt.quote
+    )
 
 
 def _ids(prompt: Prompt, name: bytes) -> bytes:

@@ -31,7 +31,7 @@ _MOMENTS = (
     *("admitted", "ready", "released", "written", "settled", "disk write", "disk truncate", "control write"),
     *("Arrive", "Record", "Settle", "Seal", "Declare", "Poll", "Survey", "Follow", "Fetch", "Append"),
     *("Record answered", "Record answered", "Poll answered", "Seal answered", "Survey answered"),
-    *("Append answered", "ListDoubts answered", "FindCut answered", "term won", "voters changed"),
+    *("Append answered", "ListDoubts answered", "FindSeal answered", "term won", "voters changed"),
     *("new segment", "index write", "disk trim", "Delete", "Delete answered", "Peek"),
 )
 _DURATIONS_S = ((0.02, 0.4), (0.4, 2.5), (0.4, 2.5), (3, 9))

@@ -42,7 +42,7 @@ class Prompter:
         """It goes on from this reply."""
         world, call, asked = self._world, exchange.call, exchange.prompt
         made, exchange.used_at = world.history.calls[call], min(exchange.used_at, world.now)
-        quote, parent = replace(made.mark, whole=(), telling=False), call
+        quote, parent = replace(made.history_digest, whole=(), telling=False), call
         marks, echoes = asked.marks + (call,) * made.acts, (*asked.echoes, call)
         if world.tends("opaque", 0.3):  # Each step is a fresh prompt, in the harness's own words.
             parent, marks, echoes = "", (), ()

@@ -1,4 +1,6 @@
-"""The end of some runs: the trainer deletes everything, and the shards must give back all but the graves."""
+"""The end of some runs: the trainer deletes everything, and the shards must give back all but the
+tombstones.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -16,7 +18,7 @@ from rollbook.sim.world import World
 _PATIENCE_S = 60
 _SEGMENTS_LEFT = 2
 """A shard may waste one segment, beside the one that it is writing."""
-_LOG_PER_GRAVE = 4
+_LOG_PER_TOMBSTONE = 4
 """Half of a log may be waste, and as much again as is live may be waste that moving it would only renew."""
 
 
@@ -93,7 +95,7 @@ class Purge:
         for shard, log in self._leading_logs().items():
             first = self._numbered.get(shard, 0)
             found += [id for id, rollout in log.book.rollouts.items() if rollout.number >= first]
-            found += [id for _, id in log.book.shelf.by_number(first, 10)]
+            found += [id for _, id in log.book.disk_index.by_number(first, 10)]
         return found
 
     def _rows_left(self) -> str | None:
@@ -110,12 +112,12 @@ class Purge:
     def _anything_left(self) -> str | None:
         for host, shard, log in copies(self._cluster):
             book, file = log.book, self._cluster.drives[host].files[shard]
-            if left := [*book.rollouts, *(card.rollout for card in book.shelf.cards(None, 3))]:
+            if left := [*book.rollouts, *(locator.rollout for locator in book.disk_index.locators(None, 3))]:
                 return f"the copy of shard {shard} on {host} remembers {left}"
-            graves, size = book.shelf.graves("", 10**9), book.summary.grave_bytes
-            if book.summary.blocks or book.summary.live_bytes > size or len(file.index) > 1 + len(graves):
+            tombstones, size = book.disk_index.tombstones("", 10**9), book.summary.tombstone_bytes
+            if book.summary.blocks or book.summary.live_bytes > size or len(file.index) > 1 + len(tombstones):
                 return f"the copy of shard {shard} on {host} still counts or indexes rollouts"
-            if len(file.segments) <= _SEGMENTS_LEFT + _LOG_PER_GRAVE * size / janitor.SEGMENT_BYTES:
+            if len(file.segments) <= _SEGMENTS_LEFT + _LOG_PER_TOMBSTONE * size / janitor.SEGMENT_BYTES:
                 self._compacted.add((host, shard))
             elif (host, shard) not in self._compacted:
                 return f"the copy of shard {shard} on {host} has {len(file.segments)} segments"

@@ -6,9 +6,9 @@ Workers hear nothing of one another's loads here, so their offers differ as much
 from random import Random
 
 from rollbook.core.cluster.placement import shard_of
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.models import name_of
-from rollbook.core.spots import Spot
-from rollbook.core.worker.loads import Loads, Visit, spots_of
+from rollbook.core.worker.loads import Loads, Visit, engine_queues_of
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.history import Exchange
 from rollbook.sim.models import source_of
@@ -20,7 +20,7 @@ class Servers:
         self._world, self._random = world, Random(world.shape.duration_s)
         self._loads: dict[tuple[Worker, str], Loads] = {}
         self._exchanges: dict[Loads, list[Exchange]] = {}
-        self._homes: dict[tuple[str, str], list[tuple[Exchange, Spot]]] = {}
+        self._homes: dict[tuple[str, str], list[tuple[Exchange, EngineQueue]]] = {}
 
     def visit(self, worker: object, exchange: Exchange) -> Visit | None:
         if "several_servers" not in self._world.habits:
@@ -29,7 +29,9 @@ class Servers:
         random = self._random
         loads = self._loads.setdefault((worker, name_of(source_of(exchange.prompt))), Loads(random))
         self._check_count(loads, exchange)
-        loads.offer_only(spots_of({f"s{n}": random.randint(1, 3) for n in random.sample(range(5), 3)}))
+        loads.offer_only(
+            engine_queues_of({f"s{n}": random.randint(1, 3) for n in random.sample(range(5), 3)})
+        )
         return Visit(loads)
 
     def _check_count(self, loads: Loads, new: Exchange) -> None:

@@ -32,7 +32,7 @@ class Trainer:
         self._fleet = fleet
         self._archives = archives
         self._snapshots = world.history.snapshots
-        self._round = 1000 if world.heirloom else 0
+        self._round = 1000 if world.resumed_from else 0
         self._busy = True
         self._main: asyncio.Task[Any] | None = None
         self._rewinding: asyncio.Task[Any] | None = None
@@ -40,7 +40,7 @@ class Trainer:
 
     def start(self) -> None:
         world = self._world
-        if world.heirloom:
+        if world.resumed_from:
             self._main = world.spawn(self._inherit(*self._snapshots))
         else:
             self._fleet.fill()
@@ -97,7 +97,7 @@ class Trainer:
     async def _load_and_restore(self, epoch: int) -> None:
         world = self._world
         await self._archives.load(world.history.pauses[epoch])
-        if (self._requests.timeline == 1 and world.heirloom) or world.chance(0.75):
+        if (self._requests.timeline == 1 and world.resumed_from) or world.chance(0.75):
             await self._restore(epoch)
             world.counts["archive.restored"] += 1
 

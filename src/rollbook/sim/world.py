@@ -36,7 +36,7 @@ class World:
         """Each location's files, with when they were written."""
         self.logs: dict[int, bytearray] = {}
         """The longest prefix of each shard's log that any copy has called confirmed."""
-        self.heirloom: Pause | None = None
+        self.resumed_from: Pause | None = None
         """Another cluster's checkpoint, from which this run starts."""
         self.racks_apart = False
         """The cluster has promised to keep each shard's voters in different racks."""

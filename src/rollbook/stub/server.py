@@ -91,8 +91,8 @@ def make_app(
             counts.add("in_flight", -1)
 
     async def models(_: web.Request) -> web.Response:
-        card = {"id": "stub", "object": "model", "created": 0, "owned_by": "rollbook"}
-        return _json({"object": "list", "data": [card | {"max_model_len": CONTEXT_TOKENS}]})
+        listed_model = {"id": "stub", "object": "model", "created": 0, "owned_by": "rollbook"}
+        return _json({"object": "list", "data": [listed_model | {"max_model_len": CONTEXT_TOKENS}]})
 
     async def stats(_: web.Request) -> web.Response:
         by_rank = {"ranks": [rank.counts for rank in ranks.each.values()]} if ranks else {}

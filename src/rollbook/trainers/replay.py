@@ -33,13 +33,13 @@ class Heads(NamedTuple):
 def check_masks(result: Result, sampling: Mapping[str, Any]) -> None:
     """Goes by what the engine got as well, since an agent's own settings count where nothing is pinned."""
     for sample, span in _replies(result):
-        cut = truncation({**span.sampling, "structured_outputs": sampling.get("structured_outputs")})
-        if cut and not _counts(sample.sampling_mask, span).all():
+        filters = truncation({**span.sampling, "structured_outputs": sampling.get("structured_outputs")})
+        if filters and not _counts(sample.sampling_mask, span).all():
             raise RollbookError(
-                f"{span.call} was drawn with {' and '.join(cut)} and has no sampling mask, so its importance "
-                "ratios would be biased. vLLM gives masks with `--enable-scale-out --return-sampling-mask "
-                "--logprobs-mode processed_logprobs`, and SGLang for a `top_k` of up to 4,096. The cluster's "
-                f"`record` must not be empty. {ACCEPT_BIAS}"
+                f"{span.call} was drawn with {' and '.join(filters)} and has no sampling mask, so its "
+                "importance ratios would be biased. vLLM gives masks with `--enable-scale-out "
+                "--return-sampling-mask --logprobs-mode processed_logprobs`, and SGLang for a `top_k` of up "
+                f"to 4,096. The cluster's `record` must not be empty. {ACCEPT_BIAS}"
             )
 
 

@@ -46,20 +46,20 @@ def pins(sampling: Mapping[str, Any], *, on_policy: bool) -> dict[str, float]:
 
 def truncation(sampling: Mapping[str, Any]) -> list[str]:
     """The names of the settings that keep some tokens from being drawn at all."""
-    cuts = {
+    filters = {
         "top_p": (sampling.get("top_p") or 1) < 1,
         "top_k": (sampling.get("top_k") or 0) > 0,
         "min_p": (sampling.get("min_p") or 0) > 0,
         "structured_outputs": bool(sampling.get("structured_outputs")),
     }
-    return [name for name, applies in cuts.items() if applies]
+    return [name for name, applies in filters.items() if applies]
 
 
 def check_maskable(sampling: Mapping[str, Any]) -> None:
-    if (cut := truncation(sampling)) and "top_k" not in cut:
+    if (filters := truncation(sampling)) and "top_k" not in filters:
         raise ValueError(
-            f"With {' and '.join(cut)}, importance ratios are biased unless each token has a sampling mask, "
-            f"and engines give one only with a `top_k`. Add one, such as 512. {ACCEPT_BIAS}"
+            f"With {' and '.join(filters)}, importance ratios are biased unless each token has a sampling "
+            f"mask, and engines give one only with a `top_k`. Add one, such as 512. {ACCEPT_BIAS}"
         )
 
 

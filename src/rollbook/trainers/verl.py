@@ -26,14 +26,14 @@ def train(config: Any) -> None:
     if (mode := config.trainer.v1.trainer_mode) not in TRAINERS:
         raise ValueError(f"The trainer's mode must be one of {', '.join(TRAINERS)}, not {mode}.")
     rollout = config.actor_rollout_ref.rollout
-    cut = truncation({"top_p": rollout.top_p, "top_k": rollout.top_k})
+    filters = truncation({"top_p": rollout.top_p, "top_k": rollout.top_k})
     centred = OmegaConf.select(config, "algorithm.rollout_correction.score_centering")
-    if cut and not (
+    if filters and not (
         config.rollbook.get("without_masks") or (centred and 0 < rollout.top_k < rollout.topk_log_probs)
     ):
         raise ValueError(
-            f"With {' and '.join(cut)}, importance ratios are biased. verl normalises over the tokens that "
-            "could be drawn only with score centering, and a `rollout.top_k` from 1 to below "
+            f"With {' and '.join(filters)}, importance ratios are biased. verl normalises over the tokens "
+            "that could be drawn only with score centering, and a `rollout.top_k` from 1 to below "
             f"`rollout.topk_log_probs`. Set those, or sample from all tokens. {ACCEPT_BIAS}"
         )
     model = config.actor_rollout_ref.model
@@ -43,7 +43,7 @@ def train(config: Any) -> None:
         raise ValueError("The adapter brings its own agent loop, so give no `agent_loop_config_path`.")
     with open_dict(config):
         config.rollbook.cluster = str(Path(config.rollbook.cluster).expanduser().absolute())
-        if cut:
+        if filters:
             config.rollbook.without_masks = True  # Its top logprobs stand for them.
         config.rollbook.head_width = rollout.topk_log_probs
         config.rollbook.needs_experts = rollout.enable_rollout_routing_replay

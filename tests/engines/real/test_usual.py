@@ -7,9 +7,9 @@ import signal
 import pytest
 
 from rollbook.config import Engine, Sampling
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.errors import ApiError
 from rollbook.core.models import Overrides
-from rollbook.core.spots import Spot
 from rollbook.core.worker.drawing import Drawing
 from rollbook.core.worker.engines import Health
 from rollbook.doctor.engine import tokens
@@ -156,7 +156,7 @@ async def test_a_server_that_has_fewer_ranks_than_were_counted_answers_for_each(
         assert await upstreams.pool.probes()[server.url].count_ranks() == 1
         upstreams.pool.obey([Health(server.url, "ok", ranks=4)])
         for rank in 3, 0:
-            (visit := upstreams.pool.visit()).told(Spot(server.url, rank))
+            (visit := upstreams.pool.visit()).told(EngineQueue(server.url, rank))
             with reaching_by(math.inf, 0, visit):
                 assert len((await ask(upstreams, STORY | {"max_tokens": 2})).token_ids) == 2
 

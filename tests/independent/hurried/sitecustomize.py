@@ -4,4 +4,4 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers import janitor
 
 janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS = 2048, 3
-timing.SHELVE_IDLE = timing.SHELVE_ENDED = 0.6
+timing.OFFLOAD_IDLE = timing.OFFLOAD_ENDED = 0.6

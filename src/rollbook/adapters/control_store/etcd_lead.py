@@ -31,10 +31,12 @@ async def keep_lead_sound(config: Config, process: Process) -> NoReturn:
 
     async def move(peers: Peers, out: set[str]) -> None:
         fit = [host for host in view.run.seats if host not in out]
-        if not (heirs := await peers.those_in_quorum(list(map(url_of, fit)))):
+        if not (successors := await peers.those_in_quorum(list(map(url_of, fit)))):
             return
-        status = await peers.post(heir := random.choice(heirs), "maintenance/status", {}, CHANGE_LIMIT_S)
-        for member in await peers.members(heir):
+        status = await peers.post(
+            successor := random.choice(successors), "maintenance/status", {}, CHANGE_LIMIT_S
+        )
+        for member in await peers.members(successor):
             if member["ID"] == status.get("leader") and member.get("name") in out:
                 target = {"targetID": status["header"]["member_id"]}
                 await peers.post(

@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 from rollbook.adapters.storage.index import Database, remove_index, uncache
 from rollbook.adapters.storage.thread_pool import ThreadPool
 from rollbook.adapters.storage.writer import File, Then, writer_of
-from rollbook.core.shard.state.shelf import Changes
+from rollbook.core.shard.state.disk_index import Changes
 from rollbook.protocol.waiting import fail, running_loop
 from rollbook.system import paths
 from rollbook.system.durable import BAD_BLOCK, sync_directory

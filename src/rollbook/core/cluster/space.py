@@ -14,7 +14,7 @@ Level = Literal["low", "full"]
 _LOW_BYTES, _LOW_SHARE = 10240 * MIB, 0.3
 _FULL_BYTES, _FULL_SHARE = 1024 * MIB, 0.1
 _RECOVERY = 1.25
-"""A level is left only with this much more room than its mark, so that it does not flap."""
+"""A level is left only with this much more room than its threshold, so that it does not flap."""
 _RESERVE_BYTES, _RESERVE_SHARE = 32 * MIB, 0.025
 _WORKING_SHARE = 0.75
 
@@ -46,7 +46,7 @@ def wants_reserve(unused: int, reserve: int, *, held: bool) -> bool:
     return unused >= (reserve if held else 5 * reserve)
 
 
-class Marks(NamedTuple):
+class Thresholds(NamedTuple):
     """Free bytes below which a host is low or full. The defaults shrink to suit a small disk."""
 
     low: int | None = None
@@ -65,7 +65,8 @@ class Marks(NamedTuple):
         return Headroom(int(min(spare, working)), int(working))
 
     def for_released(self, rooms: list[Room], size: int) -> int:
-        """What released transcripts, which now take `size`, may take: half of the room above the low mark.
+        """What released transcripts, which now take `size`, may take: half of the room above the low
+        threshold.
 
         So they never make a host low, and give way as the ledger or another program grows.
         A quota's room, which comes after the file system's, has not counted them.

@@ -23,7 +23,7 @@ Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = (
     ListDoubts
-    | FindCut
+    | FindSeal
     | CountWithout
     | ReadAncestry
     | (ReadLatestRows | ListLive)
@@ -35,7 +35,7 @@ Query = (
     | ListPlaces
     | ListBlocks
     | ReadBlock
-    | ReadGraves
+    | ReadTombstones
     | CountLoaded
 )
 Page = CallPage | RolloutPage | OutlinePage
@@ -57,7 +57,7 @@ Answer = (
     | Rewinds
     | (History | ForkOutcome)
     | Doubts
-    | Cut
+    | ShardSeal
     | Counted
     | PieceData
     | Page
@@ -68,7 +68,7 @@ Answer = (
     | Replies
     | Blocks
     | BlockPage
-    | GravePage
+    | TombstonePage
     | Scanned
     | CallTrace
     | RolloutTrace

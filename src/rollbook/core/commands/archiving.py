@@ -34,8 +34,8 @@ class BlockPage(Message):
     """Calls of the next rollout, which is too long for one page. Its item will have only its last ones."""
 
 
-class ReadGraves(Message):
-    """What a checkpoint keeps of the rollouts that are in no block. Answered by `GravePage`."""
+class ReadTombstones(Message, tag="ReadGraves"):
+    """What a checkpoint keeps of the rollouts that are in no block. Answered by `TombstonePage`."""
 
     scope: Scope
     after: str = ""
@@ -43,9 +43,9 @@ class ReadGraves(Message):
     """Of these groups, only the digests are wanted."""
 
 
-class GravePage(Message):
+class TombstonePage(Message, tag="GravePage"):
     items: dict[int, list[SavedRollout]]
-    """By group. See `transfer.read_graves`."""
+    """By group. See `transfer.read_tombstones`."""
     digests: dict[int, int]
     """Add them up over all pages. While a group's sum stays the same in a timeline, so do its items."""
     after: str | None
@@ -72,12 +72,12 @@ class Scanned(Message):
 
 
 class CountLoaded(Message):
-    """What a frozen timeline has so far. Answered by `Cut`."""
+    """What a frozen timeline has so far. Answered by `ShardSeal`."""
 
     scope: Scope
 
 
 class Freeze(Message):
-    """Seal a frozen timeline. Answered by `Cut`."""
+    """Seal a frozen timeline. Answered by `ShardSeal`."""
 
     scope: Scope

@@ -10,11 +10,11 @@ from rollbook.core.commands.base import (
     Refused,
 )
 from rollbook.core.effort import Failure
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.facts import Ending
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.models import Overrides
 from rollbook.core.request import CallRequest
-from rollbook.core.spots import Spot
 from rollbook.core.weights import Label
 
 
@@ -41,8 +41,11 @@ class Arrive(Message):
     kept_back: int = 0
     """How many new calls its worker has refused on the shard's behalf, since it last said."""
     arrived_ms: int | None = None
-    offer: Spot | None = None
-    """For a rollout that has no spot with this model yet. A model with only one spot makes none."""
+    offer: EngineQueue | None = None
+    """For a rollout that has no engine queue with this model yet.
+
+    A model with only one engine queue makes none.
+    """
     unwritten: tuple[str, ...] = ()
     """Other attempts of its rollout, to which its worker had written no reply when this one came."""
 
@@ -72,7 +75,7 @@ class Generate(Message):
     overrides: Overrides | None = None
     inherits: bool = False
     """It has taken over an earlier call's saved tokens. That generation is not among the `draws`."""
-    spot: Spot | None = None
+    engine_queue: EngineQueue | None = None
     """The rollout's, if the arrival's offer came too late."""
 
 
@@ -89,7 +92,7 @@ class Wait(Message):
 class Draft(Struct, frozen=True, array_like=True, gc=False):
     """A generated reply, ready for the ledger."""
 
-    mark: Mark
+    history_digest: HistoryDigest
     basis: bytes
     """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
     row: bytes

@@ -21,7 +21,9 @@ class ListDoubts(Message):
 
 
 class Seal(Message):
-    """Answered by `Cut`, or by `Doubts` while a worker has not said what became of a send of that epoch."""
+    """Answered by `ShardSeal`, or by `Doubts` while a worker has not said what became of a send of that
+    epoch.
+    """
 
     epoch: int
     keep_doubts: bool = False
@@ -49,7 +51,7 @@ class Doubts(Message):
     unconfirmed: int = 0
 
 
-class Cut(Message):
+class ShardSeal(Message, tag="Cut"):
     """One shard's part of a checkpoint."""
 
     position: int
@@ -58,8 +60,8 @@ class Cut(Message):
     without: int = 0
 
 
-class FindCut(Message):
-    """Answered by `Cut`."""
+class FindSeal(Message, tag="FindCut"):
+    """Answered by `ShardSeal`."""
 
     scope: Scope
 

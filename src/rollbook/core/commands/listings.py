@@ -7,7 +7,7 @@ from rollbook.core.call import Stored
 from rollbook.core.commands.base import Message, Scope
 from rollbook.core.effort import Failure
 from rollbook.core.facts import Ended, FormerPlace
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.models import Source
 from rollbook.core.overview import Overview, Search
 from rollbook.core.parts import Part
@@ -93,7 +93,7 @@ class ListReplies(Message):
 
 class SentReply(Struct, frozen=True, array_like=True, gc=False):
     id: str
-    mark: Mark
+    history_digest: HistoryDigest
     basis: bytes
     root: bool
     discarded: bool
@@ -107,7 +107,7 @@ class SentReply(Struct, frozen=True, array_like=True, gc=False):
 class Replies(Message):
     calls: list[SentReply]
     echoes: bytes = b""
-    """As in a grave."""
+    """As in a tombstone."""
     too_many: bool = False
     sizes: bytes | None = None
     """If there are too many: the places in a prompt's text where they would end, as 32-bit integers."""

@@ -11,11 +11,11 @@ from rollbook.core.commands.base import (
 from rollbook.core.commands.listings import (
     Step,
 )
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.facts import Ending
 from rollbook.core.models import Settings
 from rollbook.core.prefix import ForkedFrom, Prefix
 from rollbook.core.request import Receipt
-from rollbook.core.spots import Spot
 
 
 class Start(Message):
@@ -115,7 +115,7 @@ class History(Message):
     settings: Settings | None
     line: list[Step]
     """The call and its verified ancestors, oldest first."""
-    spot: Spot | None = None
+    engine_queue: EngineQueue | None = None
     """The rollout's, with that call's model."""
 
 
@@ -127,7 +127,7 @@ class Fork(Message):
     prefix: Prefix | None = None
     settings: Settings | None = None
     row: bytes = b""
-    spot: Spot | None = None
+    engine_queue: EngineQueue | None = None
 
 
 ForkState = Literal["forked", "taken", "no_source"]

@@ -44,10 +44,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
     if refusal := senders.refusal(entry.book, branch, request.sender):
         return refusal
-    sole = senders.is_sole(entry.book, branch, request)
-    if isinstance(parent := parents.find(entry.book, request, sole=sole), Refused):
+    from_this_life = senders.is_from_this_life(entry.book, branch, request)
+    if isinstance(parent := parents.find(entry.book, request, from_this_life=from_this_life), Refused):
         return parent
-    if isinstance(shown := proofs.shown(entry.book, request, parent, sole=sole), Refused):
+    if isinstance(shown := proofs.shown(entry.book, request, parent, from_this_life=from_this_life), Refused):
         return shown
 
     replaces, evicted, unlinked = None, False, False
@@ -63,7 +63,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     was_open = branch.was_open(request.fingerprint.request, request.key)
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
-    if equal and sole and not (repeat or was_open):
+    if equal and from_this_life and not (repeat or was_open):
         repeat = still_owed(parent, equal)
     if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
         if refusal.status == 400:
@@ -87,7 +87,10 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         unlinked = action is Action.REPLAY and earlier.parent.id not in (None, parent.id)
         if action is Action.REPLAY and parent.id and parent.id != earlier.parent.id:
             # The call keeps its own link, so the request must keep all that it shows beyond that one.
-            if isinstance(shown := proofs.shown(entry.book, request, earlier.parent, sole=sole), Refused):
+            if isinstance(
+                shown := proofs.shown(entry.book, request, earlier.parent, from_this_life=from_this_life),
+                Refused,
+            ):
                 return shown
             certain = shown.quoted + shown.marked
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
@@ -124,7 +127,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             entry.give_up(call, ASKED_AGAIN, epoch)
     if not entry.book.is_listed(request.rollout, epoch):
         entry.add(facts.Began(request.rollout, epoch))
-    steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
+    steps = fingerprint.steps_after(branch.calls[parent.id].history_digest if parent.id else None)
     entry.add(
         facts.Arrived(
             request.rollout,

@@ -8,6 +8,7 @@ from rollbook.core import commands, facts, limits
 from rollbook.core.call import DELIVERED, Call
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, Step
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.lineage import STEP_BYTES, step
 from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom, Prefix
@@ -16,40 +17,48 @@ from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch
-from rollbook.core.spots import Spot
 
 
 def find_history(book: Book, query: commands.FindHistory) -> Answer:
     branch = book.branch(query.rollout)
     call = None if branch.deleted_in else branch.calls.get(query.call)
     if call and call.state is DELIVERED:
-        spot = known.spots.get(name_of(call.source)) if (known := book.find(query.rollout)) else None
-        return book.read_from(query.rollout, branch, partial(_history, query, spot))
+        engine_queue = (
+            known.engine_queues.get(name_of(call.source)) if (known := book.find(query.rollout)) else None
+        )
+        return book.read_from(query.rollout, branch, partial(_history, query, engine_queue))
     return commands.Wait() if call and call.sending else commands.NO_SOURCE
 
 
-def _history(query: commands.FindHistory, spot: Spot | None, branch: Branch) -> commands.History:
+def _history(
+    query: commands.FindHistory, engine_queue: EngineQueue | None, branch: Branch
+) -> commands.History:
     line = [last := branch.calls[query.call]]
     while id := line[-1].parent.id:
         line.append(branch.calls[id])
     line.reverse()
-    quoted = (call.steps + step("assistant", call.mark.chain) for call in line[:-1] if call.mark)
+    quoted = (
+        call.steps + step("assistant", call.history_digest.chain) for call in line[:-1] if call.history_digest
+    )
     steps = last.steps and b"".join([*quoted, last.steps])[-limits.EXPLAINED_STEPS * STEP_BYTES :]
-    assert last.mark
+    assert last.history_digest
     origin, root = ForkedFrom(query.rollout, query.call), last.parent.link == "root"
-    mark = replace(last.mark, earlier=_replies_in(branch, line))
+    history_digest = replace(last.history_digest, earlier=_replies_in(branch, line))
     return commands.History(
-        Prefix(origin, root, steps, mark, last.basis, last.source),
+        Prefix(origin, root, steps, history_digest, last.basis, last.source),
         branch.settings,
         [Step(call.id, call.parent, call.state.fate, size=call.stored.size) for call in line if call.stored],
-        spot,
+        engine_queue,
     )
 
 
 def _replies_in(branch: Branch, line: list[Call]) -> bytes:
-    """For `Mark.earlier`. A line that starts at no root can have any of the rollout's replies before it."""
+    """For `HistoryDigest.earlier`.
+
+    A line that starts at no root can have any of the rollout's replies before it.
+    """
     calls = line if line[0].parent.link == "root" else [*branch.calls.values()]
-    inherited = [call.mark.earlier for call in calls if call.forked_from and call.mark]
+    inherited = [call.history_digest.earlier for call in calls if call.forked_from and call.history_digest]
     if not all(inherited):
         return b""  # Its own fork did not keep them.
     return tombstones.packed(tombstones.echoes_of(calls) | tombstones.echoes_in(b"".join(inherited)))
@@ -68,6 +77,6 @@ def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:
         return commands.ForkOutcome("no_source")
     epoch = starts.begin(entry, id, command.settings, run)
     entry.add(facts.Forked(id, epoch, command.prefix, entry.attach(command.row)))
-    if command.spot:
-        entry.add(facts.Placed(id, name_of(command.prefix.source), command.spot))
+    if command.engine_queue:
+        entry.add(facts.Placed(id, name_of(command.prefix.source), command.engine_queue))
     return commands.ForkOutcome("forked")

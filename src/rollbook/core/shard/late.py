@@ -1,6 +1,6 @@
 """Answering the late calls of a long rollout that has ended, without reading it again.
 
-On the shelf it has no open call, so nothing but its ending decides these answers.
+Once offloaded, it has no open call, so nothing but its ending decides these answers.
 """
 
 from collections.abc import Callable

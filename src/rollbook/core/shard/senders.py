@@ -1,8 +1,8 @@
 """Whose a request is, by its key and its URL.
 
-A request is *sole* if no agent from before the rollout's present life can have sent it. A memory image keeps
-its old key, so such a key is served, until one that was made for a later life shows that the agent is
-another. A checkpoint keeps that.
+A request is *from this life* if no agent from before the rollout's present life can have sent it. A memory
+image keeps its old key, so such a key is served, until one that was made for a later life shows that the
+agent is another. A checkpoint keeps that.
 
 In a rollout's first life, one agent may use many keys, such as one for each sub-agent, so they count as one.
 The exception is a key that begins the rollout over again: it opens with the very request that another key
@@ -70,7 +70,7 @@ def asked(
     if name in branch.other_agents or (opened_by and opens_like and _begins_again(opened_by, opens_like)):
         key = sys.intern(name)
     base = max(1, start.base_epoch) if (start := branch.rewound or book.present.base) else 0
-    sole, unlinked = is_sole(book, branch, request), unlinked and base > 0
+    from_this_life, unlinked = is_from_this_life(book, branch, request), unlinked and base > 0
     overlaps = _overlaps(branch, arrival.unwritten) if arrival.unwritten else ()
     new_key = bool(base and request.sender and _is_present(book, branch, request.sender))
     return Asked(
@@ -78,7 +78,7 @@ def asked(
         tick=shard.ticks + 1,
         timeline=shard.timeline,
         life=branch.life,
-        sole=sole,
+        from_this_life=from_this_life,
         key=key,
         quoted=shown.quoted,
         marked=shown.marked,
@@ -112,7 +112,7 @@ def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:
     return (sender.timeline, sender.life) == (book.summary.timeline, branch.life)
 
 
-def is_sole(book: Book, branch: Branch, request: CallRequest) -> bool:
+def is_from_this_life(book: Book, branch: Branch, request: CallRequest) -> bool:
     if (request.timeline, 1) == (book.summary.timeline, branch.life):
         return True
     return _is_present(book, branch, request.sender) if request.sender else not book.restored_in(branch)

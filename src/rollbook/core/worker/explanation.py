@@ -5,7 +5,6 @@ from typing import Literal
 from msgspec import Struct
 
 from rollbook.core.call import (
-    CUT,
     CUT_OFF,
     DELIVERED,
     DENIED,
@@ -16,6 +15,7 @@ from rollbook.core.call import (
     OPEN,
     OWED,
     PROVEN,
+    RESET,
     TAKEN,
     UNCONFIRMED,
     UNKNOWN,
@@ -259,7 +259,7 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         return "discarded", f"it was unconfirmed in the restored checkpoint, and {_because(call.cause)}."
     if life.base_epoch and call.arrived_in <= life.base_epoch:
         return "owed", f"it was held in the restored checkpoint, and not yet replayed to its client.{later}"
-    misses = [s for s in call.trail if s.epoch <= epoch and s.event in (UNSENT, CUT, UNKNOWN, DENIED)]
+    misses = [s for s in call.trail if s.epoch <= epoch and s.event in (UNSENT, RESET, UNKNOWN, DENIED)]
     if misses:
         miss = misses[-1]
         # Only a held reply is recorded with no permission to send.

@@ -1,4 +1,6 @@
-"""How busy each of a model's spots is, and so which one a new rollout is offered. See journal/placement.md.
+"""How busy each of a model's engine queues is, and so which one a new rollout is offered.
+
+See journal/placement.md.
 
 Each worker counts its own calls, and hears of the others' about once a second. A burst is over sooner, so a
 worker reckons that every other has just placed as many rollouts as it has.
@@ -10,7 +12,7 @@ from itertools import islice
 from random import Random
 from typing import NamedTuple
 
-from rollbook.core.spots import Spot
+from rollbook.core.engine_queues import EngineQueue
 
 RECENT_REPORTS = 30
 RECENT_WEIGHT = 0.25
@@ -20,57 +22,65 @@ LULL_REPORTS = 2
 UNHEARD_REPORTS = 2
 """After so many of its own reports, a worker has heard what the others were doing before the first."""
 SCORES_PER_PLACEMENT = 8
-"""Random parts that stayed would favour some spots. All are drawn again, as often as this cost allows."""
+"""Random parts that stayed would favour some engine queues.
+
+All are drawn again, as often as this cost allows.
+"""
 CACHE_WORTH = 8
-"""A spot that has a child's history gets the child, until it is so many calls above the least loaded."""
+"""An engine queue that has a child's history gets the child, until it is so many calls above the least
+loaded.
+"""
 
 
 class Load(NamedTuple):
-    spot: Spot
+    engine_queue: EngineQueue
     calls: int
     """Those that are being generated there, or are waiting to be."""
     recent: int
     """Rollouts that were placed there of late, and are expected back."""
 
 
-def spots_of(ranks: Mapping[str, int]) -> list[Spot]:
+def engine_queues_of(ranks: Mapping[str, int]) -> list[EngineQueue]:
     """For servers with that many ranks each."""
-    return [Spot(url, rank) for url, n in ranks.items() for rank in (range(n) if n > 1 else [None])]
+    return [EngineQueue(url, rank) for url, n in ranks.items() for rank in (range(n) if n > 1 else [None])]
 
 
 def calls_by_server(loads: Iterable[Load]) -> dict[str, dict[int | None, int]]:
     """And by rank."""
     found: dict[str, dict[int | None, int]] = {}
-    for spot, calls, _ in loads:
-        found.setdefault(spot.server, {})[spot.rank] = calls
+    for engine_queue, calls, _ in loads:
+        found.setdefault(engine_queue.server, {})[engine_queue.rank] = calls
     return found
 
 
 class _Counts:
     def __init__(self) -> None:
-        self.calls, self.recent = Counter[Spot](), Counter[Spot]()
+        self.calls, self.recent = Counter[EngineQueue](), Counter[EngineQueue]()
 
     def add(self, loads: Iterable[Load], sign: int) -> None:
-        for spot, calls, recent in loads:
-            self.calls[spot] += sign * calls
-            self.recent[spot] += sign * recent
+        for engine_queue, calls, recent in loads:
+            self.calls[engine_queue] += sign * calls
+            self.recent[engine_queue] += sign * recent
 
     def prune(self) -> None:
         self.calls, self.recent = +self.calls, +self.recent
 
     def listed(self) -> list[Load]:
         self.prune()
-        return [Load(spot, self.calls[spot], self.recent[spot]) for spot in {**self.calls, **self.recent}]
+        return [
+            Load(engine_queue, self.calls[engine_queue], self.recent[engine_queue])
+            for engine_queue in {**self.calls, **self.recent}
+        ]
 
-    def weight(self, spot: Spot) -> float:
-        return self.calls.get(spot, 0) + RECENT_WEIGHT * self.recent.get(spot, 0)
+    def weight(self, engine_queue: EngineQueue) -> float:
+        return self.calls.get(engine_queue, 0) + RECENT_WEIGHT * self.recent.get(engine_queue, 0)
 
 
 class Totals:
     """The sum of every worker's latest report."""
 
     def __init__(self) -> None:
-        self._sum: dict[Spot, Load] = {}
+        self._sum: dict[EngineQueue, Load] = {}
         self._reports: dict[str, tuple[float, list[Load]]] = {}
 
     def hear(self, worker: str, loads: list[Load], now: float) -> None:
@@ -87,11 +97,11 @@ class Totals:
         return [*self._sum.values()]
 
     def _add(self, loads: list[Load], sign: int) -> None:
-        for spot, calls, recent in loads:
-            _, had_calls, had_recent = self._sum.pop(spot, (spot, 0, 0))
-            total = Load(spot, had_calls + sign * calls, had_recent + sign * recent)
+        for engine_queue, calls, recent in loads:
+            _, had_calls, had_recent = self._sum.pop(engine_queue, (engine_queue, 0, 0))
+            total = Load(engine_queue, had_calls + sign * calls, had_recent + sign * recent)
             if total.calls or total.recent:
-                self._sum[spot] = total
+                self._sum[engine_queue] = total
 
 
 class Loads:
@@ -101,18 +111,22 @@ class Loads:
         self._random = random
         self._own, self._others = _Counts(), _Counts()
         self._workers, self._placements = 1, 0
-        self._placed = deque([Counter[Spot]()])
-        self._unheard = deque([Counter[Spot]()], UNHEARD_REPORTS)
+        self._placed = deque([Counter[EngineQueue]()])
+        self._unheard = deque([Counter[EngineQueue]()], UNHEARD_REPORTS)
         """Its open offers and first calls. Both are by the report that they followed."""
-        self._open: dict[Spot, int] = {}
+        self._open: dict[EngineQueue, int] = {}
         """Those that may be offered, each with its place in the next two."""
-        self._spots: list[Spot] = []
+        self._engine_queues: list[EngineQueue] = []
         self._scores: list[float] = []
         """Empty until they are next needed."""
 
-    def offer_only(self, spots: list[Spot]) -> None:
-        if spots != self._spots:
-            self._spots, self._open, self._scores = spots, {spot: at for at, spot in enumerate(spots)}, []
+    def offer_only(self, engine_queues: list[EngineQueue]) -> None:
+        if engine_queues != self._engine_queues:
+            self._engine_queues, self._open, self._scores = (
+                engine_queues,
+                {engine_queue: at for at, engine_queue in enumerate(engine_queues)},
+                [],
+            )
 
     def report(self) -> list[Load]:
         self._unheard.append(Counter())
@@ -130,83 +144,88 @@ class Loads:
         self._others.add(reported, -1)
         self._others.prune()  # A new watcher may not have had that report.
 
-    def take_room(self, spot: Spot, children: int) -> int:
-        """How many may start on their parent's spot. With no limit, a whole tree would share one queue."""
-        if spot not in self._open:
+    def take_room(self, engine_queue: EngineQueue, children: int) -> int:
+        """How many may start on their parent's engine queue.
+
+        With no limit, a whole tree would share one queue.
+        """
+        if engine_queue not in self._open:
             return 0
-        room = min(map(self._weight, self._spots)) + CACHE_WORTH - self._weight(spot)
+        room = min(map(self._weight, self._engine_queues)) + CACHE_WORTH - self._weight(engine_queue)
         for _ in range(taken := max(0, min(children, int(room)))):
-            self._note_placed(spot)
+            self._note_placed(engine_queue)
         return taken
 
-    def _weight(self, spot: Spot) -> float:
-        return self._own.weight(spot) + self._others.weight(spot)
+    def _weight(self, engine_queue: EngineQueue) -> float:
+        return self._own.weight(engine_queue) + self._others.weight(engine_queue)
 
-    def _least(self) -> Spot:
-        scores = self._scores = self._scores or [*map(self._score, self._spots)]
-        return self._spots[scores.index(min(scores))]
+    def _least(self) -> EngineQueue:
+        scores = self._scores = self._scores or [*map(self._score, self._engine_queues)]
+        return self._engine_queues[scores.index(min(scores))]
 
-    def _score(self, spot: Spot) -> float:
-        """Without the random part, workers that place one rollout each would all pick the same spot."""
-        unheard = (self._workers - 1) * sum(each.get(spot, 0) for each in self._unheard)
-        return self._weight(spot) + unheard + self._workers * self._random.random()
+    def _score(self, engine_queue: EngineQueue) -> float:
+        """Without the random part, workers that place one rollout each would all pick the same engine
+        queue.
+        """
+        unheard = (self._workers - 1) * sum(each.get(engine_queue, 0) for each in self._unheard)
+        return self._weight(engine_queue) + unheard + self._workers * self._random.random()
 
-    def _count(self, spot: Spot, change: int, unheard: Counter[Spot] | None) -> None:
-        self._own.calls[spot] += change
+    def _count(self, engine_queue: EngineQueue, change: int, unheard: Counter[EngineQueue] | None) -> None:
+        self._own.calls[engine_queue] += change
         if unheard is not None and any(unheard is each for each in self._unheard):
-            unheard[spot] += change
+            unheard[engine_queue] += change
             change *= self._workers
-        self._rescore(spot, change)
+        self._rescore(engine_queue, change)
 
-    def _rescore(self, spot: Spot, change: float) -> None:
-        if self._scores and (at := self._open.get(spot)) is not None:
+    def _rescore(self, engine_queue: EngineQueue, change: float) -> None:
+        if self._scores and (at := self._open.get(engine_queue)) is not None:
             self._scores[at] += change
 
-    def _note_placed(self, spot: Spot) -> None:
-        self._placed[-1][spot] += 1
-        self._own.recent[spot] += 1
-        self._rescore(spot, RECENT_WEIGHT)
+    def _note_placed(self, engine_queue: EngineQueue) -> None:
+        self._placed[-1][engine_queue] += 1
+        self._own.recent[engine_queue] += 1
+        self._rescore(engine_queue, RECENT_WEIGHT)
         self._placements += 1
-        if not self._placements % max(1, len(self._spots) // SCORES_PER_PLACEMENT):
+        if not self._placements % max(1, len(self._engine_queues) // SCORES_PER_PLACEMENT):
             self._scores = []
 
-    def _expect_one_less(self, spot: Spot) -> None:
+    def _expect_one_less(self, engine_queue: EngineQueue) -> None:
         """Calls go to any worker, so the rollout that is back need not be one that this worker placed."""
-        if self._own.recent.get(spot):
-            next(each for each in self._placed if each.get(spot))[spot] -= 1
-            self._own.recent[spot] -= 1
-            self._rescore(spot, -RECENT_WEIGHT)
+        if self._own.recent.get(engine_queue):
+            next(each for each in self._placed if each.get(engine_queue))[engine_queue] -= 1
+            self._own.recent[engine_queue] -= 1
+            self._rescore(engine_queue, -RECENT_WEIGHT)
 
 
 class Visit:
     """One call's part in the loads, from its arrival until it has a reply.
 
-    Only the shard knows whether the rollout is new, so every call first offers the least loaded spot.
+    Only the shard knows whether the rollout is new, so every call first offers the least loaded engine queue.
     """
 
     _placed = False
 
     def __init__(self, loads: Loads) -> None:
         self.home = loads._least()
-        """The offer, and then the rollout's own spot."""
+        """The offer, and then the rollout's own engine queue."""
         self._loads = loads
-        self._at: Spot | None = self.home
-        self._unheard: Counter[Spot] | None = loads._unheard[-1]
+        self._at: EngineQueue | None = self.home
+        self._unheard: Counter[EngineQueue] | None = loads._unheard[-1]
         loads._count(self.home, 1, self._unheard)
 
-    def told(self, spot: Spot | None) -> None:
-        """The shard's answer: the spot that the rollout already had, or None if it took the offer."""
-        if spot:
-            self.home = spot
-            self._move(spot)
-            self._loads._expect_one_less(spot)
+    def told(self, engine_queue: EngineQueue | None) -> None:
+        """The shard's answer: the engine queue that the rollout already had, or None if it took the offer."""
+        if engine_queue:
+            self.home = engine_queue
+            self._move(engine_queue)
+            self._loads._expect_one_less(engine_queue)
         else:
             self._placed = True
             self._loads._note_placed(self.home)
 
-    def goes_to(self, spot: Spot) -> None:
-        if self._at and spot != self._at:
-            self._move(spot)
+    def goes_to(self, engine_queue: EngineQueue) -> None:
+        if self._at and engine_queue != self._at:
+            self._move(engine_queue)
 
     def end(self) -> None:
         self._move(None)
@@ -217,9 +236,9 @@ class Visit:
             self._loads._expect_one_less(self.home)
         self.end()
 
-    def _move(self, spot: Spot | None) -> None:
+    def _move(self, engine_queue: EngineQueue | None) -> None:
         if self._at:
             self._loads._count(self._at, -1, self._unheard)
-            self._at, self._unheard = spot, None
-            if spot:
-                self._loads._count(spot, 1, None)
+            self._at, self._unheard = engine_queue, None
+            if engine_queue:
+                self._loads._count(engine_queue, 1, None)

@@ -2,11 +2,11 @@
 
 A call *extends* its verified parent if its prompt starts with the parent's prompt and reply tokens. Those
 links make a forest, and a sample is the path from a root to a leaf. The first child to extend a call is its
-*heir*. A sample trains on its leaf, and on each ancestor that it reaches from there through heirs alone.
-Following heirs down from any call leads to one leaf, so every call is trained on exactly once.
-A redone turn is extended too, though the link to it is ambiguous: its discarded twin gives the same sample.
-A prefix has no span and no heir here, since the rollout that it was copied from trains on it.
-A reply that lacks what had to be recorded of it keeps its place, and no sample trains on it.
+*main child*. A sample trains on its leaf, and on each ancestor that it reaches from there through main
+children alone. Following main children down from any call leads to one leaf, so every call is trained on
+exactly once. A redone turn is extended too, though the link to it is ambiguous: its discarded lookalike gives
+the same sample. A prefix has no span and no main child here, since the rollout that it was copied from trains
+on it. A reply that lacks what had to be recorded of it keeps its place, and no sample trains on it.
 """
 
 from bisect import bisect_left
@@ -162,9 +162,9 @@ class _Node:
     base: "_Node | None"
     """The parent, if this prompt is stored as a difference from it."""
     split: Split | None = None
-    """None for an heir."""
+    """None for a main child."""
     extended: "_Node | None" = None
-    has_heir: bool = False
+    has_main_child: bool = False
 
     @property
     def reply_start(self) -> int:
@@ -214,7 +214,7 @@ class Builder:
         ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
         if parent and step.parent.id:
             delta = delta._replace(origin=delta.origin.following(parent.delta.origin))
-        node = _Node(step, delta, parent if delta.shared else None, has_heir=step.is_prefix)
+        node = _Node(step, delta, parent if delta.shared else None, has_main_child=step.is_prefix)
         complete = []
         if not parent:
             reason = step.parent.reason
@@ -228,7 +228,7 @@ class Builder:
             self._parents[step.id] = node
         else:
             complete.append(node)
-        samples = (_sample(leaf) for leaf in complete if not (leaf.has_heir or leaf.step.left_out))
+        samples = (_sample(leaf) for leaf in complete if not (leaf.has_main_child or leaf.step.left_out))
         return [sample for sample in samples if any(span.trained for span in sample.spans)]
 
 
@@ -239,8 +239,8 @@ def _attach(node: _Node, parent: _Node) -> None:
     theirs, ours = parent.tokens(node.delta.shared), node.delta.prompt
     if ours.startswith(theirs):
         node.extended = parent
-        node.split = Split("fork", node.step.id, parent.step.id) if parent.has_heir else None
-        parent.has_heir = True
+        node.split = Split("fork", node.step.id, parent.step.id) if parent.has_main_child else None
+        parent.has_main_child = True
         if node.step.matched:
             _rebase(node, parent)
         return

@@ -84,7 +84,7 @@ class _Rollout:
             self._verdict.violate("wrong ending", f"{self._where} has rollout {self._name} as {state}")
 
     def _check_trained(self, call: str, proof: str | None) -> None:
-        alike = self._history.twins(call)  # They have the same tokens, and train alike.
+        alike = self._history.lookalikes(call)  # They have the same tokens, and train alike.
         shown = self._acked if proof == "acked" else self._sent_back if proof != "socket" else set()
         if call in self._rows and not self._rows[call].train:
             self._violate("untrained call trained on", call)
@@ -98,7 +98,9 @@ class _Rollout:
             self._violate("wrong proof", call, f"has proof {proof}")
         else:
             self._verdict.count(f"spans with proof {proof}")
-            self._verdict.count("replies read and trained on" if call in self._had else "twins trained on")
+            self._verdict.count(
+                "replies read and trained on" if call in self._had else "lookalikes trained on"
+            )
 
     def _check_untrained(self, call: str) -> None:
         if self._told and self._reasons.get(call) != "not_trained":
@@ -116,7 +118,7 @@ class _Rollout:
             )
 
     def _possible_reasons(self, call: str) -> list[str]:
-        """Requests that go on from two twins are equal only if the twins have no marks."""
+        """Requests that go on from two lookalikes are equal only if the lookalikes have no marks."""
         made = self._made.get(call)
         used = [self._made.get(other) for other in self._trained]
         equal = [each for each in used if not (made and each) or each.request == made.request]
@@ -135,12 +137,15 @@ class _Rollout:
         return proven
 
     def _parent_of(self, call: str) -> str | None:
-        """Other promises judge the links. One to any of several twins proves the parent that they share."""
+        """Other promises judge the links.
+
+        One to any of several lookalikes proves the parent that they share.
+        """
         link, made = self._rows[call].parent, self._made.get(call)
         if link.reason != "ambiguous" or not (made and made.parent):
             return link.id
-        twins = self._history.twins(made.parent) | (self._rows.keys() - self._made.keys())
-        shared = {self._rows[twin].parent.id for twin in twins if twin in self._rows}
+        lookalikes = self._history.lookalikes(made.parent) | (self._rows.keys() - self._made.keys())
+        shared = {self._rows[lookalike].parent.id for lookalike in lookalikes if lookalike in self._rows}
         return shared.pop() if len(shared) == 1 else None
 
     def _counted(self) -> list[str]:
@@ -151,10 +156,14 @@ class _Rollout:
             return list(self._rows)
         last = max((each.timeline for each in self._attempts), default=0)
 
-        def is_sole(made: Attempt | None) -> bool:
+        def is_from_this_life(made: Attempt | None) -> bool:
             new = made and made.timeline == last and made.call not in self._history.base(last)
-            return bool(made and new and made.sole and not self._history.in_ended_life(made))
+            return bool(made and new and made.from_this_life and not self._history.in_ended_life(made))
 
-        if all(is_sole(self._made.get(word.call)) and word.timeline == last for word in endings if word.call):
-            return [call for call, made in self._made.items() if is_sole(made)]
+        if all(
+            is_from_this_life(self._made.get(word.call)) and word.timeline == last
+            for word in endings
+            if word.call
+        ):
+            return [call for call, made in self._made.items() if is_from_this_life(made)]
         return []

@@ -145,11 +145,11 @@ class Disk:
         """Returns how many bytes had been written and not synced."""
         unsynced = 0
         for log in self.logs():
-            size, mark = log.stat().st_size, self._shim / f"{log.name}.synced"
-            if not mark.exists():  # A new segment, whose name was not yet durable.
+            size, marker = log.stat().st_size, self._shim / f"{log.name}.synced"
+            if not marker.exists():  # A new segment, whose name was not yet durable.
                 unsynced += size
                 log.unlink()
-            elif (synced := int(mark.read_text())) < size:
+            elif (synced := int(marker.read_text())) < size:
                 unsynced += size - synced
                 self._tear(log, self._rng.choice((synced, self._rng.randrange(synced, size))))
         return unsynced

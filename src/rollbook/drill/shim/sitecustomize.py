@@ -47,7 +47,7 @@ class Disk:
             return -1
 
     def fdatasync(self, fd: int) -> None:
-        mark, size = Path(f"/proc/self/fd/{fd}").readlink().name + ".synced", os.fstat(fd).st_size
+        marker, size = Path(f"/proc/self/fd/{fd}").readlink().name + ".synced", os.fstat(fd).st_size
         began = time.monotonic()
         while (fault := self._read("fault")) not in ("", "full", "failing"):
             if time.monotonic() - began > float(fault):
@@ -55,13 +55,13 @@ class Disk:
             time.sleep(0.005)
         if fault == "failing":
             # As on Linux, what was not synced is lost although the file keeps its size.
-            synced = min(size, int(self._read(mark) or 0))
+            synced = min(size, int(self._read(marker) or 0))
             _pwrite(fd, bytes(size - synced), synced)
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         _fdatasync(fd)
-        draft = self._folder / f"{mark}.new"
+        draft = self._folder / f"{marker}.new"
         draft.write_text(str(size))
-        draft.replace(self._folder / mark)
+        draft.replace(self._folder / marker)
 
 
 if "rollbook.server.keeper" in sys.orig_argv:

@@ -68,12 +68,12 @@ def samples_otherwise(request: Json, *, sglang: bool) -> bool:
     return (sglang or counts_tokens(request)) and request.get("repetition_penalty") not in (None, 1)
 
 
-def ends_within(text: str, marks: list[str]) -> bool:
+def ends_within(text: str, markers: list[str]) -> bool:
     return any(
-        mark.startswith(text[at:])
-        for mark in marks
-        for at in range(max(0, len(text) - len(mark) + 1), len(text))
-        if text[at] == mark[0]
+        marker.startswith(text[at:])
+        for marker in markers
+        for at in range(max(0, len(text) - len(marker) + 1), len(text))
+        if text[at] == marker[0]
     )
 
 

@@ -63,10 +63,10 @@ class Encoder:
         """One with this vocabulary that makes `ids` of `HARD_TEXT`, from the tokenizer of that name."""
         for other in _readings(name):
             if other.encode(HARD_TEXT, add_special_tokens=False).ids == ids:
-                twin = tokenizers.Tokenizer.from_str(self._backend.to_str())
+                clone = tokenizers.Tokenizer.from_str(self._backend.to_str())
                 for part in "normalizer", "pre_tokenizer", "decoder":
-                    setattr(twin, part, getattr(other, part))
-                return Encoder(twin)
+                    setattr(clone, part, getattr(other, part))
+                return Encoder(clone)
         return None
 
     def encode(self, text: str) -> list[int]:
@@ -89,15 +89,15 @@ class Encoder:
     def encode_with(self, text: str, *, add_special_tokens: bool, split: bool) -> list[int]:
         """With `split`, the spelling of a special token is ordinary text."""
         if split and not self._splitting:
-            twin = tokenizers.Tokenizer(self._backend.model)
+            clone = tokenizers.Tokenizer(self._backend.model)
             for part in "normalizer", "pre_tokenizer", "post_processor":
-                setattr(twin, part, getattr(self._backend, part))
+                setattr(clone, part, getattr(self._backend, part))
             added = self._backend.get_added_tokens_decoder()
-            twin.add_tokens([added[id] for id in sorted(added)])
-            if spellings(twin.get_added_tokens_decoder()) != spellings(added):  # Their ids have gaps.
-                twin = tokenizers.Tokenizer.from_str(self._backend.to_str())
-            twin.encode_special_tokens = True
-            self._splitting = twin
+            clone.add_tokens([added[id] for id in sorted(added)])
+            if spellings(clone.get_added_tokens_decoder()) != spellings(added):  # Their ids have gaps.
+                clone = tokenizers.Tokenizer.from_str(self._backend.to_str())
+            clone.encode_special_tokens = True
+            self._splitting = clone
         tokenizer = self._splitting if split else self._backend
         return list(tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
 

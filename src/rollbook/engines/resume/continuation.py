@@ -351,12 +351,14 @@ class Continuation:
         if sglang or not self._chat:
             cap = await (setup.sglangs_cap(server) if sglang else setup.vllms_text_cap(server, model))
             return min(filter(None, (asked, cap)), default=asked)
-        if not (card := questions.model_card(await questions.look_up(server, b"/models"), model)):
+        if not (
+            listed_model := questions.find_listed_model(await questions.look_up(server, b"/models"), model)
+        ):
             if not asked:
                 raise CannotContinue("unsupported")
             return asked
-        cap = await questions.reply_limit(server, model, asked) if questions.is_vllm(card) else None
-        room = questions.room_for_reply(card, self._aborted.prompt.count(b","))
+        cap = await questions.reply_limit(server, model, asked) if questions.is_vllm(listed_model) else None
+        room = questions.room_for_reply(listed_model, self._aborted.prompt.count(b","))
         return min(cap or room, asked or room, room)
 
     async def _check_penalty(self, server: Server, reply: Partial) -> None:

@@ -42,7 +42,7 @@ _PROBE = {"max_tokens": 1, "user": "rollbook-saving", **ASK_FOR}
 _COPIED = ("model", "priority", "chat_template_kwargs", "reasoning_effort", "separate_reasoning")
 _ASK_AGAIN_S = 0.5
 _HEAD_START_S = 0.05
-"""A scout's, on the request that follows it."""
+"""A queue probe's, on the request that follows it."""
 _QUEUED = 1 / 4
 """A server has a queue if a first token takes this much of `save_every_s`."""
 _STREAM_SAVES = 0.8
@@ -87,7 +87,7 @@ class Savers:
         self.losses: TTLCache[str, list[str]] = TTLCache(1024, _NO_BREAKS_S)
         """For each server, why its latest replies could not go on from being saved."""
         self.queued: set[str] = set()
-        """The servers whose last first token was late. Every request to one has a scout."""
+        """The servers whose last first token was late. Every request to one has a queue probe."""
         self.had_unbreakable = False
         """A long reply could take no break."""
         self.ended = 0
@@ -118,10 +118,10 @@ class Saver:
     """The latest request was told to stop."""
     _split_at = ""
     """The server at which this generation was last made to go in pieces for the sake of saving."""
-    _is_long = _scouted = _sglang = False
+    _is_long = _probed_queue = _sglang = False
     _may_open, _examined, _opened = True, False, False
     """Whether it may yet get an `opening`, was looked at for one, and has one."""
-    _scout: asyncio.Task[None] | None = None
+    _queue_probe: asyncio.Task[None] | None = None
     _unsaved_s = _sent_at = 0.0
     _known_safe: bool | None = None
     _breaking: asyncio.Task[None] | None = None
@@ -246,7 +246,7 @@ class Saver:
         if self._known_safe is False:
             self._savers.tally.unsaved(request.server.member.url, "no_stream")
         elif await self._may_break(request):
-            self._streams, self._scouted = False, True
+            self._streams, self._probed_queue = False, True
             await self._interrupt(request)
 
     async def _save_from(self, stream: Stream, label: Callable[[Generation], Awaitable[Generation]]) -> None:
@@ -263,26 +263,26 @@ class Saver:
 
     # Breaks
 
-    def needs_scout(self, server: Informant) -> bool:
+    def needs_queue_probe(self, server: Informant) -> bool:
         if self._known_safe is False or not self._drawing.saves:
             return False
         return self._is_long or server.member.url in self._savers.queued
 
-    async def send_scout(self, server: Informant, rank: int | None) -> None:
+    async def send_queue_probe(self, server: Informant, rank: int | None) -> None:
         """A request for one token. It leaves a queue just before the next request, and so shows when."""
 
-        async def scout() -> None:
+        async def queue_probe() -> None:
             asked_at = now()
             with suppress(Setback, Unreached, ApiError):
                 await self._one_token(server, rank)
             self._sent_at = now()
             self._savers.note_wait(server, now() - asked_at)
 
-        self._scout = asyncio.create_task(scout(), context=Context())
-        await asyncio.wait([self._scout], timeout=_HEAD_START_S)
+        self._queue_probe = asyncio.create_task(queue_probe(), context=Context())
+        await asyncio.wait([self._queue_probe], timeout=_HEAD_START_S)
 
     def sending(self, request: Request) -> None:
-        self._broke, self._sent_at, self._scouted = False, now(), bool(self._scout)
+        self._broke, self._sent_at, self._probed_queue = False, now(), bool(self._queue_probe)
         if self._savers.every_s and self._drawing.saves:
             self._request = request
             self._savers.long.set(self, self._sent_at + (self._savers.every_s - self._unsaved_s) / 2)
@@ -293,9 +293,9 @@ class Saver:
         if self._breaking:
             self._breaking.cancel()
             self._breaking = None
-        if self._scout and self._scout.cancel():  # It never left the queue.
+        if self._queue_probe and self._queue_probe.cancel():  # It never left the queue.
             self._sent_at = now()
-        self._scout = None
+        self._queue_probe = None
 
     def prepare_break(self) -> None:
         if self._wanted and self._known_safe is not False:
@@ -303,8 +303,8 @@ class Saver:
 
     async def _break(self, request: Request) -> None:
         if await self._may_break(request):
-            if self._scout:
-                await self._scout
+            if self._queue_probe:
+                await self._queue_probe
             await asyncio.sleep(self._sent_at + self._savers.every_s - self._unsaved_s - now())
             await self._interrupt(request)
 
@@ -391,7 +391,9 @@ class Saver:
         if broke and abort.loses_tokens:
             self._lose(self._request.server.member.url, "unsupported")
         if not (reply and isinstance(abort, Interrupted)):
-            if broke and self._scouted:  # Its first token takes longer, and would never come between breaks.
+            if (
+                broke and self._probed_queue
+            ):  # Its first token takes longer, and would never come between breaks.
                 self._unsaved_s -= now() - self._sent_at
             elif broke:
                 self._savers.note_wait(self._request.server, now() - self._sent_at)
@@ -425,8 +427,8 @@ class Saver:
         self._savers.losses.pop(self._split_at, None)
 
     def close(self) -> None:
-        if self._scout:
-            self._scout.cancel()
+        if self._queue_probe:
+            self._queue_probe.cancel()
         self._savers.ended += 1
         if self._examined and not self._is_long:
             self._savers.short_in_a_row += 1

@@ -61,12 +61,12 @@ class Adapters(Memory):
     async def _as_sent(self, server: Server, name: str) -> str | None:
         match await questions.look_up(server, b"/models"):
             case {"data": list(listed)}:
-                cards = [card for card in listed if isinstance(card, dict)]
-                for card in cards:
-                    if card.get("id") == name:
-                        long = card.get("parent") and not any(map(questions.is_vllm, cards))
-                        return f"{card['parent']}:{name}" if long else name
-                if any(card.get("owned_by") == "sglang" for card in cards):
+                listed_models = [listed_model for listed_model in listed if isinstance(listed_model, dict)]
+                for listed_model in listed_models:
+                    if listed_model.get("id") == name:
+                        long = listed_model.get("parent") and not any(map(questions.is_vllm, listed_models))
+                        return f"{listed_model['parent']}:{name}" if long else name
+                if any(listed_model.get("owned_by") == "sglang" for listed_model in listed_models):
                     # After an update from disk, it lists that folder in place of its own name.
                     options = await self._setup.sglangs_options(server) or {}
                     return name if options.get("served_model_name") == name else None

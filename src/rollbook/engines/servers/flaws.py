@@ -10,16 +10,18 @@ _NO_ROUTE = (403, 404, 405, 501)
 
 async def flaw_of(server: Server, *, token_in: bool) -> str | None:
     """It follows the server's name in a sentence."""
-    card = questions.model_card(await questions.look_up(server, b"/models"), None)
-    if not card or not str(card.get("owned_by")).startswith(("vllm", "sglang")):
+    listed_model = questions.find_listed_model(await questions.look_up(server, b"/models"), None)
+    if not listed_model or not str(listed_model.get("owned_by")).startswith(("vllm", "sglang")):
         return None
     for path, body in () if token_in else _ABOUT_TOKENS:
-        if (await questions.ask(server, path, body | {"model": card.get("id")}, root=True))[0] in _NO_ROUTE:
+        if (await questions.ask(server, path, body | {"model": listed_model.get("id")}, root=True))[
+            0
+        ] in _NO_ROUTE:
             return (
                 "does not serve /tokenize and /detokenize, so a tool's result could become a control token. "
                 "Let those paths through its gateway, or set `tokenizer`."
             )
-    if card["owned_by"] != "sglang":
+    if listed_model["owned_by"] != "sglang":
         return None
     status, options = await questions.ask(server, b"/server_info", root=True)
     if status in _NO_ROUTE and not token_in:

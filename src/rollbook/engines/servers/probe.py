@@ -95,7 +95,9 @@ class EngineProbe:
             return "failing", f"answers {status}"
         if status == 401:
             return "failing", "answers 401, so its API key is missing or wrong"
-        self._is_vllm = questions.is_vllm(questions.model_card(questions.parsed(status, listing), None))
+        self._is_vllm = questions.is_vllm(
+            questions.find_listed_model(questions.parsed(status, listing), None)
+        )
         # SGLang names its model after each folder that it loads weights from.
         self.models = (*dict.fromkeys((*model_names(listing), *self.models[:_FORMER_NAMES])),)
         return True

@@ -54,26 +54,34 @@ def parsed(status: int, answer: bytes) -> Any:
     return None
 
 
-def model_card(listing: Any, model: Any) -> dict[str, Any] | None:
+def find_listed_model(listing: Any, model: Any) -> dict[str, Any] | None:
     """The model's entry in the server's list. An adapter's has no length, so it gets the shortest model's."""
     match listing:
         case {"data": list(listed)}:
-            cards = [card for card in listed if isinstance(card, dict)]
-            cards = [card for card in cards if isinstance(card.get("max_model_len"), int)]
-            return min(cards, key=lambda card: (card.get("id") != model, card["max_model_len"]), default=None)
+            listed_models = [listed_model for listed_model in listed if isinstance(listed_model, dict)]
+            listed_models = [
+                listed_model
+                for listed_model in listed_models
+                if isinstance(listed_model.get("max_model_len"), int)
+            ]
+            return min(
+                listed_models,
+                key=lambda listed_model: (listed_model.get("id") != model, listed_model["max_model_len"]),
+                default=None,
+            )
     return None
 
 
-def is_vllm(card: dict[str, Any] | None) -> bool:
-    return bool(card and card.get("owned_by") == "vllm")
+def is_vllm(listed_model: dict[str, Any] | None) -> bool:
+    return bool(listed_model and listed_model.get("owned_by") == "vllm")
 
 
-def room_for_reply(card: dict[str, Any], used: int, sglangs_options: Any = None) -> int:
+def room_for_reply(listed_model: dict[str, Any], used: int, sglangs_options: Any = None) -> int:
     """What a prompt of `used` tokens leaves of the model's context."""
     match sglangs_options:
         case {"max_req_len": int(), "max_req_input_len": int(longest_prompt)}:
             return longest_prompt + _BEYOND_LONGEST_PROMPT - used
-    return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
+    return int(listed_model["max_model_len"]) - used - (0 if is_vllm(listed_model) else _SLACK_TOKENS)
 
 
 async def sampling_defaults(server: Server) -> Any:
@@ -82,7 +90,7 @@ async def sampling_defaults(server: Server) -> Any:
     vLLM gets `vllm`, and is not asked, since that route of its own crashes on some installations.
     """
     with suppress(Dropped, Failed):  # A gateway may list no models, and a fault shows in the next question.
-        if is_vllm(model_card(await look_up(server, b"/models"), None)):
+        if is_vllm(find_listed_model(await look_up(server, b"/models"), None)):
             return "vllm"
     found = await look_up(server, b"/server_info", root=True)
     return found.get("sampling_defaults") if isinstance(found, dict) else None
@@ -106,10 +114,10 @@ async def reply_limit(server: Server, model: Any, asked: int | None) -> int | No
 
 async def text_cap(server: Server, model: Any) -> int | None:
     """The most tokens that vLLM gives a text completion, whatever its limit."""
-    card = model_card(await look_up(server, b"/models"), model)
-    if not card or not is_vllm(card):
+    listed_model = find_listed_model(await look_up(server, b"/models"), model)
+    if not listed_model or not is_vllm(listed_model):
         return None
-    body = {"model": model, "prompt": [0], "max_tokens": room_for_reply(card, 1)}
+    body = {"model": model, "prompt": [0], "max_tokens": room_for_reply(listed_model, 1)}
     return await _named_limit(server, b"/completions", body)
 
 

@@ -26,7 +26,7 @@ class Setup(Memory):
 
     async def shortest_model(self, server: Server) -> Json | None:
         listing = await self.recall((server, "models"), partial(questions.look_up, server, b"/models"))
-        return questions.model_card(listing, None)
+        return questions.find_listed_model(listing, None)
 
     async def is_sglang(self, server: Server) -> bool:
         """vLLM may have that route too, but there it takes seconds, or crashes."""

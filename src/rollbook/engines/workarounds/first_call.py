@@ -35,11 +35,11 @@ def _json_end(text: str, start: int, arguments: Json) -> int | None:
 def _python_end(text: str, start: int, arguments: Json) -> int | None:
     """Code inside an argument is no call: it lacks at least the argument's bracket that opened it."""
     depth, brackets = 1, json.dumps(arguments).count("(")
-    for mark in _PYTHON.finditer(text, start):
-        if not (depth := depth + (mark[0] == "(") - (mark[0] == ")")):
-            written = text[start : mark.end()]
+    for bracket in _PYTHON.finditer(text, start):
+        if not (depth := depth + (bracket[0] == "(") - (bracket[0] == ")")):
+            written = text[start : bracket.end()]
             whole = written.count("(") == brackets and all(key in written for key in arguments)
-            return mark.end() if whole else None
+            return bracket.end() if whole else None
     return None
 
 

@@ -85,5 +85,5 @@ async def _is_at_limit(server: Server, request: dict[str, Any], made: Generation
     model, asked, count = request.get("model"), token_limit(request), len(made.token_ids)
     if count == asked or count == await questions.reply_limit(server, model, asked):
         return True
-    card = questions.model_card(await questions.look_up(server, b"/models"), model)
-    return bool(card and made.prompt.count(b",") + count >= card["max_model_len"])
+    listed_model = questions.find_listed_model(await questions.look_up(server, b"/models"), model)
+    return bool(listed_model and made.prompt.count(b",") + count >= listed_model["max_model_len"])

@@ -36,18 +36,18 @@ async def fork(
 ) -> list[ForkState]:
     """Each child's state, in the order of `into`. One shard's failure does not stop the others.
 
-    The first children start on their parent's spot, as far as its model's `loads` allow.
+    The first children start on their parent's engine queue, as far as its model's `loads` allow.
     """
     view = shards.session.view
     view.run.require_resumed()
     command, found = await _command(shards, origin, flatten), dict[str, ForkState]()
     near: Sequence[str] = ()
-    if command.prefix and command.spot and (known := loads.get(name_of(command.prefix.source))):
-        near = into[: known.take_room(command.spot, len(into))]
+    if command.prefix and command.engine_queue and (known := loads.get(name_of(command.prefix.source))):
+        near = into[: known.take_room(command.engine_queue, len(into))]
 
     async def make(child: str) -> None:
-        spot = command.spot if child in near else None
-        answer = await shards.ask_about(child, replace(command, rollout=child, spot=spot))
+        engine_queue = command.engine_queue if child in near else None
+        answer = await shards.ask_about(child, replace(command, rollout=child, engine_queue=engine_queue))
         assert isinstance(answer, commands.ForkOutcome)
         found[child] = answer.state
 
@@ -75,7 +75,7 @@ async def _command(shards: Shards, origin: ForkedFrom, flatten: Flatten) -> comm
             raise
         return commands.Fork("", origin)
     row = await running_loop().run_in_executor(None, partial(flatten, line))
-    return commands.Fork("", origin, history.prefix, history.settings, row, history.spot)
+    return commands.Fork("", origin, history.prefix, history.settings, row, history.engine_queue)
 
 
 async def _history(shards: Shards, origin: ForkedFrom) -> commands.History:

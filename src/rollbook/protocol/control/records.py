@@ -104,11 +104,11 @@ async def checkpoint_calls(
 
 def all_seen(checkpoint: Checkpoint, shard: int, seen: Tally) -> bool:
     """The rollouts that began after a checkpoint come last, and need not be read."""
-    return seen.rows >= checkpoint.cuts[shard].tally.rows
+    return seen.rows >= checkpoint.seals[shard].tally.rows
 
 
 def require_sealed(checkpoint: Checkpoint, shard: int, seen: Tally) -> None:
-    if seen != checkpoint.cuts[shard].tally:
+    if seen != checkpoint.seals[shard].tally:
         raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
 
 

@@ -114,15 +114,15 @@ class DiskBudget:
             )
         if small() or self._placement.compacting:
             return True
-        if not self._turns() and await self._mark(compacting=True):
+        if not self._turns() and await self._note_turn(compacting=True):
             await asyncio.sleep(timing.UPKEEP)  # The others finish their steps, and then it measures again.
         return False
 
     async def end_turn(self) -> None:
         if self._placement.compacting:
-            await self._mark(compacting=False)
+            await self._note_turn(compacting=False)
 
-    async def _mark(self, *, compacting: bool) -> bool:
+    async def _note_turn(self, *, compacting: bool) -> bool:
         old, view = self._placement, self._process.view
         if old.leader != self._process.host:
             return False

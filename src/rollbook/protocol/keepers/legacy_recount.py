@@ -37,7 +37,7 @@ class LegacyRecount:
 
     async def _run(self) -> None:
         book = self._log.book
-        book.shelf.watchers.append((residue := Residue(book)).replaced)
+        book.disk_index.watchers.append((residue := Residue(book)).replaced)
         try:
             while not await self._step(residue):
                 await asyncio.sleep(timing.UPKEEP / 50)
@@ -48,4 +48,4 @@ class LegacyRecount:
             logger.warning("Could not count the rollouts of shard %d: %r", self._shard, error)
         finally:
             self.done = None
-            book.shelf.watchers.remove(residue.replaced)
+            book.disk_index.watchers.remove(residue.replaced)

@@ -46,12 +46,12 @@ def _owner(fact: facts.Fact) -> int | str | None:
     match fact:
         case facts.Elected() | facts.Snapshot():
             return fact.shard
-        case facts.RolloutFact() | facts.Carried() | facts.Shelved():
+        case facts.RolloutFact() | facts.Carried() | facts.Offloaded():
             return fact.rollout
         case facts.Imported(rollouts=[saved, *_]):
             return saved.id
-        case facts.Stowed(cards=[card, *_]):
-            return card.rollout
+        case facts.Stowed(locators=[locator, *_]):
+            return locator.rollout
     return None
 
 

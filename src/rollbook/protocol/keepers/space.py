@@ -5,7 +5,7 @@ import logging
 from typing import Protocol
 
 from rollbook.core.cluster import space
-from rollbook.core.cluster.space import Headroom, Level, Marks, Room
+from rollbook.core.cluster.space import Headroom, Level, Room, Thresholds
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
@@ -24,8 +24,8 @@ class Space(Protocol):
         """Hold a little room back while there is plenty, and give it up once there is next to none."""
 
 
-async def headroom(disk: Space, marks: Marks) -> Headroom:
-    return marks.headroom(await disk.measure())
+async def headroom(disk: Space, thresholds: Thresholds) -> Headroom:
+    return thresholds.headroom(await disk.measure())
 
 
 async def watch_reserve(disk: Space) -> None:
@@ -35,7 +35,7 @@ async def watch_reserve(disk: Space) -> None:
         await asyncio.sleep(until_tick(timing.SPACE))
 
 
-async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
+async def watch_space(process: Process, disk: Space, thresholds: Thresholds) -> None:
     """Keep this host's entry in `Run.crowded` true."""
     view, host = process.view, process.host
     await view.changed.until(lambda: view.run.serial)
@@ -48,7 +48,7 @@ async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
     while True:
         rooms = await disk.measure()
         process.room = min(rooms)
-        if level != (level := marks.level(rooms, level)):
+        if level != (level := thresholds.level(rooms, level)):
             free = f"{process.room.free / MIB:,.0f} MiB are free."
             if level:
                 logger.warning("%s %s", space.advice(host, level), free)

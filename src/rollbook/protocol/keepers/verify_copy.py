@@ -10,7 +10,7 @@ from itertools import pairwise
 from zlib_ng.zlib_ng import crc32
 
 from rollbook.core.call import Stored
-from rollbook.core.facts import Card
+from rollbook.core.facts import Locator
 from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.shard.storage import frames
 from rollbook.core.shard.storage.census import MOST_NAMES, Recount, Roll, WrongIndex
@@ -119,7 +119,7 @@ class _Examination:
 
     async def _caught_up(self) -> bool:
         log, plan = self._log, self._plan
-        while not log.whole or common_prefix(log.terms, log.durable, plan.terms) < plan.marks[-1]:
+        while not log.whole or common_prefix(log.terms, log.durable, plan.terms) < plan.boundaries[-1]:
             before = log.durable
             if not await log.synced.until(lambda: log.durable != before, timing.VERIFY_PATIENCE):  # noqa: B023
                 return False
@@ -138,7 +138,7 @@ class _Examination:
     # The log
 
     async def _read_log(self) -> None:
-        for start, end in pairwise(self._plan.marks):
+        for start, end in pairwise(self._plan.boundaries):
             if start >= self._log.first:
                 await self._log.uncache(start)
                 if digest := await self._read_segment(start, end):
@@ -146,7 +146,7 @@ class _Examination:
 
     async def _read_segment(self, start: int, end: int) -> bytes | None:
         """Its digest, unless part of it is lost or compaction has dropped it meanwhile."""
-        log, marks = self._log, self._plan.marks
+        log, boundaries = self._log, self._plan.boundaries
         digest, at, mended, whole = sha256(), start, -1, True
         while log.first <= at < end:
             try:
@@ -164,7 +164,7 @@ class _Examination:
                 self._note(start, at, "lost")
                 at, whole = hole.stop, False
             self._found.size += len(data)
-            self._read = (at - marks[0]) / (marks[-1] - marks[0])
+            self._read = (at - boundaries[0]) / (boundaries[-1] - boundaries[0])
             await self._pace(len(data))
         return digest.digest() if whole and at == end else None
 
@@ -201,9 +201,9 @@ class _Examination:
     # The book
 
     async def _read_book(self) -> None:
-        shelf, roll = self._book.shelf, Roll(self._book)
+        disk_index, roll = self._book.disk_index, Roll(self._book)
         recount = Recount(self._book, self._plan.checkpoints)
-        shelf.watchers.append(roll.replaced)
+        disk_index.watchers.append(roll.replaced)
         try:
             await self._log.check_index()
             await self._read_keys()
@@ -221,7 +221,7 @@ class _Examination:
             self._found.index = str(error)
             return
         finally:
-            shelf.watchers.remove(roll.replaced)
+            disk_index.watchers.remove(roll.replaced)
         self._found.counted = self._counted
         for checkpoint in self._plan.checkpoints if self._counted else ():
             if not recount.matches(checkpoint):
@@ -238,11 +238,11 @@ class _Examination:
         after: bytes | None = b""
         while after is not None:
             await self._pace(STEP_KEYS * CALL_BYTES)
-            after, stray = self._book.shelf.strays(after, STEP_KEYS)
+            after, stray = self._book.disk_index.strays(after, STEP_KEYS)
             if stray:
                 raise WrongIndex(f"it has a stray entry for rollout {stray[0]}")
 
-    async def _look_at(self, each: Rollout | Card, recount: Recount) -> None:
+    async def _look_at(self, each: Rollout | Locator, recount: Recount) -> None:
         rollout = each if isinstance(each, Rollout) else await self._fetch(each)
         if not rollout:
             return
@@ -255,20 +255,22 @@ class _Examination:
             self._harmed |= dict.fromkeys(recount.holding(rollout, lost))
         await self._pace(looked * CALL_BYTES)
 
-    async def _fetch(self, card: Card) -> Rollout | None:
+    async def _fetch(self, locator: Locator) -> Rollout | None:
         book = self._book
         try:
             with _using_the_log():
-                (record,) = await self._log.rows([card.record])
+                (record,) = await self._log.rows([locator.record])
         except Unreadable:
             self._require_same()
-            if (latest := book.rollouts.get(card.rollout) or book.shelf.card(card.rollout)) != card:
-                return await self._fetch(latest) if isinstance(latest, Card) else latest
-            if not self._in_hole(card.record):
+            if (
+                latest := book.rollouts.get(locator.rollout) or book.disk_index.locator(locator.rollout)
+            ) != locator:
+                return await self._fetch(latest) if isinstance(latest, Locator) else latest
+            if not self._in_hole(locator.record):
                 raise _Changed from None
-            self._lost[card.rollout], self._counted = None, False
+            self._lost[locator.rollout], self._counted = None, False
             return None
-        return book.unpack(card, record)
+        return book.unpack(locator, record)
 
     def _in_hole(self, row: Stored) -> bool:
         at = bisect_right(self._holes, row.entry, key=lambda hole: hole.start)

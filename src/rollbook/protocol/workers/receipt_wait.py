@@ -7,7 +7,7 @@ comes, and is in doubt if none does. journal/exact-delivery.md has the reasons f
 import asyncio
 import math
 
-from rollbook.core.call import CUT, NO_RECEIPT, NO_ROOM, TAKEN, UNKNOWN, UNREAD
+from rollbook.core.call import NO_RECEIPT, NO_ROOM, RESET, TAKEN, UNKNOWN, UNREAD
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now, running_loop
@@ -45,7 +45,7 @@ class ReceiptWait:
         if self.read_here and send.outcome is not TAKEN:
             send.outcome, send.cause = TAKEN, "taken"
         elif self._read is False and send.outcome is TAKEN:
-            send.outcome, send.cause = CUT, UNREAD
+            send.outcome, send.cause = RESET, UNREAD
         if self._read is not None or send.outcome is UNKNOWN or send.cause == NO_ROOM:
             return None
         self._taken_at = min(self._taken_at, now())
@@ -73,7 +73,7 @@ class ReceiptWait:
     def _deadline(self, counted: bool, paused: bool) -> float:
         """`counted` says that a checkpoint has the call as a row only if this wait ends well."""
         taken_at = self._taken_at
-        if self._send.outcome is CUT:  # Whoever reset the connection may have had all of the reply.
+        if self._send.outcome is RESET:  # Whoever reset the connection may have had all of the reply.
             own = taken_at + timing.RECEIPT
         elif counted:
             latest = self._send.hurried_at + timing.TAKING + timing.RECEIPT

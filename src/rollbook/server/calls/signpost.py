@@ -102,7 +102,7 @@ class Signpost:
         url = urls[lap % len(urls)]
         return Redirect(refusal, url + auth.with_pass(headers, target, self._config.token, rollout))
 
-    def may_be_cut(self, headers: Mapping[str, str]) -> bool:
+    def may_be_cut_off(self, headers: Mapping[str, str]) -> bool:
         """Whether a stream needs its keep-alives early, for a balancer that allows only 60 s of silence.
 
         After the first of them, no SDK retries. So a first try through an unknown proxy waits as long as any.

@@ -3,26 +3,26 @@
 // Returns, for each call, its lane, its depth, and the row that it hangs from, if any.
 export function layOut(calls) {
   const rows = new Map(calls.map((call, row) => [call.id, row]));
-  const spots = calls.map(({ parent }, row) => ({ row, from: rows.get(parent.id), length: 1, end: row }));
+  const nodes = calls.map(({ parent }, row) => ({ row, from: rows.get(parent.id), length: 1, end: row }));
   // The longest branch stays in its parent's lane, so that the main line is straight.
   const weight = ({ row, length }) => length + (calls[row].fate === "delivered") / 2;
-  for (const spot of spots.toReversed()) {
-    const parent = spots[spot.from];
-    if (parent && (!parent.heir || weight(spot) > weight(parent.heir))) {
-      Object.assign(parent, { heir: spot, length: spot.length + 1, end: spot.end });
+  for (const node of nodes.toReversed()) {
+    const parent = nodes[node.from];
+    if (parent && (!parent.mainChild || weight(node) > weight(parent.mainChild))) {
+      Object.assign(parent, { mainChild: node, length: node.length + 1, end: node.end });
     }
   }
   const busyUntil = [];
-  for (const spot of spots) {
-    const parent = spots[spot.from];
-    spot.depth = (parent?.depth ?? 0) + 1;
-    if (parent?.heir === spot) {
-      spot.lane = parent.lane;
+  for (const node of nodes) {
+    const parent = nodes[node.from];
+    node.depth = (parent?.depth ?? 0) + 1;
+    if (parent?.mainChild === node) {
+      node.lane = parent.lane;
     } else {
-      const free = busyUntil.findIndex((end) => end < (spot.from ?? spot.row));
-      spot.lane = free < 0 ? busyUntil.length : free;
-      busyUntil[spot.lane] = spot.end;
+      const free = busyUntil.findIndex((end) => end < (node.from ?? node.row));
+      node.lane = free < 0 ? busyUntil.length : free;
+      busyUntil[node.lane] = node.end;
     }
   }
-  return spots;
+  return nodes;
 }

@@ -45,21 +45,21 @@ function select(call) {
 
 function draw(first) {
   const { rollout, calls, state } = tree;
-  const spots = layOut(calls);
+  const nodes = layOut(calls);
   const cuts = new Map(tree.cuts.map((cut) => [cut.after, cut]));
-  const page = spots.slice(first, first + PAGE);
-  const lanes = 1 + Math.max(...page.map((spot) => spot.lane));
+  const page = nodes.slice(first, first + PAGE);
+  const lanes = 1 + Math.max(...page.map((node) => node.lane));
   const lanePx = Math.min(LANE_PX, LANES_PX / lanes);
   const lines = [];
-  for (const spot of page) {
-    const call = calls[spot.row];
-    Object.assign(spot, { x: 14 + spot.lane * lanePx, y: (lines.length + 0.5) * ROW_PX });
-    lines.push(callLine(call, spot));
+  for (const node of page) {
+    const call = calls[node.row];
+    Object.assign(node, { x: 14 + node.lane * lanePx, y: (lines.length + 0.5) * ROW_PX });
+    lines.push(callLine(call, node));
     if (cuts.has(call.id)) lines.push(cutLine(cuts.get(call.id)));
   }
   const width = 20 + lanes * lanePx;
   const graph = svg("svg", { width, height: lines.length * ROW_PX, "aria-hidden": "true" },
-    page.map((spot) => edge(spots[spot.from], spot, calls[spot.row])),
+    page.map((node) => edge(nodes[node.from], node, calls[node.row])),
     page.map(({ x, y, row }) => svg("circle", { cx: x, cy: y, r: 4.5, class: calls[row].trained ? "trained" : (calls[row].left_out ?? calls[row].fate) })));
   const head = html("div", { class: "line head" }, ["Depth", "Call", "Fate", "Training", "Took", "Tokens", "First in", ""].map((name) => span(null, name)));
   const drawing = html("div", { class: "tree" }, head, graph, lines);
@@ -97,16 +97,16 @@ function edge(parent, { x, y }, call) {
   return svg("path", { d });
 }
 
-function callLine(call, spot) {
+function callLine(call, node) {
   const { link, reason, detail } = call.parent;
   const remarks = [
     link === "unresolved" && span("warn", `unresolved: ${words(detail ?? reason)}`),
-    link === "root" && spot.row > 0 && "a new root",
+    link === "root" && node.row > 0 && "a new root",
     call.failure ? span("bad", `${call.failure.status} ${call.failure.code}`) : call.cause && words(call.cause),
     call.replays > 0 && "replayed",
   ].filter(Boolean);
   return html("a", { class: "line", id: call.id, href: place({ rollout: tree.rollout, call: call.id }) },
-    span("soft", spot.depth), span("id", shortId(call.id)), span(null, fate(call)), span(null, training(call)),
+    span("soft", node.depth), span("id", shortId(call.id)), span(null, fate(call)), span(null, training(call)),
     span("soft", duration(call.generated_s)), span("soft", call.usage ? count(call.usage.completion_tokens) : "–"),
     span("id", call.first_checkpoint ?? span("soft", "–"), call.kind === "held" && span("chip held", "held")),
     span("soft", remarks.map((remark, at) => [at > 0 && " · ", remark])));

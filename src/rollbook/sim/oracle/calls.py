@@ -13,7 +13,9 @@ from rollbook.sim.oracle.forks import has_prefix
 
 def check_rows(evidence: Evidence) -> None:
     history = evidence.history
-    equals = Counter((made.exchange.prompt.rollout, made.mark.chain) for made in history.calls.values())
+    equals = Counter(
+        (made.exchange.prompt.rollout, made.history_digest.chain) for made in history.calls.values()
+    )
     listings = _listings(evidence)
     links = {row.id: row.parent for _, rows, *_ in listings for row in rows}
     for timeline, rows, *_ in listings:
@@ -47,7 +49,7 @@ def _check_parent(
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
         right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
-        has_rivals = len(link.candidates or ()) != 1 or not exchange.sole
+        has_rivals = len(link.candidates or ()) != 1 or not exchange.from_this_life
         right |= has_equals and has_rivals and link.reason == "ambiguous"
         right = right or (link.reason == "ambiguous" and _may_be_a_window(evidence, exchange, link))
         right |= link.reason == "no_match" and _may_be_asked_again(evidence, prompt.parent, exchange)
@@ -72,7 +74,7 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
     first = min(each.ready_at for each in evidence.sends[parent])
     earlier = (e for e in evidence.history.exchanges if e is not quote and e.arrived_at < quote.admitted_at)
     return any(parent in evidence.shown_by(each) for each in earlier) and all(
-        calls[call].mark.whole == calls[parent].mark.whole
+        calls[call].history_digest.whole == calls[parent].history_digest.whole
         and any(first < each.settled_at or evidence.unsure(each, NEVER) for each in evidence.sends[call])
         for call in others
     )
@@ -102,7 +104,10 @@ def _points_at_an_equal_reply(evidence: Evidence, prompt: Prompt) -> bool:
     """It has no mark of its parent, and ends with one of another call that said the same."""
     if not (prompt.part and prompt.parent) or prompt.parent in prompt.marks:
         return False
-    return evidence.history.calls[prompt.part].mark.whole == evidence.history.calls[prompt.parent].mark.whole
+    return (
+        evidence.history.calls[prompt.part].history_digest.whole
+        == evidence.history.calls[prompt.parent].history_digest.whole
+    )
 
 
 def _was_given_again(evidence: Evidence, quote: Exchange, links: dict[str, Link]) -> bool:
@@ -119,7 +124,8 @@ def _was_given_again(evidence: Evidence, quote: Exchange, links: dict[str, Link]
         made.exchange.prompt.quote and (each.call not in links or links[each.call].link == "unresolved")
         for each in own
         if each.call not in quoted and (made := calls.get(each.call)) and _may_be_sent(evidence, each, quote)
-        if made.exchange.timeline == quote.timeline and made.mark.whole == calls[parent].mark.whole
+        if made.exchange.timeline == quote.timeline
+        and made.history_digest.whole == calls[parent].history_digest.whole
     )
 
 
@@ -142,7 +148,7 @@ def _stands_in(
         return False
     if parent in quote.prompt.by_id and not evidence.may_be_forgotten(parent, quote.timeline):
         return False
-    own, other = calls[parent].mark, calls[linked].mark
+    own, other = calls[parent].history_digest, calls[linked].history_digest
     sent = any(send.ready_at < quote.admitted_at for send in evidence.sends[linked])
     forgotten = evidence.may_be_forgotten(parent, quote.timeline)
     told_apart = quote.prompt.quote and quote.prompt.quote.ids == own.ids != other.ids
@@ -172,7 +178,7 @@ def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, viola
         if (quote.credential, quote.pinned) in senders
         if quote.refusal not in ("agent_replaced", "discarded_history")
         for had in (quote.prompt.parent, *quote.prompt.echoes)
-        if had == quote.prompt.parent or evidence.history.calls[had].mark.telling
+        if had == quote.prompt.parent or evidence.history.calls[had].history_digest.telling
     ):
         raise violation
     evidence.known_bugs.append(Violation("equal_parent", str(violation)))

@@ -128,7 +128,7 @@ class _View:
             timeline=self._numbers[each.timeline, each.life],
             receipts=tuple(receipts),
             stale=each.home not in (None, (each.timeline, each.life)),
-            sole=each.names == (each.timeline, each.life)
+            from_this_life=each.names == (each.timeline, each.life)
             or (each.life == 1 and (each.pinned or each.timeline == 1)),
         )
 

@@ -42,15 +42,18 @@ def _sent_back(evidence: Evidence, request: Exchange) -> Iterator[str]:
     prompt, calls, life = request.prompt, evidence.history.calls, request.timeline
     by = min(request.admitted_at, request.served_until)
     sent = [
-        calls[call].mark
+        calls[call].history_digest
         for call in evidence.made[prompt.rollout]
         if evidence.may_have(call, life)
         if any(each.ready_at < by for each in evidence.sends[call])
     ]
     found = list(prompt.by_id)
-    if prompt.parent and sum(each.chain == calls[prompt.parent].mark.chain for each in sent) == 1:
+    if prompt.parent and sum(each.chain == calls[prompt.parent].history_digest.chain for each in sent) == 1:
         found.append(prompt.parent)
     for call in prompt.echoes:
-        if calls[call].mark.telling and sum(each.whole == calls[call].mark.whole for each in sent) == 1:
+        if (
+            calls[call].history_digest.telling
+            and sum(each.whole == calls[call].history_digest.whole for each in sent) == 1
+        ):
             found.append(call)
     return (call for call in found if evidence.surely_has(call, life, by))

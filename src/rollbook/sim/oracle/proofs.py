@@ -7,7 +7,7 @@ moment, so there are proofs that the ledger must have had, and more that it may 
 from collections.abc import Iterator
 from dataclasses import replace
 
-from rollbook.core.lineage import Mark
+from rollbook.core.lineage import HistoryDigest
 from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
 
@@ -66,14 +66,16 @@ class Proofs:
 
     def offered(self, call: str) -> set[str]:
         """The kinds of proof that anybody may have given of it."""
-        calls, mark = self._calls, self._calls[call].mark
+        calls, history_digest = self._calls, self._calls[call].history_digest
         prompts = [each.prompt for life in self.lives for each in life.timely]
         found = {
             "acked": any(call in life.may_ack for life in self.lives),
-            "quoted": any(p.named == call or (p.quote and p.quote.chain == mark.chain) for p in prompts),
+            "quoted": any(
+                p.named == call or (p.quote and p.quote.chain == history_digest.chain) for p in prompts
+            ),
             "marked": any(call in p.marks for p in prompts),
-            "echoed": mark.telling
-            and any(calls[c].mark.whole == mark.whole for p in prompts for c in p.echoes),
+            "echoed": history_digest.telling
+            and any(calls[c].history_digest.whole == history_digest.whole for p in prompts for c in p.echoes),
         }
         return {kind for kind, offered in found.items() if offered}
 
@@ -92,7 +94,7 @@ class Proofs:
         return proven
 
     def _own_request(self, call: str) -> Exchange:
-        """An equal request that names a twin as its parent may have been replayed the call."""
+        """An equal request that names a lookalike as its parent may have been replayed the call."""
         made = self._calls[call].exchange
         others = (each for life in self.lives for each in life.timely if each.call in ("", call))
         named = {each.prompt.named for each in others if each.prompt.digest == made.prompt.digest}
@@ -121,19 +123,21 @@ class Proofs:
         """All, if the trainer has said that one agent made them and no life saw both old keys and new."""
         if not (ending := self.ending()) or not ending.one_agent:
             return []
-        mixed = any(len({each.sole for each in life.timely}) > 1 for life in self.lives)
+        mixed = any(len({each.from_this_life for each in life.timely}) > 1 for life in self.lives)
         return [] if mixed else [each for life in self.lives for each in life.sure]
 
     def _last_agents_requests(self) -> list[Exchange]:
         last = next((life.sure for life in self.lives if life.timely), [])
-        return self._one_agents_requests() or [each for each in last if each.sole]
+        return self._one_agents_requests() or [each for each in last if each.from_this_life]
 
     def _same_agents_requests(self, call: str) -> list[Exchange]:
         """A key shows who made a call. Until it was delivered, that agent was the rewarded one's past."""
         made, ending = self._calls[call].exchange, self.ending()
-        if (every := self._one_agents_requests()) or not made.sole:
+        if (every := self._one_agents_requests()) or not made.from_this_life:
             return every
-        own = [e for life in self.lives for e in life.sure if e.sole and e.timeline == made.timeline]
+        own = [
+            e for life in self.lives for e in life.sure if e.from_this_life and e.timeline == made.timeline
+        ]
         if ending and ending.timeline == made.timeline:
             return own
         later = (each for life in self.lives for each in life.timely if each.timeline > made.timeline)
@@ -144,18 +148,29 @@ class Proofs:
     def _proven_by(self, exchange: Exchange) -> Iterator[str]:
         prompt = exchange.prompt
         shown = [*prompt.marks, prompt.named, *(c for c in prompt.echoes if self._is_echoed(c, exchange))]
-        if prompt.quote and sum(mark.chain == prompt.quote.chain for mark in self._replies(exchange)) == 1:
+        if (
+            prompt.quote
+            and sum(history_digest.chain == prompt.quote.chain for history_digest in self._replies(exchange))
+            == 1
+        ):
             shown.append(prompt.parent)
         known = (
             c for c in shown if c and self._evidence.surely_has(c, exchange.timeline, exchange.written_at)
         )
         return filter(None, (*known, self._parents.get(exchange.call)))
 
-    def _replies(self, by: Exchange) -> list[Mark]:
+    def _replies(self, by: Exchange) -> list[HistoryDigest]:
         """Those that its sender may have, for all that its key and URL say."""
         made = self._evidence.made[self._rollout]
-        return [self._calls[c].mark for c in made if not by.sole or self._evidence.may_have(c, by.timeline)]
+        return [
+            self._calls[c].history_digest
+            for c in made
+            if not by.from_this_life or self._evidence.may_have(c, by.timeline)
+        ]
 
     def _is_echoed(self, call: str, by: Exchange) -> bool:
-        mark = self._calls[call].mark
-        return mark.telling and sum(each.whole == mark.whole for each in self._replies(by)) == 1
+        history_digest = self._calls[call].history_digest
+        return (
+            history_digest.telling
+            and sum(each.whole == history_digest.whole for each in self._replies(by)) == 1
+        )

@@ -34,7 +34,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
             risked = [call for call, proof in trained.items() if train_unproven and proof == "socket"]
             proven = {call: proof for call, proof in trained.items() if call not in risked}
             had = proofs.had()
-            twins = _check_nothing_lacked(evidence, name, had, proven)
+            lookalikes = _check_nothing_lacked(evidence, name, had, proven)
             _check_proofs(name, proofs, proven, untrained)
             counts["sample.main_line"] += check_main_line(evidence, name, proofs, untrained | proven.keys())
             _check_reasons(evidence, name, found, proven, trained)
@@ -43,7 +43,7 @@ def check_samples(evidence: Evidence, counts: Counter[str]) -> None:
             counts.update(f"sample.{each.reason}" for each in found.left_out if each.call in found.parents)
             counts.update(f"sample.proof.{proof}" for proof in trained.values())
             counts["sample.trained"] += len(trained)
-            counts["sample.twins"] += twins
+            counts["sample.lookalikes"] += lookalikes
             if last:
                 used, ending = had & found.parents.keys() - untrained, proofs.ending()
                 named = ending and (ending.ack or ending.latest)

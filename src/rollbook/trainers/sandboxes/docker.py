@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import PurePosixPath
 
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.guest import EXIT, OUTPUT, exit_code_in, first_files, supervised
+from rollbook.trainers.sandboxes.contents import EXIT, OUTPUT, exit_code_in, first_files, supervised
 from rollbook.trainers.sandboxes.limits import CAPABILITIES, Limits
 from rollbook.trainers.sandboxes.protocol import (
     MOST_READ_BYTES,

@@ -16,7 +16,7 @@ import msgspec
 
 from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.guest import EXIT, OUTPUT, exit_code_in, first_files
+from rollbook.trainers.sandboxes.contents import EXIT, OUTPUT, exit_code_in, first_files
 from rollbook.trainers.sandboxes.protocol import (
     OUTPUT_BYTES,
     Caller,

@@ -10,7 +10,7 @@ from pathlib import Path
 from rollbook.trainers.sandboxes import host
 from rollbook.trainers.sandboxes.protocol import SandboxError
 
-GUEST, GUEST_GATEWAY = "192.168.77.2", "192.168.77.1"
+SANDBOX_ADDRESS, SANDBOX_GATEWAY = "192.168.77.2", "192.168.77.1"
 """What every sandbox takes for its address, and a virtual machine for its router's."""
 _RULES = b"""table ip sandbox {
     chain out { type nat hook postrouting priority 100; oif eth0 masquerade; }
@@ -58,10 +58,10 @@ class Bridge:
         route = f"route add default via {self.address} dev eth0 onlink"
         if tap:
             lines += ["tuntap add tap0 mode tap", "link set tap0 address 02:00:00:01:00:01 up"]
-            lines += [f"addr add {GUEST_GATEWAY}/30 dev tap0", route]
+            lines += [f"addr add {SANDBOX_GATEWAY}/30 dev tap0", route]
             host.run(*inside(box), "tee", "/proc/sys/net/ipv4/ip_forward", stdin=b"1")
         else:
-            lines += [f"addr add {GUEST}/32 dev lo", f"{route} src {GUEST}"]
+            lines += [f"addr add {SANDBOX_ADDRESS}/32 dev lo", f"{route} src {SANDBOX_ADDRESS}"]
         _ip(*lines, under=inside(box))
         host.run(*inside(box), "nft", "-f", "-", stdin=_RULES)
 

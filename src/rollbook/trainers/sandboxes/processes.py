@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.guest import EXIT, supervised
+from rollbook.trainers.sandboxes.contents import EXIT, supervised
 from rollbook.trainers.sandboxes.local import Launch, Local
 from rollbook.trainers.sandboxes.protocol import SandboxLost
 

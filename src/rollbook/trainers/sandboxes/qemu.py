@@ -16,10 +16,10 @@ from typing import Any
 
 from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.guest import GUEST_ENV, supervised
+from rollbook.trainers.sandboxes.contents import SANDBOX_ENV, supervised
 from rollbook.trainers.sandboxes.limits import Limits
 from rollbook.trainers.sandboxes.local import Launch, Local
-from rollbook.trainers.sandboxes.network import GUEST, GUEST_GATEWAY, Bridge, inside
+from rollbook.trainers.sandboxes.network import SANDBOX_ADDRESS, SANDBOX_GATEWAY, Bridge, inside
 from rollbook.trainers.sandboxes.protocol import MOST_READ_BYTES, SandboxError
 
 NOBODY = 65534
@@ -87,7 +87,7 @@ class Qemu(Local):
     # The machine
 
     def _boot(self, box: Path, launch: Launch) -> int:
-        env = GUEST_ENV | launch.env | {"ROLLOUT_FILE": "/dev/vdc"}
+        env = SANDBOX_ENV | launch.env | {"ROLLOUT_FILE": "/dev/vdc"}
         start = {"words": supervised(launch.command), "env": env, "cwd": f"/{self.workdir}"}
         (self._root(box) / ".rollbook/start.json").write_text(json.dumps(start))
         host.make_file_system(box / "disk", self.limits.disk_mib, "-d", box / "seed")
@@ -110,7 +110,7 @@ class Qemu(Local):
             -drive file=rollout/caller,format=raw,if=virtio,readonly=on
             -netdev tap,id=n,ifname=tap0,script=no,downscript=no
             -device virtio-net-pci,netdev=n,romfile=""".split()
-        kernel = f"quiet panic=-1 mitigations=off GUEST={GUEST}/30 GATEWAY={GUEST_GATEWAY}"
+        kernel = f"quiet panic=-1 mitigations=off GUEST={SANDBOX_ADDRESS}/30 GATEWAY={SANDBOX_GATEWAY}"
         words = [*inside(box), "qemu-system-x86_64", "-accel", self.accelerator, *options, "-append", kernel]
         with (box / "qemu.log").open("wb") as log:
             process = subprocess.Popen(

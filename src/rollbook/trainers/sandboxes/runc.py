@@ -11,7 +11,7 @@ from typing import Any
 
 from rollbook.system import paths
 from rollbook.trainers.sandboxes import host, oci
-from rollbook.trainers.sandboxes.guest import GUEST_ENV, supervised
+from rollbook.trainers.sandboxes.contents import SANDBOX_ENV, supervised
 from rollbook.trainers.sandboxes.limits import Limits
 from rollbook.trainers.sandboxes.local import Launch, Local
 from rollbook.trainers.sandboxes.network import Bridge, inside
@@ -89,7 +89,7 @@ class Runc(Local):
     def _configuration(self, box: Path, launch: Launch) -> dict[str, Any]:
         words, env = (
             supervised(launch.command),
-            GUEST_ENV | launch.env | {"ROLLOUT_FILE": "/run/rollout/caller"},
+            SANDBOX_ENV | launch.env | {"ROLLOUT_FILE": "/run/rollout/caller"},
         )
         return oci.configuration(box, self._id(box), words, env, f"/{self.workdir}", self.limits)
 

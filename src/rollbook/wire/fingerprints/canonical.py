@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from rollbook.common.text import utf8
 from rollbook.core import limits
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
-from rollbook.core.shard.state import cuts
+from rollbook.core.lineage import STEP_BYTES, Fingerprint, HistoryDigest, step
+from rollbook.core.shard.state import shortening
 from rollbook.wire.fingerprints.claude_code_edits import tidied
 from rollbook.wire.parsing.bounds import too_complex
 from rollbook.wire.parsing.jsontext import Text, dumps, loads, respell
@@ -169,34 +169,34 @@ class History:
             settings += _field(b"M", marked.encode())
         return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
 
-    def mark(self, reply: Turn, stop: str = "", *, may_tidy: bool = True) -> Mark:
+    def history_digest(self, reply: Turn, stop: str = "", *, may_tidy: bool = True) -> HistoryDigest:
         """What a later request quotes if it goes on from the turns so far and `reply`.
 
         `stop` is a stop string that the engine trimmed from the reply, and that a harness may put back.
         """
-        mark = self._ending_with(reply)._quote()
-        assert mark is not None
-        mark = replace(mark, outline=self._outline(reply))
+        history_digest = self._ending_with(reply)._quote()
+        assert history_digest is not None
+        history_digest = replace(history_digest, outline=self._outline(reply))
         if not stop:
             calls = tuple(replace(call, arguments=tidied(call.arguments)) for call in reply.calls)
             if not may_tidy or calls == reply.calls or not all(call.id for call in calls):
-                return mark
+                return history_digest
             edited = self._ending_with(replace(reply, calls=calls))._quote()
             assert edited is not None
-            return replace(mark, tidied=edited.chain, whole=_either(mark, edited))
+            return replace(history_digest, tidied=edited.chain, whole=_either(history_digest, edited))
         whole = self._ending_with(replace(reply, parts=(*reply.parts, stop)))._quote()
         assert whole is not None
-        return replace(mark, with_stop=whole.chain, whole=_either(mark, whole))
+        return replace(history_digest, with_stop=whole.chain, whole=_either(history_digest, whole))
 
     def _outline(self, reply: Turn) -> bytes:
         """A tool call is cut off whole, or not at all."""
         prefill = _content([part for turn in self._open for part in turn.parts])[1]
         calls = b"".join(sha256(utf8(call.name + call.arguments)).digest() for call in reply.calls)
-        return cuts.sketch(
+        return shortening.sketch(
             prefill + self._steps[-STEP_BYTES:], _content(reply.parts)[1] + calls, self._last_turn
         )
 
-    def before_last_turn(self) -> Mark | None:
+    def before_last_turn(self) -> HistoryDigest | None:
         """If that is an assistant's, what the history before it quotes."""
         return self._quote() if self._open else None
 
@@ -228,11 +228,11 @@ class History:
         self._thoughts.update(b"%d/%d:%b" % (self._turn_count, len(reasoning), reasoning))
         self._quoted = chain, reasoning
 
-    def _quote(self) -> Mark | None:
+    def _quote(self) -> HistoryDigest | None:
         if not self._quoted:
             return None
         (chain, reasoning), ids = self._quoted, self._ids.digest()[:_TIE_BREAK_BYTES]
-        return Mark(chain, ids, reasoning, whole=self.echoes[-1:])
+        return HistoryDigest(chain, ids, reasoning, whole=self.echoes[-1:])
 
     def _feed(self, turn: Turn) -> bytes:
         """Returns the chain's value after it."""
@@ -281,7 +281,7 @@ class History:
             self._thoughts.update(b"%d/%b" % (self._turn_count, _field(b"A", spelling(asides))))
 
 
-def _either(one: Mark, other: Mark) -> tuple[bytes, ...]:
+def _either(one: HistoryDigest, other: HistoryDigest) -> tuple[bytes, ...]:
     return tuple(dict.fromkeys(one.whole + other.whole))
 
 

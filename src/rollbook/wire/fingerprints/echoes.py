@@ -58,17 +58,23 @@ def last_ids(ids: list[int]) -> bytes:
 
 def in_prompt(prompt: bytes, start: int, calls: list[SentReply]) -> tuple[bytes, ...]:
     """The latest of these replies that a prompt of ids has whole, from `start` on."""
-    sought = [call for call in calls if call.mark.telling and call.mark.last_ids and not call.discarded]
-    return tuple(call.mark.whole[0] for call in sought[-_SOUGHT_REPLIES:] if _has(prompt, start, call))
+    sought = [
+        call
+        for call in calls
+        if call.history_digest.telling and call.history_digest.last_ids and not call.discarded
+    ]
+    return tuple(
+        call.history_digest.whole[0] for call in sought[-_SOUGHT_REPLIES:] if _has(prompt, start, call)
+    )
 
 
 def _has(prompt: bytes, start: int, call: SentReply) -> bool:
-    ending, size, stop = call.mark.last_ids, rows.reply_size(call.basis) + 1, len(prompt)
+    ending, size, stop = call.history_digest.last_ids, rows.reply_size(call.basis) + 1, len(prompt)
     for _ in range(_SOUGHT_REPLIES):  # They may all end alike.
         if (at := prompt.rfind(ending, max(0, start - 1), stop)) < 0:
             break
         end = at + len(ending)
-        if digest_of_ids(prompt[max(0, end - size) : end]) in call.mark.whole:
+        if digest_of_ids(prompt[max(0, end - size) : end]) in call.history_digest.whole:
             return True
         stop = end - 1
     return False

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
-from rollbook.core.lineage import Fingerprint, Link, Mark
-from rollbook.core.shard.state import cuts, tombstones
+from rollbook.core.lineage import Fingerprint, HistoryDigest, Link
+from rollbook.core.shard.state import shortening, tombstones
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints import echoes
@@ -36,12 +36,12 @@ class _Extent(NamedTuple):
         return not self.end and (is_child or match.end <= self.start)
 
 
-def mark(generation: Generation) -> Mark:
+def history_digest(generation: Generation) -> HistoryDigest:
     reply = b"," + rows.ids_text(generation.token_ids)
     cut = any(choice.get("finish_reason") == "length" for choice in generation.completion.get("choices", ()))
     telling = not cut and echoes.is_telling(generation.logprobs) and reply not in generation.prompt
     said = reply if cut else reply[: reply.rfind(b",", 0, -1) + 1]  # Less its end token.
-    return Mark(
+    return HistoryDigest(
         rows.tokens_digest(generation),
         b"",
         b"",
@@ -49,12 +49,12 @@ def mark(generation: Generation) -> Mark:
         last_ids=echoes.last_ids(generation.token_ids) if telling else b"",
         whole=(echoes.digest_of_ids(reply),),
         telling=telling,
-        outline=cuts.sketch(generation.prompt, said),
+        outline=shortening.sketch(generation.prompt, said),
     )
 
 
-def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
-    """A prompt of ids may go on from a chat call, even after its rollout has only a grave."""
+def with_tokens(own: HistoryDigest, generation: Generation, basis: bytes) -> HistoryDigest:
+    """A prompt of ids may go on from a chat call, even after its rollout has only a tombstone."""
     if own.size or not generation.token_ids:
         return own
     return replace(own, size=_size(generation), tokens=rows.tokens_digest_of(basis))
@@ -106,23 +106,28 @@ def _fingerprint(
     discarded = tuple(call.id for call in last if call.discarded or (call.owed and not parent.owed))
     rivals = [call for call in last if call.id not in discarded]
     if chosen := next((call for call in rivals if call.id == named), None):
-        return Fingerprint(request, chosen.mark, follows=chosen.id)
+        return Fingerprint(request, chosen.history_digest, follows=chosen.id)
     if any(rival is not parent for rival in rivals):
         ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
         return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
     # The rest of the prompt may have a later reply, with an edit or behind a pruned turn.
     later = [each.call for each in extents if each.start < len(prompt) and each.goes_on_from(longest)]
     if later and not parent.discarded:
-        quote = parent.mark if all(call.discarded or call.owed for call in later) else None
+        quote = parent.history_digest if all(call.discarded or call.owed for call in later) else None
         return Fingerprint(request, quote, follows=parent.id, unresolved=_NO_MATCH)
-    return Fingerprint(request, parent.mark, follows=parent.id, discarded=discarded)
+    return Fingerprint(request, parent.history_digest, follows=parent.id, discarded=discarded)
 
 
-def _buried(prompt: bytes, echoes: bytes, beyond: int) -> Mark | None:
+def _buried(prompt: bytes, echoes: bytes, beyond: int) -> HistoryDigest | None:
     """A reply in the prompt of which the shard has kept only an echo."""
     known = tombstones.echoes_in(echoes)
     sizes = [size for size in tombstones.sizes_in(known) if beyond < size <= len(prompt)]
     digests = rows.prefix_digests(prompt, sizes).items()
     return next(
-        (Mark(digest, b"", b"", size) for size, digest in digests if tombstones.echo(digest) in known), None
+        (
+            HistoryDigest(digest, b"", b"", size)
+            for size, digest in digests
+            if tombstones.echo(digest) in known
+        ),
+        None,
     )

@@ -2,7 +2,7 @@
 
 from rollbook.core import limits
 from rollbook.core.call import Call
-from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, Link, Mark, step
+from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, HistoryDigest, Link, step
 from rollbook.core.shard.state.rollout import Branch
 
 _STEPS_PER_CALL = 8
@@ -27,7 +27,7 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
     others = [call for call in branch.calls.values() if call.request != fingerprint.request]
     replies: dict[bytes, list[Call]] = {}
     for call in others:
-        for chain in call.mark.chains if call.mark else ():
+        for chain in call.history_digest.chains if call.history_digest else ():
             replies.setdefault(step("assistant", chain), []).append(call)
     known = {own for call in others for own in split_steps(call.steps)}.union(replies)
     turn = next((at for at, own in enumerate(steps) if own not in known), len(steps) - 1)
@@ -61,12 +61,15 @@ def lacks_its_start(branch: Branch) -> bool:
     return (prefix := branch.prefix) is not None and ROLES.get(prefix.steps[:1]) != "tools"
 
 
-def _unusable(quote: Mark, equal: list[Call]) -> str:
+def _unusable(quote: HistoryDigest, equal: list[Call]) -> str:
     """Why none of these calls is the parent, although each has the very turns that were quoted."""
-    received = [call.mark for call in equal if call.maybe_received and call.mark]
+    received = [call.history_digest for call in equal if call.maybe_received and call.history_digest]
     if not received:
         return "reply_never_sent"
-    if all(mark.tidied == quote.chain and mark.ids != quote.ids for mark in received):
+    if all(
+        history_digest.tidied == quote.chain and history_digest.ids != quote.ids
+        for history_digest in received
+    ):
         return "reply_edited"
     return (
         "other_call" if any(quote.reasoning in (b"", m.reasoning) for m in received) else "reasoning_changed"

@@ -5,7 +5,7 @@ ever, and passes exactly its own evidence on to a restore or an archive.
 """
 
 from rollbook.core import facts
-from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event
+from rollbook.core.call import DELIVERED, NO_ROOM, RESET, TAKEN, UNKNOWN, Call, Event
 from rollbook.core.epochs import is_set
 from rollbook.core.shard.state.entry import Entry
 
@@ -16,7 +16,7 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
         return
     if event is TAKEN and call.went_back and not call.replayed_in:
         entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, call, send.epoch), replayed=True))
-    elif event in (CUT, UNKNOWN) and cause != NO_ROOM and call.state is not DELIVERED:
+    elif event in (RESET, UNKNOWN) and cause != NO_ROOM and call.state is not DELIVERED:
         note_unconfirmed(entry, call, send.epoch)
 
 

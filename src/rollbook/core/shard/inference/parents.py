@@ -16,8 +16,8 @@ from rollbook.core.lineage import (
     ROLES,
     STEP_BYTES,
     Fingerprint,
+    HistoryDigest,
     Link,
-    Mark,
     answers_same_turns,
     assistant_turns,
     best_matches,
@@ -26,12 +26,12 @@ from rollbook.core.lineage import (
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.inference.divergence import explain, lacks_its_start
 from rollbook.core.shard.reads import queries
-from rollbook.core.shard.state import cuts, tombstones
+from rollbook.core.shard.state import shortening, tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
 
-def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
+def find(book: Book, request: CallRequest, *, from_this_life: bool) -> Link | Refused:
     fingerprint, branch = request.fingerprint, book.branch(request.rollout)
     # A prompt of token ids has no steps, and `follows` is then its worker's match and not its client's word.
     matched = fingerprint.quote if fingerprint.follows and not fingerprint.steps else None
@@ -39,12 +39,12 @@ def find(book: Book, request: CallRequest, *, sole: bool) -> Link | Refused:
         matched
         and fingerprint.follows not in branch.calls
         and (
-            _may_be_own(branch, fingerprint, matched, sole)
+            _may_be_own(branch, fingerprint, matched, from_this_life)
             or book.has_second_draw(request.rollout, fingerprint.follows or "")
         )
     ):
         return Link("unresolved", reason="no_match")
-    link = _link(book, request, sole)
+    link = _link(book, request, from_this_life)
     if isinstance(link, Link) and (id := link.id or request.fingerprint.follows):
         quoted = queries.named(book, request.rollout, id)
         if isinstance(quoted, Refused):
@@ -62,18 +62,20 @@ def _heeding_name(branch: Branch, request: CallRequest, link: Link) -> Link:
     return link
 
 
-def _link(book: Book, request: CallRequest, sole: bool) -> Link | Refused:
+def _link(book: Book, request: CallRequest, from_this_life: bool) -> Link | Refused:
     fingerprint = request.fingerprint
-    link = _quoted(book, request, fingerprint, sole)
+    link = _quoted(book, request, fingerprint, from_this_life)
     if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
         return link
-    before = _quoted(book, request, fingerprint.without_prefill(), sole)
+    before = _quoted(book, request, fingerprint.without_prefill(), from_this_life)
     found = book.branch(request.rollout).calls[before.id] if isinstance(before, Link) and before.id else None
-    return link if found and _may_be_a_reply(book, fingerprint, found, sole) else before
+    return link if found and _may_be_a_reply(book, fingerprint, found, from_this_life) else before
 
 
-def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bool) -> Link | Refused:
-    if not fingerprint.quote or (fingerprint.unresolved and not sole):
+def _quoted(
+    book: Book, request: CallRequest, fingerprint: Fingerprint, from_this_life: bool
+) -> Link | Refused:
+    if not fingerprint.quote or (fingerprint.unresolved and not from_this_life):
         return fingerprint.unresolved or Link("root")
     rollout, chain = request.rollout, fingerprint.quote.chain
     branch = book.branch(rollout)
@@ -91,12 +93,14 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
     elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
         return Link("unresolved", reason="ambiguous")
     else:
-        candidates = [c for c in equal if c.mark and c.mark.ends_in(chain) and c.maybe_received]
+        candidates = [
+            c for c in equal if c.history_digest and c.history_digest.ends_in(chain) and c.maybe_received
+        ]
         candidates += book.discarded(rollout, chain)
         candidates = [call for call in candidates if not _is_asked_again(fingerprint, call)]
     matches = best_matches(fingerprint.quote, candidates)
     if not matches:
-        buried = not any(call.mark and call.mark.ends_in(chain) for call in candidates)
+        buried = not any(call.history_digest and call.history_digest.ends_in(chain) for call in candidates)
         refused = buried and book.echoes(rollout, chain) and not _may_be_in_prefix(branch, fingerprint)
         return DISCARDED_HISTORY if refused else explain(fingerprint, branch)
     if not (picked or fingerprint.follows) and _is_anothers_reply(branch, request, pointed, matches):
@@ -105,14 +109,16 @@ def _quoted(book: Book, request: CallRequest, fingerprint: Fingerprint, sole: bo
     if len(present) < len(matches) and not picked and _quotes_a_first_draw(book, request, matches, present):
         return Link("unresolved", reason="no_match")
     if not present:
-        assert matches[0].mark
-        served = _may_be_own(branch, fingerprint, matches[0].mark, sole)
+        assert matches[0].history_digest
+        served = _may_be_own(branch, fingerprint, matches[0].history_digest, from_this_life)
         return explain(fingerprint, branch) if served else DISCARDED_HISTORY
-    if sole and len(present) > 1:
+    if from_this_life and len(present) > 1:
         present = [call for call in present if not call.beyond_restored_client] or present
     if len(present) == 1 and not (fingerprint.follows and fingerprint.steps):  # No id names it.
         present = [*_look_alikes(branch, fingerprint, present[0]), *present]
-    if len(present) > 1 or (not sole and _may_be_a_twins(book, fingerprint, present[0], matches)):
+    if len(present) > 1 or (
+        not from_this_life and _may_be_a_lookalikes(book, fingerprint, present[0], matches)
+    ):
         ids = tuple(call.id for call in present[-limits.CANDIDATES_SHOWN :])
         return Link("unresolved", reason="ambiguous", candidates=ids)
     return Link("verified", present[0].id)
@@ -133,28 +139,36 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
     A window comes to equal only a history that its agent has already gone on from. A call that descends
     from `match` is no look-alike: whoever has its reply has `match`'s too, and this history is exactly that.
     """
-    assert match.mark
-    found = branch.longer_than(match.mark)
+    assert match.history_digest
+    found = branch.longer_than(match.history_digest)
     if match.has_child:
-        since = (c for c in _given_again(branch, match.mark) if c.sending or c.delivery > match.delivery)
+        since = (
+            c for c in _given_again(branch, match.history_digest) if c.sending or c.delivery > match.delivery
+        )
         alike = (c for c in since if not c.beyond_restored_client and _ends_alike(branch, match, c))
-        longer = (c for c in alike if _is_longer(branch, fingerprint, match.mark, c))
+        longer = (c for c in alike if _is_longer(branch, fingerprint, match.history_digest, c))
         found += islice((c for c in longer if not _leads_to(branch, [c], match)), 1)
     return found and [call for call in found if _has_reasoning(fingerprint, call)]
 
 
 def _has_reasoning(fingerprint: Fingerprint, call: Call) -> bool:
     """A harness may leave it out, but makes up no other."""
-    return bool(fingerprint.quote and call.mark and fingerprint.quote.reasoning in (b"", call.mark.reasoning))
+    return bool(
+        fingerprint.quote
+        and call.history_digest
+        and fingerprint.quote.reasoning in (b"", call.history_digest.reasoning)
+    )
 
 
 def _ends_alike(branch: Branch, short: Call, long: Call) -> bool:
     """Whether the turns from one history's first reply on can be the other's last, as far as links show."""
     for _ in range(limits.PROOFS_FOLLOWED):
-        assert short.mark and long.mark
-        if set(short.mark.whole).isdisjoint(long.mark.whole):
+        assert short.history_digest and long.history_digest
+        if set(short.history_digest.whole).isdisjoint(long.history_digest.whole):
             return False
-        if short.parent.id and not cuts.may_answer_one_turn(short.mark.outline, long.mark.outline):
+        if short.parent.id and not shortening.may_answer_one_turn(
+            short.history_digest.outline, long.history_digest.outline
+        ):
             return False
         if not (short.parent.id and long.parent.id):
             break
@@ -162,28 +176,28 @@ def _ends_alike(branch: Branch, short: Call, long: Call) -> bool:
     return True
 
 
-def _may_be_a_twins(book: Book, fingerprint: Fingerprint, call: Call, matches: list[Call]) -> bool:
+def _may_be_a_lookalikes(book: Book, fingerprint: Fingerprint, call: Call, matches: list[Call]) -> bool:
     """Whether an old agent may have this very history from another call than this, the only present one."""
-    twins = [*fingerprint.discarded, *(each.id for each in matches if each is not call)]
+    lookalikes = [*fingerprint.discarded, *(each.id for each in matches if each is not call)]
     if call.went_back:
         calls = book.branch(call.rollout).calls
-        owed = any(id in calls and calls[id].maybe_received for id in twins)
-        return owed or (bool(twins) and _had_a_twin(book, call, twins))
+        owed = any(id in calls and calls[id].maybe_received for id in lookalikes)
+        return owed or (bool(lookalikes) and _had_a_lookalike(book, call, lookalikes))
     assert fingerprint.quote
-    return not call.forked_from and (bool(twins) or book.echoes(call.rollout, fingerprint.quote.chain))
+    return not call.forked_from and (bool(lookalikes) or book.echoes(call.rollout, fingerprint.quote.chain))
 
 
 def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
     """An earlier child with this id may have been forked at a reply that this one's history has too."""
-    if not ((prefix := branch.prefix) and prefix.mark and (quote := fingerprint.quote)):
+    if not ((prefix := branch.prefix) and prefix.history_digest and (quote := fingerprint.quote)):
         return False
     if step("assistant", quote.chain) in prefix.steps:
         return True
-    if earlier := tombstones.echoes_in(prefix.mark.earlier):
+    if earlier := tombstones.echoes_in(prefix.history_digest.earlier):
         return any(tombstones.echo(digest) in earlier for digest in (quote.chain, quote.tokens) if digest)
     # An earlier release made the fork, and kept too little to tell.
     if not fingerprint.steps:
-        return 0 < quote.size < prefix.mark.size
+        return 0 < quote.size < prefix.history_digest.size
     return bool(prefix.steps) and lacks_its_start(branch)
 
 
@@ -201,8 +215,10 @@ def _is_anothers_reply(
     """The client points at another call as this reply's, so its history only came to equal these."""
     if not pointed or {mark.name for mark in request.marks} & {mark_name(call.id) for call in matches}:
         return False
-    replies = {reply for call in matches if call.mark for reply in call.mark.whole}
-    givers = (call for call in pointed if call.mark and not replies.isdisjoint(call.mark.whole))
+    replies = {reply for call in matches if call.history_digest for reply in call.history_digest.whole}
+    givers = (
+        call for call in pointed if call.history_digest and not replies.isdisjoint(call.history_digest.whole)
+    )
     if any(
         not _leads_to(branch, matches, call) for call in givers
     ):  # An earlier turn may have said the same.
@@ -226,22 +242,27 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
     return False
 
 
-def _may_be_own(branch: Branch, fingerprint: Fingerprint, discarded: Mark, sole: bool) -> bool:
+def _may_be_own(
+    branch: Branch, fingerprint: Fingerprint, discarded: HistoryDigest, from_this_life: bool
+) -> bool:
     """This life's agent can have edited a history of its own to equal the discarded one.
 
     Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
     """
-    edited = branch.beside(discarded) if sole else branch.longer_than(discarded)
+    edited = branch.beside(discarded) if from_this_life else branch.longer_than(discarded)
     longer = (call for call in edited if _has_reasoning(fingerprint, call))
     again = (call for call in _given_again(branch, discarded) if not call.went_back)
     return (
-        any(sole or call.went_back or not all(each.sole for each in call.asked) for call in longer)
+        any(
+            from_this_life or call.went_back or not all(each.from_this_life for each in call.asked)
+            for call in longer
+        )
         or any(_is_longer(branch, fingerprint, discarded, call) for call in again)
         or _may_be_in_prefix(branch, fingerprint)
     )
 
 
-def _given_again(branch: Branch, quoted: Mark) -> Iterator[Call]:
+def _given_again(branch: Branch, quoted: HistoryDigest) -> Iterator[Call]:
     """The last few calls that gave the same reply, and that nobody has gone on from. The latest is first."""
     givers = (call for reply in quoted.whole for call in reversed(branch.replying(reply)))
     return islice(
@@ -249,17 +270,17 @@ def _given_again(branch: Branch, quoted: Mark) -> Iterator[Call]:
     )
 
 
-def _is_longer(branch: Branch, fingerprint: Fingerprint, quoted: Mark, call: Call) -> bool:
+def _is_longer(branch: Branch, fingerprint: Fingerprint, quoted: HistoryDigest, call: Call) -> bool:
     """Whether its history may be longer than the quoted one."""
-    if not fingerprint.steps and call.mark:
-        return call.mark.size > quoted.size or call.parent.link == "unresolved"
+    if not fingerprint.steps and call.history_digest:
+        return call.history_digest.size > quoted.size or call.parent.link == "unresolved"
     left = assistant_turns(fingerprint.steps)
     while (left := left - 1 - assistant_turns(call.steps)) >= 0 and call.parent.id:
         call = branch.calls[call.parent.id]
     return left < 0 or call.parent.link == "unresolved"
 
 
-def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
+def _had_a_lookalike(book: Book, call: Call, discarded: list[str]) -> bool:
     """Whether the quote was ambiguous until a restore or a rewind discarded the others. It still is.
 
     A reply that has been sent since is another matter: the restored agent has that one.
@@ -274,7 +295,7 @@ def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
         if not 0 < timeline < sent_in
         for life, until in branch.lives()
         if not until or epoch < until
-        if any((twin := life.calls.get(id)) and twin.maybe_received for id in discarded)
+        if any((lookalike := life.calls.get(id)) and lookalike.maybe_received for id in discarded)
     )
 
 
@@ -285,7 +306,7 @@ def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:
     )
 
 
-def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call, sole: bool) -> bool:
+def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call, from_this_life: bool) -> bool:
     """Whether the client has had another kind of answer to these very turns, which it may have edited.
 
     Then the true parent may be that call, and not the `parent` that the history before the prefill quotes.
@@ -293,13 +314,13 @@ def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call, sole: bo
     # After a restore, `has_child` leaves out the children that are unconfirmed or were discarded.
     if not (parent.has_child or parent.went_back):
         return False
-    own, present = fingerprint.steps_after(parent.mark), book.branch(parent.rollout)
+    own, present = fingerprint.steps_after(parent.history_digest), book.branch(parent.rollout)
     return any(
         call.maybe_received and call.request != fingerprint.request
-        for life in (present, *(() if sole else book.served_before(parent.rollout)))
+        for life in (present, *(() if from_this_life else book.served_before(parent.rollout)))
         for turn in {own[-ENDING_BYTES:-STEP_BYTES], b""}
         for alike in life.children(parent.id, turn)
         if not alike[0].steps or answers_same_turns(alike[0].steps, own)
         for call in alike
-        if not (sole and call.beyond_restored_client)
+        if not (from_this_life and call.beyond_restored_client)
     )

@@ -13,7 +13,10 @@ from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch
 
 _NEAREST = 4
-"""A row leads to all of its history. A request copies this much, in case its retry finds a twin beside it."""
+"""A row leads to all of its history.
+
+A request copies this much, in case its retry finds a lookalike beside it.
+"""
 
 
 class Shown(NamedTuple):
@@ -28,9 +31,9 @@ class Shown(NamedTuple):
     contested: tuple[str, ...] = ()
 
 
-def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown | Refused:
+def shown(book: Book, request: CallRequest, link: Link, *, from_this_life: bool) -> Shown | Refused:
     """Beyond its verified parent. It is refused if only an agent of an earlier life can have one of them."""
-    if isinstance(own := _own(book, request, link, sole), Refused) or not link.candidates:
+    if isinstance(own := _own(book, request, link, from_this_life), Refused) or not link.candidates:
         return own
     branch = book.branch(request.rollout)
     history = _shared_history(branch, link.candidates)
@@ -40,18 +43,20 @@ def shown(book: Book, request: CallRequest, link: Link, *, sole: bool) -> Shown 
     return Shown(*(tuple(dict.fromkeys(ids + more)) for ids, more in zip(own, shared, strict=True)))
 
 
-def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Refused:
+def _own(book: Book, request: CallRequest, link: Link, from_this_life: bool) -> Shown | Refused:
     rollout, branch = request.rollout, book.branch(request.rollout)
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
     matched = _matched(branch, request, link.candidates) if link.candidates else ()
-    returned = [id for id in matched if _may_have_read(book, request, branch.calls[id], sole)]
+    returned = [id for id in matched if _may_have_read(book, request, branch.calls[id], from_this_life)]
     if link.candidates and not matched:
         fitted = (branch.calls[id] for id in _fitted(branch, request, link.candidates))
         doubtful = (call for call in fitted if call.sending or is_set(call.unconfirmed, None))
         if request.by_receipt:  # It may have cut a longer reply, and gives a receipt for one that it read.
             doubtful = (call for call in doubtful if call.as_restored)
-        returned = [c.id for c in doubtful if c.as_restored or _may_have_read(book, request, c, sole)]
+        returned = [
+            c.id for c in doubtful if c.as_restored or _may_have_read(book, request, c, from_this_life)
+        ]
     if not (request.marks or request.echoes):
         return Shown(quoted, matched=matched, returned=tuple(returned))
     left, marked, echoed = _Unexplained(branch, request), list[str](), list[str]()
@@ -76,18 +81,25 @@ def _own(book: Book, request: CallRequest, link: Link, sole: bool) -> Shown | Re
     while left.echoes:
         if not (call := _echoed(branch, request, digest := left.echoes.popitem()[0])):
             continue
-        twins = [] if sole else book.discarded(rollout, reply=digest)
-        if all(twin.mark and call.mark and twin.mark.chain == call.mark.chain for twin in twins):
+        lookalikes = [] if from_this_life else book.discarded(rollout, reply=digest)
+        if all(
+            lookalike.history_digest
+            and call.history_digest
+            and lookalike.history_digest.chain == call.history_digest.chain
+            for lookalike in lookalikes
+        ):
             echoed.append(call.id)
-            returned += [call.id] * (not twins or _may_have_read(book, request, call, sole))
-            if call.state is DELIVERED or not twins:  # Or it may never be a row, and no chain would pass it.
+            returned += [call.id] * (not lookalikes or _may_have_read(book, request, call, from_this_life))
+            if (
+                call.state is DELIVERED or not lookalikes
+            ):  # Or it may never be a row, and no chain would pass it.
                 left.explain_by(call)
         else:
             contested.append(call.id)
     return Shown(quoted, tuple(marked), tuple(echoed), matched, tuple(returned), tuple(contested))
 
 
-def _may_have_read(book: Book, request: CallRequest, call: Call, sole: bool) -> bool:
+def _may_have_read(book: Book, request: CallRequest, call: Call, from_this_life: bool) -> bool:
     """Whether the request may be from the client that this life sent the reply to.
 
     It may have that text from elsewhere. But a client that reads a reply and sends it back must get its row.
@@ -96,7 +108,10 @@ def _may_have_read(book: Book, request: CallRequest, call: Call, sole: bool) -> 
         return False
     keys = None, request.sender.name if request.sender else ""
     life = book.summary.timeline, book.branch(call.rollout).life
-    return any((asked.life_name, asked.sole) == (life, sole) and asked.key in keys for asked in call.asked)
+    return any(
+        (asked.life_name, asked.from_this_life) == (life, from_this_life) and asked.key in keys
+        for asked in call.asked
+    )
 
 
 def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
@@ -111,7 +126,12 @@ def _fitted(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -
     """The only one that its history equals with nothing cut off."""
     had, fingerprint = _had(branch, candidates), request.fingerprint
     quotes = filter(None, (fingerprint.quote, fingerprint.before_prefill))
-    fits = [call.id for quote in quotes for call in had if call.mark and call.mark.ends_in(quote.chain)]
+    fits = [
+        call.id
+        for quote in quotes
+        for call in had
+        if call.history_digest and call.history_digest.ends_in(quote.chain)
+    ]
     return tuple(fits) if len(fits) == 1 else ()
 
 
@@ -135,23 +155,25 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
 
 
 def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
-    """A client with any one of these calls has it. A full list may lack some of their twins."""
+    """A client with any one of these calls has it. A full list may lack some of their lookalikes."""
     if not all(id in branch.calls for id in candidates):
         return Shown()
-    twins = [branch.calls[id] for id in candidates]
-    if len(twins) == limits.CANDIDATES_SHOWN:
-        for chain in {call.mark.chain for call in twins if call.mark}:
-            twins += (c for c in branch.candidates(chain) if c.mark and c.mark.ends_in(chain))
-    if (parent := twins[0].parent.id) and all(call.parent.id == parent for call in twins):
+    lookalikes = [branch.calls[id] for id in candidates]
+    if len(lookalikes) == limits.CANDIDATES_SHOWN:
+        for chain in {call.history_digest.chain for call in lookalikes if call.history_digest}:
+            lookalikes += (
+                c for c in branch.candidates(chain) if c.history_digest and c.history_digest.ends_in(chain)
+            )
+    if (parent := lookalikes[0].parent.id) and all(call.parent.id == parent for call in lookalikes):
         return Shown((parent,))
-    if not all(call.asked for call in twins):
+    if not all(call.asked for call in lookalikes):
         return Shown()
-    # One twin's parent may itself have had a twin by the time that the other came.
+    # One lookalike's parent may itself have had a lookalike by the time that the other came.
     first, *others = (
         asked.with_parent(call.parent.id).with_parent(
             call.parent.id and branch.calls[call.parent.id].parent.id
         )
-        for call in twins
+        for call in lookalikes
         for asked in call.asked
     )
     kinds = first.quoted, first.marked, first.echoed, first.matched
@@ -161,7 +183,7 @@ def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
 def _echoed(branch: Branch, request: CallRequest, digest: bytes) -> Call | None:
     """The life's only call that gave this reply, if nobody else could have written it."""
     givers = [call for call in branch.replying(digest) if call.maybe_received]
-    if len(givers) != 1 or not ((call := givers[0]).mark and call.mark.telling):
+    if len(givers) != 1 or not ((call := givers[0]).history_digest and call.history_digest.telling):
         return None
     return (
         None
@@ -186,7 +208,7 @@ class _Unexplained:
         for call in reached:
             if self.marks:
                 self.marks.pop(mark_name(call.id), None)
-            for digest in call.mark.whole if call.mark else ():
+            for digest in call.history_digest.whole if call.history_digest else ():
                 self.echoes.pop(digest, None)
             if len(reached) < limits.PROOFS_FOLLOWED and (self.marks or self.echoes):
                 for id in call.parent.id, *dict(shared_proofs(call.asked)):

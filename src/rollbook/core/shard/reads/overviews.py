@@ -9,12 +9,12 @@ from rollbook.core.effort import is_unrecorded, unpack_effort
 from rollbook.core.overview import Overview, Search
 from rollbook.core.shard.state import verdicts
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
 from rollbook.core.shard.state.rollout import Branch
-from rollbook.core.shard.state.shelf import Shelf
 
 _STRIDE, _STRIDES = 128, 16
-"""The shelf is read only upwards, so a page steps down it by so many numbers, at most so many times."""
+"""The disk index is read only upwards, so a page steps down it by so many numbers, at most so many times."""
 
 
 def listed(book: Book, query: commands.ListOverviews, calls: int) -> commands.OverviewPage:
@@ -38,7 +38,7 @@ def _candidates(book: Book, search: Search, before: int, most: int) -> tuple[lis
     found, floor = list[tuple[int, str]](), before
     for _ in range(_STRIDES):
         if floor and len(found) < most:
-            stride, floor = _stride(book.shelf, floor)
+            stride, floor = _stride(book.disk_index, floor)
             found += chosen(stride)
     found += chosen(
         [(each.number, id) for id, each in book.rollouts.items() if floor <= each.number < before]
@@ -46,14 +46,14 @@ def _candidates(book: Book, search: Search, before: int, most: int) -> tuple[lis
     return nlargest(most + 1, reversed(found)), floor
 
 
-def _stride(shelf: Shelf, before: int) -> tuple[list[tuple[int, str]], int]:
+def _stride(disk_index: DiskIndex, before: int) -> tuple[list[tuple[int, str]], int]:
     """An empty one reaches down to the next rollout, however many have been deleted in between."""
 
     def is_empty_from(first: int) -> bool:
-        return all(number >= before for number, _ in shelf.by_number(first, 1))
+        return all(number >= before for number, _ in disk_index.by_number(first, 1))
 
     first = max(0, before - _STRIDE)
-    found = [each for each in shelf.by_number(first, _STRIDE) if each[0] < before]
+    found = [each for each in disk_index.by_number(first, _STRIDE) if each[0] < before]
     return found, first if found else bisect_left(range(first), True, key=is_empty_from)
 
 

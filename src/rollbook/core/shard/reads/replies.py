@@ -27,7 +27,9 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
         discarded = {call.id: call for call in book.discarded(query.rollout)}
         if len(branch.calls) + len(discarded) <= 2 * limits.TOKEN_PARENTS:
             calls = (
-                call for call in (branch.calls | discarded).values() if call.mark and call.maybe_received
+                call
+                for call in (branch.calls | discarded).values()
+                if call.history_digest and call.maybe_received
             )
             return Replies([_reply(call, call.id in discarded) for call in calls], echoes)
     search = _Search(branch, book.served_before(query.rollout))
@@ -37,9 +39,11 @@ def sent(book: Lookup, query: ListReplies) -> Replies | Refused:
 
 
 def _reply(call: Call, discarded: bool) -> SentReply:
-    assert call.mark
+    assert call.history_digest
     root, owed = call.parent.link == "root", call.beyond_restored_client
-    return SentReply(call.id, call.mark, call.basis, root, discarded, call.sources, owed, call.source)
+    return SentReply(
+        call.id, call.history_digest, call.basis, root, discarded, call.sources, owed, call.source
+    )
 
 
 class _Search:

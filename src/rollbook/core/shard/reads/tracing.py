@@ -66,7 +66,7 @@ def _seen(call: Call, rollout_is_held: bool) -> Seen:
         call.state,
         call.cause,
         call.stamp,
-        recorded=call.mark is not None,
+        recorded=call.history_digest is not None,
         sending=call.sending is not None,
         trail=call.trail,
         unconfirmed=call.unconfirmed,

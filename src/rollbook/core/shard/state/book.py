@@ -10,13 +10,13 @@ from rollbook.core import epochs, facts
 from rollbook.core.asked import Asked
 from rollbook.core.call import (
     ASKED_AGAIN,
-    CUT,
     CUT_OFF,
     DELIVERED,
     IN_DOUBT,
     LEDGER_LOST,
     OWED,
     PROVEN,
+    RESET,
     TAKEN,
     TAKEN_SLOWLY,
     UNKNOWN,
@@ -30,10 +30,10 @@ from rollbook.core.call import (
 from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard.state import legacy_snapshots, saved_tokens, summary, tombstones
+from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.state.roll import Roll, RolloutHold
 from rollbook.core.shard.state.rollout import DISPLACED, Branch, Packed, Rollout, from_record
-from rollbook.core.shard.state.shelf import Shelf
 from rollbook.core.shard.state.summary import LOADING, NEVER, Block, Loss, Summary, Timeline
 from rollbook.core.tally import Tally
 from rollbook.core.weights import interned
@@ -48,8 +48,8 @@ class _Snapshot(Struct, array_like=True):
 
 
 class Book(Lookup):
-    def __init__(self, shelf: Shelf | None = None, snapshot: bytes = b"") -> None:
-        super().__init__(shelf or Shelf())
+    def __init__(self, disk_index: DiskIndex | None = None, snapshot: bytes = b"") -> None:
+        super().__init__(disk_index or DiskIndex())
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
         self.uncarried: dict[str, None] = {}
@@ -96,7 +96,7 @@ class Book(Lookup):
     def needed_by(self, fact: facts.Fact) -> list[str]:
         """The rollouts in memory that `apply` looks at for this fact."""
         match fact:
-            case facts.RolloutFact() | facts.Shelved() | facts.Relocated() | facts.RowsFreed():
+            case facts.RolloutFact() | facts.Offloaded() | facts.Relocated() | facts.RowsFreed():
                 return [fact.rollout]
             case facts.Imported():
                 return [saved.id for saved in fact.rollouts]
@@ -145,8 +145,8 @@ class Book(Lookup):
                 self._write_off(fact, position)
             case facts.Swept():
                 shard.swept, shard.pinned = fact.released, fact.pinned
-            case facts.Shelved():
-                self._shelve(fact, position)
+            case facts.Offloaded():
+                self._offload(fact, position)
             case facts.Revived():
                 self._revive(fact, position)
             case facts.Struck():
@@ -156,11 +156,11 @@ class Book(Lookup):
             case facts.Buried():
                 self._bury(fact, position)
             case facts.Reburied():
-                self.shelf.rebury(fact.graves, position)
-                shard.graves_from = fact.since or shard.graves_from
+                self.disk_index.rebury(fact.tombstones, position)
+                shard.tombstones_from = fact.since or shard.tombstones_from
             case facts.Exhumed():
-                id = fact.grave.rollout
-                self.rollouts[id] = tombstones.exhumed(fact.grave, self._touch(id, position).number)
+                id = fact.tombstone.rollout
+                self.rollouts[id] = tombstones.exhumed(fact.tombstone, self._touch(id, position).number)
                 self._borrowed.pop(id, None)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
@@ -214,17 +214,17 @@ class Book(Lookup):
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled, self._unsettled_ids = {}, {}
 
-    def _shelve(self, fact: facts.Shelved, position: int) -> None:
+    def _offload(self, fact: facts.Offloaded, position: int) -> None:
         shard = self.summary
         shard.live_bytes -= (fact.was or self.rollouts.pop(fact.rollout)).size
-        self.shelf.replace(fact.was, fact.card, position)
+        self.disk_index.replace(fact.was, fact.locator, position)
         self._last_places.pop(fact.rollout, None)
         self._changed.discard(fact.rollout)
-        self._cards.pop(fact.rollout, None)
+        self._locators.pop(fact.rollout, None)
         self._borrowed.pop(fact.rollout, None)
-        if fact.card:
-            shard.live_bytes += fact.card.size
-            shard.pinned |= bool(fact.card.pin)
+        if fact.locator:
+            shard.live_bytes += fact.locator.size
+            shard.pinned |= bool(fact.locator.pin)
         else:
             for timeline in shard.timelines.values():
                 timeline.unended.pop(fact.number, None)
@@ -237,13 +237,13 @@ class Book(Lookup):
 
     def _write_off(self, fact: facts.WrittenOff, position: int) -> None:
         """Its number stays among the unended, so that no list of those passes for whole."""
-        shard, card = self.summary, fact.card
-        unended = [(each, each.unended.get(card.number)) for each in shard.timelines.values()]
-        self._shelve(facts.Shelved(card.rollout, card.number, card, None), position)
+        shard, locator = self.summary, fact.locator
+        unended = [(each, each.unended.get(locator.number)) for each in shard.timelines.values()]
+        self._offload(facts.Offloaded(locator.rollout, locator.number, locator, None), position)
         for timeline, ending in unended:
-            timeline.unended |= {card.number: ending} if ending else {}
+            timeline.unended |= {locator.number: ending} if ending else {}
         for number, until in fact.until.items():
-            shard.timelines[number].lost.setdefault(card.rollout, Loss(card, until))
+            shard.timelines[number].lost.setdefault(locator.rollout, Loss(locator, until))
 
     def _forget_losses(self, number: int) -> None:
         timeline = self.summary.timelines[number]
@@ -251,21 +251,21 @@ class Book(Lookup):
         timeline.lost = {id: loss for id, loss in timeline.lost.items() if loss.until > first}
 
     def _bury(self, fact: facts.Buried, position: int) -> None:
-        shard, grown = self.summary, tombstones.size_of(fact.grave) - fact.replaced
-        self.shelf.bury(fact.grave, position)
-        self._graves.pop(fact.grave.rollout, None)
-        self._borrowed.pop(fact.grave.rollout, None)
-        shard.graves_from = shard.graves_from or position
-        shard.grave_bytes += grown
+        shard, grown = self.summary, tombstones.size_of(fact.tombstone) - fact.replaced
+        self.disk_index.bury(fact.tombstone, position)
+        self._tombstones.pop(fact.tombstone.rollout, None)
+        self._borrowed.pop(fact.tombstone.rollout, None)
+        shard.tombstones_from = shard.tombstones_from or position
+        shard.tombstone_bytes += grown
         shard.live_bytes += grown
 
     def _revive(self, fact: facts.Revived, position: int) -> None:
-        id = fact.card.rollout
+        id = fact.locator.rollout
         borrowed = self._borrowed.pop(id, None)
-        rollout = self.rollouts[id] = borrowed or self.unpack(fact.card, fact.record)
+        rollout = self.rollouts[id] = borrowed or self.unpack(fact.locator, fact.record)
         self._changed.add(id)
-        self.summary.live_bytes += rollout.size - fact.card.size
-        self.shelf.replace(fact.card, None, position)
+        self.summary.live_bytes += rollout.size - fact.locator.size
+        self.disk_index.replace(fact.locator, None, position)
 
     def _block(self, number: int) -> Block:
         blocks, (at, earlier) = self.summary.blocks, divmod(number, summary.BLOCK_ROLLOUTS)
@@ -310,7 +310,7 @@ class Book(Lookup):
         for saved in fact.rollouts:
             rollout = self._touch(saved.id, position)
             tombstones.take_in(rollout, fact.timeline, saved)
-            if saved.is_grave:
+            if saved.is_tombstone:
                 continue
             branch = self._branch(rollout, fact.timeline)
             if saved.ended:
@@ -342,14 +342,14 @@ class Book(Lookup):
     def _stow(self, fact: facts.Stowed, position: int) -> None:
         shard = self.summary
         self._count_imported(self._frozen(fact.timeline), fact.tallies, fact.delivery)
-        for card in fact.cards:
-            self.shelf.replace(None, card, position)
-            self._cards.pop(card.rollout, None)
-            self._block(card.number).rollouts += 1
-            shard.numbered, shard.endings = card.number + 1, card.places[-1]
-            shard.arrivals += card.calls
-            shard.live_bytes += card.size
-            shard.pinned |= bool(card.pin)
+        for locator in fact.locators:
+            self.disk_index.replace(None, locator, position)
+            self._locators.pop(locator.rollout, None)
+            self._block(locator.number).rollouts += 1
+            shard.numbered, shard.endings = locator.number + 1, locator.places[-1]
+            shard.arrivals += locator.calls
+            shard.live_bytes += locator.size
+            shard.pinned |= bool(locator.pin)
 
     def _count_imported(self, timeline: Timeline, tallies: dict[Stamp, Tally], delivery: int) -> None:
         ensure(not timeline.seals, "An import would change a sealed checkpoint")
@@ -387,7 +387,7 @@ class Book(Lookup):
                 branch.index.moved(call)
         elif type(fact) is facts.Recorded:
             call = branch.calls[fact.call]
-            call.mark, call.basis, call.effort = fact.mark, fact.basis, fact.effort
+            call.history_digest, call.basis, call.effort = fact.history_digest, fact.basis, fact.effort
             call.stored = Stored(position + fact.offset, fact.size, fact.crc)
             call.weight_version = interned(fact.weight_version)
             self._add_row(rollout, call.stored)
@@ -406,7 +406,7 @@ class Book(Lookup):
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
-                call.claim.maybe_old = bool(fact.asked and fact.asked.base and not fact.asked.sole)
+                call.claim.maybe_old = bool(fact.asked and fact.asked.base and not fact.asked.from_this_life)
                 if not fact.key:  # The reply may be another client's. A late try with a key is known by that.
                     call.unseen_tries = max(call.unseen_tries, fact.retry)
                 call.rekey(call.key if fact.key is None else fact.key or None, self.open_epoch_of(branch))
@@ -455,7 +455,7 @@ class Book(Lookup):
             case facts.Salted():
                 branch.salt = fact.salt
             case facts.Placed():
-                rollout.spots[fact.model] = fact.spot
+                rollout.engine_queues[fact.model] = fact.engine_queue
             case facts.Started():
                 branch.settings = fact.settings
             case facts.Forked():
@@ -619,7 +619,9 @@ class Book(Lookup):
             branch.calls[id].has_child |= branch.calls[id].state is DELIVERED
 
     def _note_quote(self, quoted: Call, epoch: int, by: Asked | None) -> None:
-        quoted.only_old_quoted = bool(by and not by.sole) and (quoted.only_old_quoted or not quoted.has_child)
+        quoted.only_old_quoted = bool(by and not by.from_this_life) and (
+            quoted.only_old_quoted or not quoted.has_child
+        )
         if not quoted.quoted_in and (hold := self._hold(quoted.rollout)):
             hold.quoted.append(quoted.id)
         quoted.has_child, quoted.quoted_in = True, min(quoted.quoted_in or epoch, epoch)
@@ -661,7 +663,7 @@ class Book(Lookup):
             call.draws = fact.draws
         if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
             hold.discarded.append(call.id)
-        if call.state is OWED and call.sending and fact.event in (CUT, UNKNOWN):
+        if call.state is OWED and call.sending and fact.event in (RESET, UNKNOWN):
             call.resent = True  # An `abandon` may clear `unconfirmed`, and a quote must still deliver it.
         if fact.event is TAKEN:
             call.restored_leaf = False

@@ -9,7 +9,7 @@ from rollbook.core.call import DELIVERED, OWED, Call
 from rollbook.core.lineage import ENDING_BYTES, STEP_BYTES
 from rollbook.core.models import is_trained
 from rollbook.core.request import CallRequest, mark_name
-from rollbook.core.shard.state import cuts
+from rollbook.core.shard.state import shortening
 from rollbook.core.shard.state.prefix_index import PrefixIndex
 
 SCANNED_CALLS = 64
@@ -82,13 +82,13 @@ class CallIndex:
             self.children.arrived(call)
 
     def recorded(self, call: Call) -> None:
-        for chain in call.mark.chains if call.mark else ():
+        for chain in call.history_digest.chains if call.history_digest else ():
             self._by_chain[chain].append(call)
-        for reply in call.mark.whole if call.mark else ():
+        for reply in call.history_digest.whole if call.history_digest else ():
             self._by_reply[reply].append(call)
-        if call.mark:
+        if call.history_digest:
             self._by_mark[mark_name(call.id)].append(call)
-            self._by_prompt[cuts.prompt_of(call.mark.outline)].append(call)
+            self._by_prompt[shortening.prompt_of(call.history_digest.outline)].append(call)
         if self.prefixes:
             self.prefixes.recorded(call)
 

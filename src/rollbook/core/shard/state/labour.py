@@ -16,7 +16,7 @@ from rollbook.core.shard.state.rollout import Branch
 T = TypeVar("T")
 
 LONG_CALLS = 2000
-"""A job on fewer calls takes under about 30 ms, and is done on the spot."""
+"""A job on fewer calls takes under about 30 ms, and is done at once."""
 _TRIES = 2
 _ANY_VERSION = object()
 
@@ -27,7 +27,7 @@ class Laborious(Exception):
 
 
 class Labour:
-    """The jobs of one command or chore. By default each is done on the spot."""
+    """The jobs of one command or chore. By default each is done at once."""
 
     def __init__(self) -> None:
         self._facts: Sized | None = None

@@ -1,7 +1,7 @@
 """Making up for what earlier snapshots lack.
 
 Format 1 did not say which rollouts had not ended at each seal.
-It counted each block's ended rollouts on the shelf instead. A block that those counts do not clear is taken
+It counted each block's ended rollouts offloaded instead. A block that those counts do not clear is taken
 whole, which costs a listing time and never changes its answer.
 """
 

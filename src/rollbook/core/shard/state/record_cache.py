@@ -1,9 +1,9 @@
-"""Long rollouts that are on the shelf and in use, so that no command pays again for decoding one."""
+"""Long rollouts that are offloaded and in use, so that no command pays again for decoding one."""
 
 from dataclasses import dataclass
 
 from rollbook.core.call import Stored
-from rollbook.core.facts import Card, Ending
+from rollbook.core.facts import Ending, Locator
 from rollbook.core.shard.state.rollout import Rollout
 
 LONG_BYTES = 2**16
@@ -17,7 +17,7 @@ IDLE_ROUNDS = 20
 
 @dataclass(slots=True)
 class CachedRecord:
-    card: Card
+    locator: Locator
     record: bytes
     rollout: Rollout
     idle: int = 0
@@ -28,7 +28,7 @@ def is_long(record: Stored) -> bool:
 
 
 class RecordCache:
-    """Whatever changes a rollout on the shelf gives it another card, so what is kept is never stale."""
+    """Whatever changes an offloaded rollout gives it another locator, so what is kept is never stale."""
 
     def __init__(self) -> None:
         self._kept: dict[str, CachedRecord] = {}
@@ -38,25 +38,25 @@ class RecordCache:
         self.ahead: dict[Stored, Rollout] = {}
         """Records that a thread has just decoded, for the decision that wanted them."""
 
-    def keep(self, card: Card, record: bytes, rollout: Rollout) -> None:
-        if is_long(card.record):
-            self._kept.pop(card.rollout, None)
-            self._kept[card.rollout] = CachedRecord(card, record, rollout)
+    def keep(self, locator: Locator, record: bytes, rollout: Rollout) -> None:
+        if is_long(locator.record):
+            self._kept.pop(locator.rollout, None)
+            self._kept[locator.rollout] = CachedRecord(locator, record, rollout)
 
-    def get(self, card: Card) -> CachedRecord | None:
-        if not (kept := self._kept.get(card.rollout)) or kept.card != card:
+    def get(self, locator: Locator) -> CachedRecord | None:
+        if not (kept := self._kept.get(locator.rollout)) or kept.locator != locator:
             return None
-        kept.idle, self._kept[card.rollout] = 0, self._kept.pop(card.rollout)
+        kept.idle, self._kept[locator.rollout] = 0, self._kept.pop(locator.rollout)
         return kept
 
-    def note_ending(self, card: Card, timeline: int, ending: Ending) -> None:
-        if is_long(card.record):
-            self._endings[card.record, timeline] = ending
+    def note_ending(self, locator: Locator, timeline: int, ending: Ending) -> None:
+        if is_long(locator.record):
+            self._endings[locator.record, timeline] = ending
             if len(self._endings) > MOST_ENDINGS:
                 del self._endings[next(iter(self._endings))]
 
-    def ending(self, card: Card, timeline: int) -> Ending | None:
-        return self._endings.get((card.record, timeline))
+    def ending(self, locator: Locator, timeline: int) -> Ending | None:
+        return self._endings.get((locator.record, timeline))
 
     def trim(self) -> None:
         """Only between decisions, since one may count on what it has seen here."""

@@ -35,16 +35,16 @@ from rollbook.core.call import (
     Stored,
     Unanswered,
 )
+from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.epochs import Flag, counts_as_of, flag_as_of, switched
-from rollbook.core.lineage import Mark
+from rollbook.core.lineage import HistoryDigest
 from rollbook.core.models import Settings, is_trained
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.saved_tokens import SavedTokens
-from rollbook.core.shard.state import cuts, legacy_calls, legacy_verdicts, saved_tokens
+from rollbook.core.shard.state import legacy_calls, legacy_verdicts, saved_tokens, shortening
 from rollbook.core.shard.state.call_index import SCANNED_CALLS, CallIndex, Children, Spending
 from rollbook.core.shard.state.prefix_index import PrefixIndex
-from rollbook.core.spots import Spot
 
 DISPLACED = ""
 """Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
@@ -132,15 +132,22 @@ class Branch:
             self.calls[prefix.id] = replace(prefix, has_child=False, quoted_in=0, went_back=True)
         self.earlier, last.earlier, last.index = [*last.earlier, last], [], None
         if last.since == fact.epoch:  # No checkpoint can hold it, and the calls that it copied are elsewhere.
-            last.calls = last.with_twins({id for id, c in last.calls.items() if c.arrived_in >= last.since})
+            last.calls = last.with_lookalikes(
+                {id for id, c in last.calls.items() if c.arrived_in >= last.since}
+            )
 
-    def with_twins(self, ids: set[str]) -> dict[str, Call]:
+    def with_lookalikes(self, ids: set[str]) -> dict[str, Call]:
         """Those calls, and any with an equal reply, which shows that a quote of it was ambiguous."""
-        chains = {chain for id in ids if (mark := self.calls[id].mark) for chain in mark.chains}
+        chains = {
+            chain
+            for id in ids
+            if (history_digest := self.calls[id].history_digest)
+            for chain in history_digest.chains
+        }
         return {
             id: call
             for id, call in self.calls.items()
-            if id in ids or (call.mark and not chains.isdisjoint(call.mark.chains))
+            if id in ids or (call.history_digest and not chains.isdisjoint(call.history_digest.chains))
         }
 
     def indexed(self) -> CallIndex | None:
@@ -179,24 +186,30 @@ class Branch:
         return [call for call in self.calls.values() if call.request == request.fingerprint.request]
 
     def replying(self, reply: bytes) -> list[Call]:
-        """The latest calls with this in `Mark.whole`, whatever they were asked."""
+        """The latest calls with this in `HistoryDigest.whole`, whatever they were asked."""
         if index := self.indexed():
             return index.replying(reply)
-        return [call for call in self.calls.values() if call.mark and reply in call.mark.whole]
+        return [
+            call for call in self.calls.values() if call.history_digest and reply in call.history_digest.whole
+        ]
 
-    def longer_than(self, reply: Mark) -> list[Call]:
+    def longer_than(self, reply: HistoryDigest) -> list[Call]:
         """Those of `beside` that a client could have cut down to this reply."""
-        return [c for c in self.beside(reply) if c.mark and cuts.may_be_cut(c.mark.outline, to=reply.outline)]
+        return [
+            c
+            for c in self.beside(reply)
+            if c.history_digest and shortening.may_be_shortened(c.history_digest.outline, to=reply.outline)
+        ]
 
-    def beside(self, reply: Mark) -> list[Call]:
+    def beside(self, reply: HistoryDigest) -> list[Call]:
         """The calls with its prompt whose replies a client may have."""
-        if not (prompt := cuts.prompt_of(reply.outline)):
+        if not (prompt := shortening.prompt_of(reply.outline)):
             return []
         index = self.indexed()
         return [
             call
             for call in (index.answering(prompt) if index else self.calls.values())
-            if call.mark and call.mark.outline.startswith(prompt)
+            if call.history_digest and call.history_digest.outline.startswith(prompt)
             if call.maybe_received and not call.beyond_restored_client
         ]
 
@@ -210,7 +223,9 @@ class Branch:
         """The calls with a reply that have this `mark_name`."""
         if index := self.indexed():
             return index.marked(name)
-        return [c for id, c in self.calls.items() if name in id and c.mark and mark_name(id) == name]
+        return [
+            c for id, c in self.calls.items() if name in id and c.history_digest and mark_name(id) == name
+        ]
 
     def trains(self, call: Call) -> bool:
         return is_trained(call.source) and (not self.settings or self.settings.train)
@@ -523,12 +538,12 @@ class Rollout:
     buried: int = 0
     """If nothing needs its calls, how many rollouts the shard had seen when they were dropped."""
     echoes: bytes = b""
-    """As in a grave, of the calls that it no longer has."""
+    """As in a tombstone, of the calls that it no longer has."""
     obeyed_in: int = 0
     """The timeline of `obeyed`. A restore undoes what those requests did, so their ids count in no other."""
     pool: list[Call] = field(default_factory=list)
     """Copies that past branches share."""
-    spots: dict[str, Spot] = field(default_factory=dict)
+    engine_queues: dict[str, EngineQueue] = field(default_factory=dict)
     """By model. No checkpoint holds them, so neither a restore nor a rewind changes them."""
     touched: int = field(default=0, compare=False)
     """The log position of its last change since it came into memory."""
@@ -613,7 +628,9 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(10, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.spots)
+        return Packed(
+            10, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.engine_queues
+        )
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -707,7 +724,7 @@ class Packed(Struct, array_like=True, gc=False):
     echoes: bytes = b""
     obeyed_in: int = 0
     pool: list[Call] = []
-    spots: dict[str, Spot] = {}
+    engine_queues: dict[str, EngineQueue] = {}
 
     def unpacked(self) -> Rollout:
         if self.format < 5:
@@ -717,7 +734,7 @@ class Packed(Struct, array_like=True, gc=False):
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         # Before format 3, ids had no timeline. They count in the last one that touched the rollout.
         obeyed_in = self.obeyed_in or (max(branches, default=0) if self.obeyed else 0)
-        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool, self.spots)
+        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool, self.engine_queues)
 
 
 _decode = msgpack.Decoder(Packed).decode

@@ -11,7 +11,7 @@ from rollbook.core.saved_tokens import Chunk, SavedTokens
 Calls = Mapping[str, Call]
 
 
-def heirs(calls: Calls, id: str) -> Iterator[Call]:
+def successors(calls: Calls, id: str) -> Iterator[Call]:
     """That call, and each that has in turn adopted its generation. The last one has the reply, if any has."""
     call = calls.get(id)
     while call:
@@ -20,7 +20,7 @@ def heirs(calls: Calls, id: str) -> Iterator[Call]:
 
 
 def owner(calls: Calls, writer: str) -> Call | None:
-    return [None, *heirs(calls, writer)][-1]
+    return [None, *successors(calls, writer)][-1]
 
 
 def as_of(saved: list[SavedTokens], calls: Calls, epoch: int) -> list[SavedTokens]:
@@ -35,7 +35,7 @@ def as_of(saved: list[SavedTokens], calls: Calls, epoch: int) -> list[SavedToken
         )
         for each in saved
         if (chunks := each.chunks_in(epoch))
-        and not any(c.in_checkpoint(epoch) or c.unconfirmed_in(epoch) for c in heirs(calls, each.writer))
+        and not any(c.in_checkpoint(epoch) or c.unconfirmed_in(epoch) for c in successors(calls, each.writer))
     ]
 
 

@@ -10,7 +10,7 @@ from msgspec import Struct, msgpack
 
 from rollbook.core import facts
 from rollbook.core.call import Call, Stamp, Stored
-from rollbook.core.commands import Cut
+from rollbook.core.commands import ShardSeal
 from rollbook.core.epochs import Flag
 from rollbook.core.shard.state.roll import Roll
 from rollbook.core.tally import Tally
@@ -33,7 +33,7 @@ def _unpack_numbers(packed: bytes) -> list[int]:
 
 
 class Loss(Struct, frozen=True, array_like=True, gc=False):
-    card: facts.Card
+    locator: facts.Locator
     until: int = NEVER
     """The first epoch whose checkpoint omits it."""
 
@@ -134,15 +134,15 @@ class Timeline(Struct, array_like=True):
         if count := self.unconfirmed_in(NEVER)[number]:
             self.unconfirmed[number, epoch] = self.unconfirmed.get((number, epoch), 0) - count
         if loss := self.lost.get(fact.rollout):
-            self.lost[fact.rollout] = Loss(loss.card, epoch)
+            self.lost[fact.rollout] = Loss(loss.locator, epoch)
 
     def lost_in(self, epoch: int) -> dict[str, Loss]:
         """For a timeline that is restored from this checkpoint."""
-        return {id: Loss(loss.card) for id, loss in self.lost.items() if loss.until > epoch}
+        return {id: Loss(loss.locator) for id, loss in self.lost.items() if loss.until > epoch}
 
-    def cut(self, epoch: int) -> Cut:
+    def shard_seal(self, epoch: int) -> ShardSeal:
         unconfirmed, without = self.unconfirmed_in(epoch).total(), len(self.without_in(epoch))
-        return Cut(self.seals[epoch], self.tally(epoch), unconfirmed, without)
+        return ShardSeal(self.seals[epoch], self.tally(epoch), unconfirmed, without)
 
     def count(self, call: Call, stamp: Stamp) -> None:
         self.add(stamp, Tally.of(call.id, call.parent, held=stamp.held))
@@ -188,10 +188,10 @@ class Summary(Struct, array_like=True):
     swept: int = 0
     """From the latest `Swept`."""
     pinned: bool = True
-    """A card may have a pin, or its rollout may have been discarded. If not, a sweep has no work."""
-    graves_from: int = 0
-    """The log has every grave at or after this position. It is 0 while there are none."""
-    grave_bytes: int = 0
+    """A locator may have a pin, or its rollout may have been discarded. If not, a sweep has no work."""
+    tombstones_from: int = 0
+    """The log has every tombstone at or after this position. It is 0 while there are none."""
+    tombstone_bytes: int = 0
     """Their part of `live_bytes`."""
     pieces: dict[facts.Piece, Stored] = {}
     """Of checkpoints' metadata, in the order of the log."""

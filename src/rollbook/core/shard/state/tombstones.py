@@ -1,9 +1,9 @@
 """What is left of a rollout that neither the present timeline nor any checkpoint has.
 
-Its agent may still be running, and must get its 410 for as long as the cluster lives. So a *grave* keeps the
-deletions, and a few bytes for each reply that the agent may quote. Graves are in each copy's index, and not
-in memory or in any listing. The log must be able to make the index again, so before compaction drops the
-part of the log that has a grave, it appends them all once more.
+Its agent may still be running, and must get its 410 for as long as the cluster lives. So a *tombstone* keeps
+the deletions, and a few bytes for each reply that the agent may quote. Tombstones are in each copy's index,
+and not in memory or in any listing. The log must be able to make the index again, so before compaction drops
+the part of the log that has a tombstone, it appends them all once more.
 """
 
 from collections.abc import Iterable
@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from rollbook.core import facts
 from rollbook.core.call import Call
-from rollbook.core.facts import Grave, SavedRollout
+from rollbook.core.facts import SavedRollout, Tombstone
 from rollbook.core.request import mark_name
 from rollbook.core.shard.state.rollout import Branch, Rollout
 
@@ -32,23 +32,26 @@ def echoes_in(packed: bytes) -> set[bytes]:
 
 
 def sizes_in(echoes: set[bytes]) -> list[int]:
-    """Among these is the `Mark.size` of each reply. A prompt of token ids does not show where one ends."""
+    """Among these is the `HistoryDigest.size` of each reply.
+
+    A prompt of token ids does not show where one ends.
+    """
     return [int.from_bytes(each) for each in echoes]
 
 
 def echoes_of(calls: Iterable[Call]) -> set[bytes]:
     echoes = set[bytes]()
     for call in calls:
-        if call.mark and call.maybe_received:
+        if call.history_digest and call.maybe_received:
             # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
-            chains = call.mark.chains[call.added_nothing :]
+            chains = call.history_digest.chains[call.added_nothing :]
             echoes.update(map(echo, chains))
             if not call.forked_from:  # As in `Lookup.discarded`.
                 echoes.add(echo(mark_name(call.id).encode()))
-            if call.mark.tokens:
-                echoes.add(echo(call.mark.tokens))
-            if call.mark.size:
-                echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
+            if call.history_digest.tokens:
+                echoes.add(echo(call.history_digest.tokens))
+            if call.history_digest.size:
+                echoes.add(call.history_digest.size.to_bytes(_ECHO_BYTES))
     return echoes
 
 
@@ -62,7 +65,7 @@ def echoes_left(rollout: Rollout, dormant: set[int]) -> bytes:
     return packed(echoes_in(rollout.echoes) | echoes_of(calls))
 
 
-def grave_of(rollout: Rollout, dormant: set[int], echoes: bytes | None = None) -> Grave:
+def tombstone_of(rollout: Rollout, dormant: set[int], echoes: bytes | None = None) -> Tombstone:
     """With its `echoes_left`, if those are at hand."""
     deletions, lives, echoes = [], [], echoes_left(rollout, dormant) if echoes is None else echoes
     for timeline, branch in rollout.lives():
@@ -70,27 +73,27 @@ def grave_of(rollout: Rollout, dormant: set[int], echoes: bytes | None = None) -
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
             if branch.life > 1:
                 lives.append((timeline, branch.life))
-    return Grave(rollout.id, tuple(deletions), echoes, tuple(lives))
+    return Tombstone(rollout.id, tuple(deletions), echoes, tuple(lives))
 
 
 def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:
-    """What an archive has of its grave."""
+    """What an archive has of its tombstone."""
     if saved.echoes:
         rollout.echoes = packed(echoes_in(rollout.echoes) | echoes_in(saved.echoes))
     if saved.deleted_in:
         rollout.branches[timeline] = Branch(ended=saved.ended, deleted_in=saved.deleted_in)
 
 
-def exhumed(grave: Grave, number: int = UNNUMBERED) -> Rollout:
+def exhumed(tombstone: Tombstone, number: int = UNNUMBERED) -> Rollout:
     branches = {
-        timeline: Branch(ended=facts.Ended(grave.rollout, ending, epoch, b""), deleted_in=deleted_in)
-        for timeline, ending, epoch, deleted_in in grave.deletions
+        timeline: Branch(ended=facts.Ended(tombstone.rollout, ending, epoch, b""), deleted_in=deleted_in)
+        for timeline, ending, epoch, deleted_in in tombstone.deletions
     }
-    for timeline, life in grave.lives:
+    for timeline, life in tombstone.lives:
         branches[timeline].life = life
-    return Rollout(grave.rollout, number, branches, echoes=grave.echoes)
+    return Rollout(tombstone.rollout, number, branches, echoes=tombstone.echoes)
 
 
-def size_of(grave: Grave | None) -> int:
+def size_of(tombstone: Tombstone | None) -> int:
     """The bytes of the log that it keeps alive."""
-    return len(msgpack.encode(grave)) if grave else 0
+    return len(msgpack.encode(tombstone)) if tombstone else 0

@@ -15,7 +15,7 @@ from rollbook.core.shard.state.rollout import Branch, Rollout, layout_of
 LONG_CALLS = 1000
 """A shorter branch stays whole, so that its calls' stories do."""
 HEAVY_CALLS = 50_000
-"""With so many copies to lose, a rollout is shelved at once, since each snapshot would have them all."""
+"""With so many copies to lose, a rollout is offloaded at once, since each snapshot would have them all."""
 
 
 Lives = set[tuple[int, int]]
@@ -83,7 +83,9 @@ def thin(book: Lookup, rollout: Rollout) -> None:
         return at
 
     for number, branch, earlier in _long(book, rollout, needed):
-        kept = branch.with_twins({id for id, call in branch.calls.items() if not _is_copy(call, earlier)})
+        kept = branch.with_lookalikes(
+            {id for id, call in branch.calls.items() if not _is_copy(call, earlier)}
+        )
         if (number, branch.life) in needed:
             branch.layout = layout_of([None if id in kept else pooled(c) for id, c in branch.calls.items()])
         branch.calls, branch.index = kept, None

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from rollbook.core.call import Stamp
 from rollbook.core.commands import Scope
-from rollbook.core.facts import Card, Piece
+from rollbook.core.facts import Locator, Piece
 from rollbook.core.shard.state import summary
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Rollout
@@ -98,34 +98,38 @@ class Roll:
         self._book = book
         self._left = range(book.summary.numbered)
         self._bytes = 0
-        """Of the cards of the rollouts whose numbers are not left."""
+        """Of the locators of the rollouts whose numbers are not left."""
 
-    def replaced(self, was: Card | None, card: Card | None) -> None:
-        """It must hear of every change to the shelf."""
-        for each, sign in ((was, -1), (card, 1)):
+    def replaced(self, was: Locator | None, locator: Locator | None) -> None:
+        """It must hear of every change to the disk index."""
+        for each, sign in ((was, -1), (locator, 1)):
             if each and each.number not in self._left:
                 self._bytes += sign * each.size
 
-    def next_block(self) -> list[Rollout | Card] | None:
+    def next_block(self) -> list[Rollout | Locator] | None:
         book, shard, left, size = self._book, self._book.summary, self._left, summary.BLOCK_ROLLOUTS
         block = min((each for each in shard.blocks if each * size in left), default=None)
         if block is None:
             in_memory = sum(each.size for each in book.rollouts.values())
-            if self._bytes + in_memory + shard.grave_bytes + shard.piece_bytes != shard.live_bytes:
+            if self._bytes + in_memory + shard.tombstone_bytes + shard.piece_bytes != shard.live_bytes:
                 raise WrongIndex("its rollouts do not add up to the size that the log gives")
             return None
         numbers = range(block * size, (block + 1) * size)
         self._left = range(numbers.stop, left.stop)
-        shelved = [id for n, id in book.shelf.by_number(numbers[0], size) if n in numbers]
-        cards = [card for id in shelved if (card := book.shelf.card(id)) and id not in book.rollouts]
-        found: list[Rollout | Card] = [
-            *cards,
+        offloaded = [id for n, id in book.disk_index.by_number(numbers[0], size) if n in numbers]
+        locators = [
+            locator
+            for id in offloaded
+            if (locator := book.disk_index.locator(id)) and id not in book.rollouts
+        ]
+        found: list[Rollout | Locator] = [
+            *locators,
             *(each for each in book.rollouts.values() if each.number in numbers),
         ]
         if len(found) != (wanted := shard.blocks[block].rollouts):
             raise WrongIndex(f"it has {len(found)} of {wanted} rollouts from number {numbers[0]} on")
-        for card in cards:
-            if card.oldest < shard.start or not book.shelf.lists(card):
-                raise WrongIndex(f"its entries for rollout {card.rollout} are out of date")
-        self._bytes += sum(card.size for card in cards if card.number in left)
+        for locator in locators:
+            if locator.oldest < shard.start or not book.disk_index.lists(locator):
+                raise WrongIndex(f"its entries for rollout {locator.rollout} are out of date")
+        self._bytes += sum(locator.size for locator in locators if locator.number in left)
         return found

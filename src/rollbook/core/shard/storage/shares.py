@@ -1,14 +1,14 @@
-"""What a card says of its rollout's part in the digests, so that it can be deleted without its record.
+"""What a locator says of its rollout's part in the digests, so that it can be deleted without its record.
 
-A card has a `Past` for each branch that the present or a kept checkpoint goes back to. `share_of` follows the
-restores from there, as `Lookup.derived` does with the branches themselves.
+A locator has a `Past` for each branch that the present or a kept checkpoint goes back to. `share_of` follows
+the restores from there, as `Lookup.derived` does with the branches themselves.
 """
 
 from collections import defaultdict
 from functools import partial
 
 from rollbook.core.call import DELIVERED, Call
-from rollbook.core.facts import Card, Past, Share
+from rollbook.core.facts import Locator, Past, Share
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.rollout import Branch, Rollout
 from rollbook.core.tally import Tally
@@ -52,11 +52,11 @@ def _tallies(lives: list[tuple[Branch, int | None]], first: int) -> tuple[tuple[
     return tuple(tallies.items())
 
 
-def share_of(book: Book, card: Card) -> Share | None:
-    """In the present timeline, as if the card had no `remains`. None if the card does not say."""
-    if card.pasts is None:
+def share_of(book: Book, locator: Locator) -> Share | None:
+    """In the present timeline, as if the locator had no `remains`. None if the locator does not say."""
+    if locator.pasts is None:
         return None
-    pasts, timeline, epoch = {past.timeline: past for past in card.pasts}, book.summary.timeline, None
+    pasts, timeline, epoch = {past.timeline: past for past in locator.pasts}, book.summary.timeline, None
     while timeline not in pasts and (base := book.summary.timelines[timeline].base):
         timeline, epoch = base.base_timeline, base.base_epoch
     if not (past := pasts.get(timeline)):

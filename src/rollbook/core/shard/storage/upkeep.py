@@ -1,6 +1,6 @@
 """Decisions that keep a shard small: which rollouts leave memory, and what nothing needs any more.
 
-A rollout's rows stay while the present timeline or any checkpoint has it. Then only a grave is left, to
+A rollout's rows stay while the present timeline or any checkpoint has it. Then only a tombstone is left, to
 turn its late calls away. An id that never got a call or an ending leaves nothing, but is remembered for a
 while first, which makes a late repeat of its request harmless.
 """
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from rollbook.core import facts
 from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
-from rollbook.core.facts import Card, SavedRollout
+from rollbook.core.facts import Locator, SavedRollout
 from rollbook.core.saved import totals
 from rollbook.core.shard.state import labour, tombstones
 from rollbook.core.shard.state.book import Book
@@ -29,12 +29,12 @@ from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
 """That while lasts until the shard has seen this many more rollouts."""
-_CARD_BYTES = 220
+_LOCATOR_BYTES = 220
 """With the id three times and the `pasts` twice, what moving a record adds.
 
 If that were waste, moving might never end."""
-_GRAVES_READ, _SMALL_ONES_READ, _SMALL_BYTES = 32, 1000, 2**11
-"""At a time. The grave of the longest rollout has 400 KB, but each reading scans the recent changes."""
+_TOMBSTONES_READ, _SMALL_ONES_READ, _SMALL_BYTES = 32, 1000, 2**11
+"""At a time. The tombstone of the longest rollout has 400 KB, but each reading scans the recent changes."""
 
 Seal = tuple[int, int]
 """A timeline and an epoch."""
@@ -47,20 +47,20 @@ def seals(book: Book) -> Iterator[Seal]:
             yield number, epoch
 
 
-def suspect(book: Book, card: Card) -> bool:
-    """Whether the reason for keeping this rollout may have gone since it got its card."""
-    if card.pin:
-        restored = card.timeline != book.summary.timeline and len(card.pasts or ()) > 1
-        return restored or not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
+def suspect(book: Book, locator: Locator) -> bool:
+    """Whether the reason for keeping this rollout may have gone since it got its locator."""
+    if locator.pin:
+        restored = locator.timeline != book.summary.timeline and len(locator.pasts or ()) > 1
+        return restored or not book.summary.timelines[locator.pin[0]].keeps(locator.pin[1])
     timelines, timeline, seen = book.summary.timelines, book.summary.timeline, True
-    while timeline != card.timeline and (base := timelines[timeline].base):
-        timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
-    return not seen or timeline != card.timeline
+    while timeline != locator.timeline and (base := timelines[timeline].base):
+        timeline, seen = base.base_timeline, locator.changed_in < base.base_epoch
+    return not seen or timeline != locator.timeline
 
 
-def may_be_discarded(book: Book, card: Card) -> bool:
+def may_be_discarded(book: Book, locator: Locator) -> bool:
     """Whether it may stay only so that its calls can be explained."""
-    return bool(card.pin and card.pin[0] != book.summary.timeline)
+    return bool(locator.pin and locator.pin[0] != book.summary.timeline)
 
 
 def discarded_whole(book: Book, rollout: Rollout) -> bool:
@@ -76,7 +76,7 @@ def _has_run(book: Book, rollout: Rollout) -> bool:
     return any(life.calls for life in book.served(rollout))
 
 
-def shelve(
+def offload(
     decision: Entry,
     ids: list[str],
     decided: int,
@@ -84,15 +84,20 @@ def shelve(
     *,
     crowded: bool = False,
 ) -> None:
-    """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
+    """Take these rollouts out of memory, or look again at them in the disk index, and drop what nothing
+    needs.
 
     The caller has seen that the epochs before `decided` are over, so they get no more checkpoints.
-    With `moves`, a record on the shelf is written afresh with its rows' new places.
+    With `moves`, a record offloaded is written afresh with its rows' new places.
     If the shard is `crowded`, no rollout stays only so that its discarded calls can be explained.
     """
     book = decision.book
-    unread = [card for card in map(book.card, ids) if card and moves is None and is_expunged(book, card)]
-    book.require(ids := [id for id in ids if all(id != card.rollout for card in unread)])
+    unread = [
+        locator
+        for locator in map(book.locator, ids)
+        if locator and moves is None and is_expunged(book, locator)
+    ]
+    book.require(ids := [id for id in ids if all(id != locator.rollout for locator in unread)])
     for each in filter(None, map(book.find, ids)):
         _rehearse(book, each, deleted=any(life.deleted_in for _, life in each.lives()))
         if (
@@ -102,11 +107,11 @@ def shelve(
         ):
             book.worked_out(each.id, "record", _calls(each), partial(_relocated_record, each, moves or {}))
     book.labour.allow(None)  # Thinning and relocating change a rollout before any fact does.
-    for card in unread:
-        keep_unread(decision, card, card)
+    for locator in unread:
+        keep_unread(decision, locator, locator)
     busy = {call.rollout for call in book.unsettled.values()}
     for id in ids:
-        was = book.card(id)
+        was = book.locator(id)
         rollout = book.find(id) if was else book.rollouts.get(id)
         spare_rows.free(decision, id)
         if rollout and not was and moves is not None:
@@ -121,19 +126,19 @@ def shelve(
                 branch_pool.thin(book, rollout)
             if was and rewritten and (firsts := spent_tokens.needless(book, rollout)):
                 rollout.forget_tokens(firsts)
-            _put(decision, rollout, was, _card(decision, rollout, None if rewritten else was, crowded))
+            _put(decision, rollout, was, _locator(decision, rollout, None if rewritten else was, crowded))
 
 
 def _rehearse(book: Book, rollout: Rollout, *, deleted: bool) -> None:
-    """Ask for the long jobs that its next card or its grave will need, while they may be put off."""
+    """Ask for the long jobs that its next locator or its tombstone will need, while they may be put off."""
     if _calls(rollout) >= labour.LONG_CALLS:
         shares.pasts_of(book, rollout)
         if deleted:
-            _grave(book, rollout)
+            _tombstone(book, rollout)
 
 
 def _is_plain(rollout: Rollout) -> bool:
-    """Shelving changes nothing in it but the places of its rows."""
+    """Offloading changes nothing in it but the places of its rows."""
     (_, life), *others = rollout.lives()
     return not (others or life.tokens or life.layout or rollout.pool)
 
@@ -151,30 +156,31 @@ def _calls(rollout: Rollout) -> int:
     return len(rollout.pool) + sum(len(life.calls) for _, life in rollout.lives())
 
 
-def is_expunged(book: Book, card: Card) -> bool:
+def is_expunged(book: Book, locator: Locator) -> bool:
     return bool(
-        card.remains and book.derived(tombstones.exhumed(card.remains), book.summary.timeline).deleted_in
+        locator.remains
+        and book.derived(tombstones.exhumed(locator.remains), book.summary.timeline).deleted_in
     )
 
 
-def keep_unread(decision: Entry, was: Card, card: Card) -> None:
+def keep_unread(decision: Entry, was: Locator, locator: Locator) -> None:
     """For a deleted rollout whose record is lost. Any checkpoint that lacks the deletion may need it."""
     book = decision.book
-    assert card.remains
-    remains = tombstones.exhumed(card.remains, card.number)
+    assert locator.remains
+    remains = tombstones.exhumed(locator.remains, locator.number)
     pins = (seal for seal in seals(book) if not book.derived(remains, seal[0]).deleted_by(seal[1]))
     pin = next(pins, None)
-    kept = replace(card, timeline=book.summary.timeline, pin=pin) if pin else None
-    decision.add(facts.Shelved(card.rollout, card.number, was, kept))
+    kept = replace(locator, timeline=book.summary.timeline, pin=pin) if pin else None
+    decision.add(facts.Offloaded(locator.rollout, locator.number, was, kept))
     if not kept:
-        bury_remains(decision, card)
+        bury_remains(decision, locator)
 
 
-def bury_remains(decision: Entry, card: Card) -> None:
-    if grave := card.remains:
-        if old := decision.book.grave(card.rollout):
-            grave = replace(old, deletions=old.deletions + grave.deletions)
-        decision.add(facts.Buried(grave, tombstones.size_of(old)))
+def bury_remains(decision: Entry, locator: Locator) -> None:
+    if tombstone := locator.remains:
+        if old := decision.book.tombstone(locator.rollout):
+            tombstone = replace(old, deletions=old.deletions + tombstone.deletions)
+        decision.add(facts.Buried(tombstone, tombstones.size_of(old)))
 
 
 def first_deletable(branch: Branch) -> int:
@@ -183,46 +189,46 @@ def first_deletable(branch: Branch) -> int:
     return max([branch.ended.epoch if branch.ended else 0, *stamps])
 
 
-def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None) -> None:
-    grave = None
-    if not card:
-        grave = _grave(decision.book, rollout)  # If this fails, nothing has changed yet.
-    decision.add(facts.Shelved(rollout.id, rollout.number, was, card))
-    if grave:
-        old = decision.book.grave(rollout.id)
-        if grave != old and (grave.deletions or grave.echoes):
-            decision.add(facts.Buried(grave, tombstones.size_of(old)))
+def _put(decision: Entry, rollout: Rollout, was: Locator | None, locator: Locator | None) -> None:
+    tombstone = None
+    if not locator:
+        tombstone = _tombstone(decision.book, rollout)  # If this fails, nothing has changed yet.
+    decision.add(facts.Offloaded(rollout.id, rollout.number, was, locator))
+    if tombstone:
+        old = decision.book.tombstone(rollout.id)
+        if tombstone != old and (tombstone.deletions or tombstone.echoes):
+            decision.add(facts.Buried(tombstone, tombstones.size_of(old)))
 
 
-def _grave(book: Book, rollout: Rollout) -> facts.Grave:
+def _tombstone(book: Book, rollout: Rollout) -> facts.Tombstone:
     dormant = {t for t in rollout.branches if book.summary.timelines[t].dormant}
     what, job = ("echoes", *sorted(dormant)), partial(tombstones.echoes_left, rollout, dormant)
-    return tombstones.grave_of(rollout, dormant, book.worked_out(rollout.id, what, _calls(rollout), job))
+    return tombstones.tombstone_of(rollout, dormant, book.worked_out(rollout.id, what, _calls(rollout), job))
 
 
 def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
-    """Copy the next graves, in a pass that began at position `since`. Returns the last, if any."""
-    page, size = list[facts.Grave](), 0
-    for grave in islice(graves_after(decision.book, after), most):
-        page.append(grave)
-        if (size := size + len(grave.echoes)) >= most_bytes:
+    """Copy the next tombstones, in a pass that began at position `since`. Returns the last, if any."""
+    page, size = list[facts.Tombstone](), 0
+    for tombstone in islice(tombstones_after(decision.book, after), most):
+        page.append(tombstone)
+        if (size := size + len(tombstone.echoes)) >= most_bytes:
             break
     decision.add(facts.Reburied(page, None if page else since))
     return page[-1].rollout if page else None
 
 
-def graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
-    most = _GRAVES_READ
-    while page := book.shelf.graves(after, most):
+def tombstones_after(book: Book, after: str) -> Iterator[facts.Tombstone]:
+    most = _TOMBSTONES_READ
+    while page := book.disk_index.tombstones(after, most):
         yield from page
         small = sum(len(each.echoes) for each in page) < len(page) * _SMALL_BYTES
-        after, most = page[-1].rollout, _SMALL_ONES_READ if small else _GRAVES_READ
+        after, most = page[-1].rollout, _SMALL_ONES_READ if small else _TOMBSTONES_READ
 
 
 def strike(decision: Entry, id: str, epoch: int) -> None:
-    """Delete a rollout on the shelf without writing its record again. The epochs before `epoch` are over."""
+    """Delete an offloaded rollout without writing its record again. The epochs before `epoch` are over."""
     book = decision.book
-    was, rollout, branch = book.card(id), book.find(id), book.branch(id)
+    was, rollout, branch = book.locator(id), book.find(id), book.branch(id)
     assert was and rollout
     _rehearse(book, rollout, deleted=True)
     tally = book.worked_out(
@@ -232,12 +238,12 @@ def strike(decision: Entry, id: str, epoch: int) -> None:
     branch.deleted_in, rollout.changed_in = epoch, max(rollout.changed_in, epoch)
     deletions = (*was.deletions, (book.summary.timeline, epoch))
     struck = replace(was, changed_in=rollout.changed_in, deletions=deletions)
-    _put(decision, rollout, was, _card(decision, rollout, struck))
+    _put(decision, rollout, was, _locator(decision, rollout, struck))
 
 
 def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[str, bytes]) -> None:
     """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
-    shard, cards = decision.book.summary, list[Card]()
+    shard, locators = decision.book.summary, list[Locator]()
     decision.book.labour.allow(None)  # Their records name this entry's position.
     for at, saved in enumerate(ended):
         branch = Branch(
@@ -253,10 +259,10 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
         for call in saved.calls:
             rollout.add_row(stored := decision.attach(rows[call.id]))
             branch.calls[call.id_in_ledger] = call.revived(saved.id, stored.entry)
-        card = _card(decision, rollout, None)
-        assert card
-        cards.append(card)
-    decision.add(facts.Stowed(timeline, cards, *totals([call for saved in ended for call in saved.calls])))
+        locator = _locator(decision, rollout, None)
+        assert locator
+        locators.append(locator)
+    decision.add(facts.Stowed(timeline, locators, *totals([call for saved in ended for call in saved.calls])))
 
 
 def _settled_in(book: Book, rollout: Rollout) -> int:
@@ -266,7 +272,9 @@ def _settled_in(book: Book, rollout: Rollout) -> int:
     return max([present.deleted_in if present else 0, *excluded])
 
 
-def _card(decision: Entry, rollout: Rollout, unchanged: Card | None, crowded: bool = False) -> Card | None:
+def _locator(
+    decision: Entry, rollout: Rollout, unchanged: Locator | None, crowded: bool = False
+) -> Locator | None:
     book, shard = decision.book, decision.book.summary
     present, pin = book.derived(rollout, shard.timeline), None
     if rollout.buried:
@@ -277,7 +285,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None, crowded: bo
         if not pin and (present.deleted_in or not (present.other_attempts or rollout.obeyed)):
             return None
         if not pin:
-            rest = tombstones.exhumed(_grave(book, rollout), rollout.number)
+            rest = tombstones.exhumed(_tombstone(book, rollout), rollout.number)
             if present.other_attempts:  # An empty one would hide what a load brings.
                 rest.branches[shard.timeline] = present
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
@@ -291,12 +299,16 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None, crowded: bo
     record = decision.attach(
         book.worked_out(rollout.id, "record", _calls(rollout), partial(record_of, rollout))
     )
-    return Card(
+    return Locator(
         rollout.id,
         rollout.number,
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
-        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id) + 2 * len(msgpack.encode(pasts)),
+        size=rollout.size
+        + record.size
+        + _LOCATOR_BYTES
+        + 3 * len(rollout.id)
+        + 2 * len(msgpack.encode(pasts)),
         calls=_calls(rollout),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,
@@ -352,7 +364,7 @@ def carry_slice(decision: Entry, most_calls: int, most: int) -> None:
 def oldest(book: Book, most: int) -> list[tuple[int, str]]:
     """The rollouts that need the earliest parts of the log, each with its first position."""
     in_memory = [(each.oldest, id) for id, each in book.rollouts.items() if each.oldest is not None]
-    return sorted(in_memory + book.shelf.by_age(most))[:most]
+    return sorted(in_memory + book.disk_index.by_age(most))[:most]
 
 
 def rows_of(book: Book, ids: list[str]) -> list[Stored]:

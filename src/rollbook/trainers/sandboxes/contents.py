@@ -8,7 +8,7 @@ from rollbook.trainers.sandboxes.protocol import checked_path
 
 OUTPUT, EXIT = PurePosixPath(".rollbook/output"), PurePosixPath(".rollbook/exit")
 """From the root of the sandbox's disk. They are outside its working directory, which an agent may clean."""
-GUEST_ENV = {
+SANDBOX_ENV = {
     "PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
     "HOME": "/root",
     "LANG": "C.UTF-8",

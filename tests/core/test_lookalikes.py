@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import NO_ROOM, RESET, TAKEN, UNKNOWN, Stamp
 from rollbook.core.request import Receipt, Sender, ToolMark
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
@@ -13,15 +13,15 @@ def quote_one_of_two_equal_replies(run):
     """An old agent asks beside its restored copy. One resets, and one goes on."""
     run.call("first")
     run.round_trip()
-    for id in "twin", "reset":
+    for id in "lookalike", "reset":
         run.arrive(id, "q", after="first")
-    for id, outcome in ("twin", TAKEN), ("reset", CUT):
+    for id, outcome in ("lookalike", TAKEN), ("reset", RESET):
         run.record(id, Stamp(run.epoch), reply="same")
         run.settle(id, outcome)
     run.call("next", after="same")
 
 
-@pytest.mark.parametrize("quoted", ["twin", pytest.param("reset", marks=SAME)])
+@pytest.mark.parametrize("quoted", ["lookalike", pytest.param("reset", marks=SAME)])
 def test_a_quote_makes_a_row_of_the_one_of_two_equal_replies_that_was_read(run, quoted):
     quote_one_of_two_equal_replies(run)
     assert run.unconfirmed(run.seal()) == ([] if quoted == "reset" else ["reset"])
@@ -39,7 +39,7 @@ def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_
     run, shows, restores
 ):
     """The restored agent lacks the reply and asks again. Or it has it, and draws a second sample."""
-    run.call("x", "q", retry=0, outcome=CUT)
+    run.call("x", "q", retry=0, outcome=RESET)
     run.round_trip()
     run.call("again", "q", retry=0)
     for _ in range(restores):
@@ -52,7 +52,7 @@ def test_an_unconfirmed_reply_whose_request_was_repeated_is_neither_refused_nor_
 
 @pytest.mark.parametrize("names", [{"parent": "x"}, {"marks": (ToolMark("x"),)}], ids=["header", "mark"])
 def test_a_request_that_names_its_unconfirmed_first_draw_is_not_verified_to_an_equal_second(run, names):
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.round_trip()
     run.arrive("again", "q")
     run.record("again", Stamp(run.epoch), reply="x")
@@ -65,7 +65,7 @@ def test_a_request_that_names_its_unconfirmed_first_draw_is_not_verified_to_an_e
 @pytest.mark.parametrize("shows", [{"after": "x"}, {"parent": "x"}], ids=str)
 def test_a_first_draw_is_refused_once_a_restore_has_gone_back_before_both(run, shows):
     scope = run.seal()
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.round_trip()
     run.call("again", "q")
     run.restore(scope)
@@ -87,7 +87,7 @@ def do_a_turn_again(run, outcome, sender, cause="test", **url):
 @pytest.mark.parametrize("shows", [{"after": "x"}, {"echoes": (b"x",)}], ids=["quote", "echo"])
 @pytest.mark.parametrize("outcome", [TAKEN, UNKNOWN])
 class TestATurnThatIsDoneAgain:
-    def test_its_discarded_twin_changes_nothing_for_a_new_key(self, run, outcome, shows):
+    def test_its_discarded_lookalike_changes_nothing_for_a_new_key(self, run, outcome, shows):
         do_a_turn_again(run, outcome, new := Sender(2, 1, "new"))
         run.call("next", sender=new, **shows)
         run.declare(ending="finished", ack="next")
@@ -106,7 +106,7 @@ class TestATurnThatIsDoneAgain:
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
 @pytest.mark.parametrize("had", ["again", pytest.param("x", marks=SAME)])
-def test_a_first_link_after_a_second_restore_names_the_twin_that_its_agent_had(run, had):
+def test_a_first_link_after_a_second_restore_names_the_lookalike_that_its_agent_had(run, had):
     do_a_turn_again(run, TAKEN, None)
     run.round_trip()
     run.call("next", after="x")
@@ -130,7 +130,7 @@ def test_a_redone_turn_that_was_quoted_is_not_replayed_after_the_next_restore(ru
 
 
 def test_the_mark_of_a_reply_that_was_asked_again_is_served_in_later_lives(run):
-    run.call("x", "q", outcome=CUT)
+    run.call("x", "q", outcome=RESET)
     run.round_trip()
     run.call("again", "q")
     run.call("0", marks=(ToolMark("x"),))
@@ -143,7 +143,7 @@ def test_the_mark_of_a_reply_that_was_asked_again_is_served_in_later_lives(run):
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
 @pytest.mark.parametrize("shows", [{"after": "x"}, {"echoes": (b"x",)}], ids=["quote", "echo"])
 class TestARedoneTurnWhoseSendIsInDoubt:
-    @pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+    @pytest.mark.parametrize("outcome", [RESET, UNKNOWN])
     def test_it_is_a_row_once_a_memory_image_sends_it_back(self, run, shows, outcome):
         do_a_turn_again(run, outcome, image := Sender(1, 1, "old"))
         run.call("next", sender=image, **shows)
@@ -169,14 +169,14 @@ class TestARedoneTurnWhoseSendIsInDoubt:
         assert run.unconfirmed(run.seal()) == ["again"]
 
     def test_nobody_has_it_if_its_end_never_left(self, run, shows):
-        do_a_turn_again(run, CUT, None, NO_ROOM)
+        do_a_turn_again(run, RESET, None, NO_ROOM)
         run.call("next", **shows)
         assert run.fates()["again"] == "abandoned"
 
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
 def test_a_quote_that_two_replies_fitted_before_a_restore_settles_neither_after_it(run):
-    run.call("x", "q", outcome=CUT, key=b"1")
+    run.call("x", "q", outcome=RESET, key=b"1")
     scope = run.seal()
     run.arrive("second", "q", key=b"2")
     run.record("second", Stamp(run.epoch), reply="x")
@@ -187,7 +187,7 @@ def test_a_quote_that_two_replies_fitted_before_a_restore_settles_neither_after_
 
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
-@pytest.mark.parametrize("outcome", [TAKEN, CUT])
+@pytest.mark.parametrize("outcome", [TAKEN, RESET])
 def test_each_of_many_redone_turns_keeps_few_proofs(run, outcome):
     scope, turns = run.seal(), [f"{n}" for n in range(20)]
     for life in "old", "new":
@@ -217,10 +217,10 @@ def test_a_quote_of_two_equal_draws_is_served_though_a_restore_dropped_what_they
 
 
 @pytest.mark.parametrize("run", ["ledger"], indirect=True)
-def test_a_retry_that_finds_a_late_twin_of_a_redone_turn_keeps_the_line_before_it(run):
+def test_a_retry_that_finds_a_late_lookalike_of_a_redone_turn_keeps_the_line_before_it(run):
     do_a_turn_again(run, TAKEN, None)
     run.arrive("slow", "q", after="first")
-    run.call("next", after="x", outcome=CUT)
+    run.call("next", after="x", outcome=RESET)
     run.record("slow", Stamp(run.epoch), reply="x")
     run.settle("slow", TAKEN)
     assert isinstance(run.call("retry", "next", after="x", retry=1), commands.Replay)

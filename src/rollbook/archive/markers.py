@@ -6,8 +6,8 @@
     checkpoints/PREFIX.prefix               jobs resume with that prefix
 
 A place is NUMBER-DATE, as in `core/cluster/journal.py`. Earlier releases wrote only the date.
-These marks are empty, so they cannot rot and they fit on a full disk. A listing that has the manifests has
-them too. A restore's mark is never removed, since what it gave up may be saved at any later time.
+These markers are empty, so they cannot rot and they fit on a full disk. A listing that has the manifests has
+them too. A restore's marker is never removed, since what it gave up may be saved at any later time.
 """
 
 import re
@@ -35,15 +35,15 @@ _PREFIX = re.compile(rf"{MANIFESTS}/(.+)\.prefix")
 async def restores(archive: Archive) -> list[Restore]:
     """The oldest first."""
     found = []
-    for mark in filter(None, map(_RESTORED.fullmatch, await archive.store.entries(MANIFESTS))):
-        place, base = (Place(int(mark[at] or 0), float(mark[at + 1])) for at in (1, 3))
-        found.append(Restore(place, base, mark[5], mark[6] == "adopted"))
+    for marker in filter(None, map(_RESTORED.fullmatch, await archive.store.entries(MANIFESTS))):
+        place, base = (Place(int(marker[at] or 0), float(marker[at + 1])) for at in (1, 3))
+        found.append(Restore(place, base, marker[5], marker[6] == "adopted"))
     return sorted(found)
 
 
 async def prefixes(archive: Archive) -> list[str]:
     """Those that a resume has named."""
-    return [mark[1] for mark in map(_PREFIX.fullmatch, await archive.store.entries(MANIFESTS)) if mark]
+    return [marker[1] for marker in map(_PREFIX.fullmatch, await archive.store.entries(MANIFESTS)) if marker]
 
 
 def in_order(manifests: Iterable[Manifest], restored: Sequence[Restore]) -> list[Manifest]:
@@ -53,13 +53,15 @@ def in_order(manifests: Iterable[Manifest], restored: Sequence[Restore]) -> list
     """
     bases = {each.base for each in restored}
     adopted = {each.base: each.place for each in reversed(restored) if each.adopted and each.place.number}
-    counted = (replace(each, guest=False) if key_of(each.checkpoint) in bases else each for each in manifests)
+    counted = (
+        replace(each, only_loaded=False) if key_of(each.checkpoint) in bases else each for each in manifests
+    )
     return oldest_first(counted, lambda each: adopted.get(key_of(each.checkpoint)))
 
 
 def point_among(manifests: Iterable[Manifest], restored: list[Restore], prefix: str = "") -> Archived:
     """What a new cluster would resume. It never takes a checkpoint that was only loaded."""
-    own = [Placed(each.loaded, each.place) for each in in_order(manifests, restored) if not each.guest]
+    own = [Placed(each.loaded, each.place) for each in in_order(manifests, restored) if not each.only_loaded]
     return archived_point(own, restored, prefix)
 
 
@@ -101,7 +103,7 @@ def loaded_file(checkpoint: Checkpoint) -> str:
 
 
 async def note_prefix(archive: Archive, prefix: str | None) -> None:
-    """It gives nothing up. One that can begin no name needs no mark."""
+    """It gives nothing up. One that can begin no name needs no marker."""
     if prefix and is_name(prefix) and prefix not in await prefixes(archive):
         await archive.store.write(f"{MANIFESTS}/{prefix}.prefix", b"")
 
@@ -118,9 +120,9 @@ async def note_history(archive: Archive, run: Run) -> None:
 async def note_own_losses(archive: Archive, run: Run, since: float = 0) -> None:
     """In an archive that the cluster was only told to save to, and that may be another run's.
 
-    A restore after `since` is noted if it gave up this cluster's saves or marks there, and no other's saves.
-    One that was saved afterwards, to where the restored one is not, is only a copy for somebody to look at.
-    A fresh start is never noted, since it may be another run's, with other archives.
+    A restore after `since` is noted if it gave up this cluster's saves or markers there, and no other's
+    saves. One that was saved afterwards, to where the restored one is not, is only a copy for somebody to
+    look at. A fresh start is never noted, since it may be another run's, with other archives.
     """
     await note_prefix(archive, run.prefix)
     restored = await restores(archive)
@@ -177,9 +179,9 @@ async def _is_from_elsewhere(archive: Archive, origin: Origin, base_date: float)
     try:
         found = await archive.find(origin.name) or await archive.prune_note(origin.name)
     except DAMAGE:
-        mark = loaded_file(Checkpoint(origin.name, "committed", 0, 0, committed_at=base_date))
-        return mark in await archive.store.entries(MANIFESTS)
-    return not found or found.guest or key_of(found.checkpoint) != (origin.name, base_date)
+        marker = loaded_file(Checkpoint(origin.name, "committed", 0, 0, committed_at=base_date))
+        return marker in await archive.store.entries(MANIFESTS)
+    return not found or found.only_loaded or key_of(found.checkpoint) != (origin.name, base_date)
 
 
 async def _moves_forward(archive: Archive, run: Run, origin: Origin) -> bool:

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 
-class Spot(NamedTuple):
+class EngineQueue(NamedTuple):
     """One prefix cache and one queue."""
 
     server: str

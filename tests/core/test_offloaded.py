@@ -1,9 +1,9 @@
-"""What happens to a rollout on the shelf without its coming back into memory."""
+"""What happens to a rollout offloaded without its coming back into memory."""
 
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.lineage import Fingerprint, HistoryDigest, step
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.shard.storage import branch_pool, upkeep
@@ -24,14 +24,14 @@ def calls_in(story, scope):
 
 
 def look_again(story, rollout, moves=None):
-    story.decide(lambda decision: upkeep.shelve(decision, [rollout], story.epoch, moves))
+    story.decide(lambda decision: upkeep.offload(decision, [rollout], story.epoch, moves))
 
 
 @pytest.mark.parametrize("then", ["nothing", "moved", "revived"])
 def test_deleting_one_writes_little_and_spares_the_checkpoint_that_has_it(then):
     story = finished(100)
     before = story.checkpoint()
-    story.shelve()
+    story.offload()
     written = story.written
     story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
     assert story.written - written < 300
@@ -41,7 +41,7 @@ def test_deleting_one_writes_little_and_spares_the_checkpoint_that_has_it(then):
         story.decide(lambda decision: decision.revive("r"))
     after = story.checkpoint()
     assert (calls_in(story, before), calls_in(story, after), calls_in(story, None)) == (100, 0, 0)
-    assert story.ask(commands.FindCut(after)).tally == Tally()
+    assert story.ask(commands.FindSeal(after)).tally == Tally()
     assert story.ask(commands.ListBlocks(after, before.epoch)).changed == {0: True}
     story.restore(before)
     assert calls_in(story, None) == 100
@@ -49,16 +49,16 @@ def test_deleting_one_writes_little_and_spares_the_checkpoint_that_has_it(then):
 
 def test_deleting_one_that_no_checkpoint_has_frees_it_at_once():
     story = finished(100)
-    story.shelve()
+    story.offload()
     story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
-    assert story.book.summary.live_bytes == story.book.summary.grave_bytes < 5 * 100
+    assert story.book.summary.live_bytes == story.book.summary.tombstone_bytes < 5 * 100
 
 
 def test_one_deleted_in_a_pause_is_kept_for_the_seal_that_is_still_to_come():
     story = finished(3)
-    story.shelve()
+    story.offload()
     story.ask(commands.Delete("r", story.epoch + 1, decided=story.epoch))
-    story.shelve()
+    story.offload()
     assert [calls_in(story, story.checkpoint()) for _ in range(2)] == [3, 0]
 
 
@@ -66,22 +66,22 @@ def test_an_id_that_was_only_abandoned_is_forgotten_like_a_deleted_one(monkeypat
     monkeypatch.setattr(upkeep, "TOMBSTONE_ROLLOUTS", 2)
     story = Story()
     story.ask(commands.Declare("idle", story.epoch, abandon=True, request_id="x"))
-    story.shelve()
+    story.offload()
     for other in ("a", "b"):
         look_again(story, "idle")
         assert story.decide(lambda decision: decision.book.find("idle")).obeyed == ("x",)
         story.call(other)
     look_again(story, "idle")
-    assert not story.book.shelf.card("idle")
+    assert not story.book.disk_index.locator("idle")
 
 
-def test_an_ended_rollout_is_imported_straight_to_the_shelf():
+def test_an_ended_rollout_is_imported_straight_to_the_disk_index():
     old, new = finished(5), Story()
     old.call("live")
     new.load(old)
     (scope,) = new.checkpoints
     assert list(new.book.rollouts) == ["live"]
-    assert new.ask(commands.FindCut(scope)).tally == old.book.present.tally(scope.epoch)
+    assert new.ask(commands.FindSeal(scope)).tally == old.book.present.tally(scope.epoch)
     new.restore(scope)
     assert calls_in(new, None) == 6
     assert [ended.rollout for _, ended in new.ask(commands.ListEndings(0, lazy=False)).items] == ["r"]
@@ -89,7 +89,9 @@ def test_an_ended_rollout_is_imported_straight_to_the_shelf():
 
 def ask_after(story, rollout, reply):
     """The refusal's code, if a request that quotes this reply gets one."""
-    fingerprint = Fingerprint(b"next", reply and Mark(reply.encode(), b"", b""), step("assistant", b"1234"))
+    fingerprint = Fingerprint(
+        b"next", reply and HistoryDigest(reply.encode(), b"", b""), step("assistant", b"1234")
+    )
     answer = story.ask(
         commands.Arrive(f"call-{story.position}", CallRequest(rollout, fingerprint), story.epoch)
     )
@@ -104,7 +106,7 @@ def release(story, scope):
     story.decide(lambda decision: decision.add(facts.Released(scope.timeline, scope.epoch)))
 
 
-def test_a_deleted_rollout_leaves_a_grave_that_follows_the_timelines():
+def test_a_deleted_rollout_leaves_a_tombstone_that_follows_the_timelines():
     story = Story()
     before = story.checkpoint()
     story.call("r")
@@ -112,8 +114,8 @@ def test_a_deleted_rollout_leaves_a_grave_that_follows_the_timelines():
     story.finish("r")
     story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
     after = story.checkpoint()
-    story.shelve()
-    assert not (story.book.rollouts or story.book.shelf.card("r") or story.book.summary.blocks)
+    story.offload()
+    assert not (story.book.rollouts or story.book.disk_index.locator("r") or story.book.summary.blocks)
     assert ask_after(story, "r", reply) == ask_after(story, "r", None) == "rollout_ended"
     story.restore(before)
     assert (ask_after(story, "r", reply), ask_after(story, "r", None)) == ("discarded_history", None)
@@ -123,26 +125,26 @@ def test_a_deleted_rollout_leaves_a_grave_that_follows_the_timelines():
 
 
 @pytest.mark.parametrize(("most", "most_bytes"), [(5, 10**6), (10**6, 5 * 40)])
-def test_graves_are_copied_forward_in_steps_of_bounded_number_and_size(most, most_bytes):
+def test_tombstones_are_copied_forward_in_steps_of_bounded_number_and_size(most, most_bytes):
     story, names = Story(), [f"r{n:02}" for n in range(70)]
     for name in names:
         for _ in range(10):
             story.call(name)
         story.finish(name)
         story.ask(commands.Delete(name, story.epoch, decided=story.epoch))
-    story.shelve()
+    story.offload()
     steps, after = [], ""
 
     def copy(decision):
         last = upkeep.rebury(decision, after, most, most_bytes, since=7)
-        steps.append([grave.rollout for grave in decision.facts[0].graves])
+        steps.append([tombstone.rollout for tombstone in decision.facts[0].tombstones])
         return last
 
     while after is not None:
-        assert story.book.summary.graves_from != 7
+        assert story.book.summary.tombstones_from != 7
         after = story.decide(copy)
     assert steps == [names[at : at + 5] for at in range(0, 75, 5)]
-    assert story.book.summary.graves_from == 7
+    assert story.book.summary.tombstones_from == 7
 
 
 def test_a_discarded_reply_is_known_after_every_earlier_checkpoint_has_gone():
@@ -152,23 +154,23 @@ def test_a_discarded_reply_is_known_after_every_earlier_checkpoint_has_gone():
     reply = last_reply(story, "r")
     story.restore(scope)
     release(story, scope)
-    story.shelve()
-    assert story.book.summary.live_bytes == story.book.summary.grave_bytes < 32
+    story.offload()
+    assert story.book.summary.live_bytes == story.book.summary.tombstone_bytes < 32
     assert ask_after(story, "r", reply) == "discarded_history"
     assert story.ask(commands.ReadAncestry("r", reply)).code == "discarded_history"
     assert ask_after(story, "r", "a reply in its prompt") is None
 
 
-def test_a_rollout_with_no_snapshot_is_reported_from_the_shelf_after_any_saved_cursor():
+def test_a_rollout_with_no_snapshot_is_reported_from_the_disk_index_after_any_saved_cursor():
     story = Story()
     for rollout in ("live", "failed", "other"):
         story.call(rollout)
     story.ask(commands.Exclude(story.epoch, ["failed", "unknown"]))
-    story.shelve()
+    story.offload()
     scope = story.checkpoint()
     story.finish("other")
     cursor = story.ask(commands.ListEndings(0, lazy=False)).next
-    story.shelve()
+    story.offload()
     story.restore(scope)
     for rollout in ("failed", "unknown"):
         look_again(story, rollout)
@@ -184,7 +186,7 @@ def test_large_endings_are_each_read_about_once():
     story, names = Story(), [f"r{n}" for n in range(30)]
     for name in names:
         story.ask(commands.Declare(name, 1, ending="finished", metadata=b"1" * 10**6))
-    story.shelve()
+    story.offload()
     start, cursor, listed = 0, (0, 0), 0
     while start < len(names):
         start = story.ask(commands.ListEndings(start, lazy=False)).next
@@ -207,7 +209,7 @@ def test_reading_a_loaded_checkpoint_does_not_hide_a_deletion_from_its_restore()
 def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
     story = finished(2)
     saved = story.checkpoint()
-    story.shelve()
+    story.offload()
     story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
     after = story.checkpoint()
     story.decide(lambda decision: decision.add(facts.Released(saved.timeline, saved.epoch)))
@@ -226,12 +228,12 @@ def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_k
         story.restore(story.checkpoint())
         story.call("r")
     story.finish("r")
-    story.shelve()
-    assert story.book.card("r").calls < 3 * 100 + 4 * 10
+    story.offload()
+    assert story.book.locator("r").calls < 3 * 100 + 4 * 10
     assert [calls_in(story, scope) for scope in story.checkpoints] == [*range(100, 110)]
     story.restore([*story.checkpoints][4])
     story.call("r")
-    story.shelve()
+    story.offload()
     assert calls_in(story, None) == 105
     assert story.decide(lambda _: len(story.book.discarded("r"))) == 6
 
@@ -248,8 +250,8 @@ def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(mo
         if restores == 9:
             middle = story.checkpoint()
     story.finish("r")
-    story.shelve()
-    assert story.book.card("r").calls == 100 + 101 + 101 + 18
+    story.offload()
+    assert story.book.locator("r").calls == 100 + 101 + 101 + 18
     assert [calls_in(story, scope) for scope in (first, middle, None)] == [100, 101, 101]
     assert story.decide(lambda _: len(story.book.discarded("r"))) == 19
     story.restore(middle)

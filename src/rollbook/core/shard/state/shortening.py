@@ -33,7 +33,7 @@ def may_answer_one_turn(one: bytes, other: bytes) -> bool:
     return len({_HEAD.unpack_from(each)[1] for each in (one, other) if each} - {0}) < 2
 
 
-def may_be_cut(longer: bytes, *, to: bytes) -> bool:
+def may_be_shortened(longer: bytes, *, to: bytes) -> bool:
     """For two sketches with one `prompt_of`."""
     if not longer.startswith(to[_HEAD.size :], _HEAD.size):
         return False

@@ -1,8 +1,8 @@
 """Finding the rollouts that are out of memory.
 
-A rollout at rest is written into the log as one *record*, and a `Card` says where. The cards are in an index
-on each copy's disk, which is never replicated: folding the log makes it again. Only what is confirmed goes
-there, so the latest changes lie over it in memory.
+A rollout at rest is written into the log as one *record*, and a `Locator` says where. The locators are in an
+index on each copy's disk, which is never replicated: folding the log makes it again. Only what is confirmed
+goes there, so the latest changes lie over it in memory.
 """
 
 from collections import deque
@@ -12,7 +12,7 @@ from typing import Protocol
 from msgspec import msgpack
 
 from rollbook.core.cluster.placement import rollout_digest
-from rollbook.core.facts import Card, Grave
+from rollbook.core.facts import Locator, Tombstone
 
 
 class Index(Protocol):
@@ -26,25 +26,25 @@ class Index(Protocol):
 
 Changes = dict[bytes, bytes | None]
 _BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE = b"r", b"n", b"e", b"p"
-_GRAVE = b"g"
-_decode_card = msgpack.Decoder(Card).decode
-_decode_grave = msgpack.Decoder(Grave).decode
+_TOMBSTONE = b"g"
+_decode_locator = msgpack.Decoder(Locator).decode
+_decode_tombstone = msgpack.Decoder(Tombstone).decode
 
 
 def _id_key(rollout: str) -> bytes:
     return _BY_ID + rollout_digest(rollout) + rollout.encode()
 
 
-def _grave_key(rollout: str) -> bytes:
-    return _GRAVE + rollout.encode()
+def _tombstone_key(rollout: str) -> bytes:
+    return _TOMBSTONE + rollout.encode()
 
 
-def _other_keys(card: Card) -> list[bytes]:
-    endings = [_BY_ENDING + place.to_bytes(8) for place in card.places]
-    return [_BY_NUMBER + card.number.to_bytes(8), _BY_AGE + card.oldest.to_bytes(8), *endings]
+def _other_keys(locator: Locator) -> list[bytes]:
+    endings = [_BY_ENDING + place.to_bytes(8) for place in locator.places]
+    return [_BY_NUMBER + locator.number.to_bytes(8), _BY_AGE + locator.oldest.to_bytes(8), *endings]
 
 
-class Shelf:
+class DiskIndex:
     def __init__(self, index: Index | None = None) -> None:
         self._index = index
         self._changes: deque[tuple[int, Changes]] = deque()
@@ -52,36 +52,36 @@ class Shelf:
         self._recent: Changes = {}
         self._oldest = _BY_AGE
         """The index's earlier keys of this kind are all out of date. Compaction leaves thousands so."""
-        self.watchers: list[Callable[[Card | None, Card | None], None]] = []
+        self.watchers: list[Callable[[Locator | None, Locator | None], None]] = []
 
-    def replace(self, was: Card | None, card: Card | None, position: int) -> None:
+    def replace(self, was: Locator | None, locator: Locator | None, position: int) -> None:
         changes: Changes = dict.fromkeys([_id_key(was.rollout), *_other_keys(was)]) if was else {}
-        if card:
-            changes |= dict.fromkeys(_other_keys(card), card.rollout.encode())
-            changes[_id_key(card.rollout)] = msgpack.encode(card)
+        if locator:
+            changes |= dict.fromkeys(_other_keys(locator), locator.rollout.encode())
+            changes[_id_key(locator.rollout)] = msgpack.encode(locator)
         self._change(changes, position)
         for watcher in self.watchers:
-            watcher(was, card)
+            watcher(was, locator)
 
     def _change(self, changes: Changes, position: int) -> None:
         self._changes.append((position, changes))
         self._recent |= changes
 
-    def bury(self, grave: Grave, position: int) -> None:
-        self._change({_grave_key(grave.rollout): msgpack.encode(grave)}, position)
+    def bury(self, tombstone: Tombstone, position: int) -> None:
+        self._change({_tombstone_key(tombstone.rollout): msgpack.encode(tombstone)}, position)
 
-    def rebury(self, graves: list[Grave], position: int) -> None:
+    def rebury(self, tombstones: list[Tombstone], position: int) -> None:
         """They come in order. The index usually has them all, and then they take no memory or writes."""
-        items = {_grave_key(grave.rollout): msgpack.encode(grave) for grave in graves}
+        items = {_tombstone_key(tombstone.rollout): msgpack.encode(tombstone) for tombstone in tombstones}
         if items and (missing := items.items() - self._scan(min(items), len(items))):
             self._change(dict(missing), position)
 
-    def grave(self, rollout: str) -> Grave | None:
-        value = self._get(_grave_key(rollout))
-        return _decode_grave(value) if value else None
+    def tombstone(self, rollout: str) -> Tombstone | None:
+        value = self._get(_tombstone_key(rollout))
+        return _decode_tombstone(value) if value else None
 
-    def graves(self, after: str, most: int) -> list[Grave]:
-        return [_decode_grave(value) for _, value in self._scan(_grave_key(after) + b"\0", most)]
+    def tombstones(self, after: str, most: int) -> list[Tombstone]:
+        return [_decode_tombstone(value) for _, value in self._scan(_tombstone_key(after) + b"\0", most)]
 
     def changes_before(self, position: int) -> Changes:
         return {key: value for at, each in self._changes if at < position for key, value in each.items()}
@@ -93,18 +93,18 @@ class Shelf:
         self._oldest = _BY_AGE
         self._recent = {key: value for _, each in self._changes for key, value in each.items()}
 
-    def card(self, rollout: str) -> Card | None:
+    def locator(self, rollout: str) -> Locator | None:
         value = self._get(_id_key(rollout))
-        return _decode_card(value) if value else None
+        return _decode_locator(value) if value else None
 
     def _get(self, key: bytes) -> bytes | None:
         if key in self._recent:
             return self._recent[key]
         return self._index.get(key) if self._index else None
 
-    def lists(self, card: Card) -> bool:
-        """Whether every order has this card's rollout in its place."""
-        return all(self._get(key) == card.rollout.encode() for key in _other_keys(card))
+    def lists(self, locator: Locator) -> bool:
+        """Whether every order has this locator's rollout in its place."""
+        return all(self._get(key) == locator.rollout.encode() for key in _other_keys(locator))
 
     def strays(self, after: bytes, most: int) -> tuple[bytes | None, list[str]]:
         """The rollouts that the next keys name wrongly, and the last of those keys if there may be more."""
@@ -112,15 +112,17 @@ class Shelf:
         wrong = []
         for key, value in items:
             if key not in self._recent and key[:1] in (_BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE):
-                card = _decode_card(value) if key[:1] == _BY_ID else self.card(value.decode())
-                if not card or not (self.lists(card) if key[:1] == _BY_ID else key in _other_keys(card)):
-                    wrong.append(card.rollout if card else value.decode())
+                locator = _decode_locator(value) if key[:1] == _BY_ID else self.locator(value.decode())
+                if not locator or not (
+                    self.lists(locator) if key[:1] == _BY_ID else key in _other_keys(locator)
+                ):
+                    wrong.append(locator.rollout if locator else value.decode())
         return items[-1][0] if items else None, wrong
 
-    def cards(self, after: str | None, most: int) -> list[Card]:
+    def locators(self, after: str | None, most: int) -> list[Locator]:
         """In no order that means anything, but always the same one."""
         start = _id_key(after) + b"\0" if after else _BY_ID
-        return [_decode_card(value) for _, value in self._scan(start, most)]
+        return [_decode_locator(value) for _, value in self._scan(start, most)]
 
     def starting_with(self, digest: bytes, most: int) -> list[str]:
         """The rollouts whose `rollout_digest` starts so."""

@@ -18,22 +18,22 @@ from rollbook.archive.parts import (
     Look,
     Moved,
     NoteDamage,
-    SaveGraves,
     SavePart,
+    SaveTombstones,
     Whole,
 )
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of, worker_name
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Errand, Ran, Reply
+from rollbook.protocol.messages import ArchiveJob, Ran, Reply
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import ask, every, now
 from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-_AnyJob = Look | ListDamage | NoteDamage | CheckPart | SavePart | SaveGraves | LoadPart | Whole
+_AnyJob = Look | ListDamage | NoteDamage | CheckPart | SavePart | SaveTombstones | LoadPart | Whole
 _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
@@ -46,7 +46,7 @@ def result_of(reply: Reply | None) -> Moved | None:
     return msgpack.decode(reply.result, type=Moved) if isinstance(reply, Ran) else None
 
 
-class Errands:
+class Dispatcher:
     def __init__(
         self, worker: Worker, do_whole: Callable[[Worker, Whole], Awaitable[Moved]] | None = None
     ) -> None:
@@ -80,8 +80,8 @@ class Errands:
                 return await parts.check_part(job, self.tell_damage)
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
-            case SaveGraves():
-                return await parts.save_graves((await self._worker.enrolled()).ledger, job)
+            case SaveTombstones():
+                return await parts.save_tombstones((await self._worker.enrolled()).ledger, job)
             case LoadPart():
                 ledger = (await self._worker.enrolled()).ledger
                 return await parts.load_part(ledger, self._view, job, self.tell_damage)
@@ -227,7 +227,7 @@ class Errands:
         run = self._view.run
         outside_until = now() + (0 if worker in run.roster else _OUTSIDER_S)
         asking = asyncio.ensure_future(
-            ask(self._worker.process.network, worker, Errand(run, msgpack.encode(job)), _PART_S)
+            ask(self._worker.process.network, worker, ArchiveJob(run, msgpack.encode(job)), _PART_S)
         )
         try:
             while worker in self._view.run.roster or (type(job) is Look and now() < outside_until):

@@ -10,7 +10,7 @@ from rollbook.sim.oracle import lives
 from rollbook.sim.world import World
 
 
-def heir_of(old: World) -> World | None:
+def second_cluster_after(old: World) -> World | None:
     """It has the old history up to the checkpoint's timeline, so the oracle judges the two as one run."""
     saved = [
         old.history.pauses[epoch] for epoch in old.history.snapshots if old.history.pauses[epoch].saved_to
@@ -23,9 +23,9 @@ def heir_of(old: World) -> World | None:
     new.shape = new.shape.archiving(old.shape.archive_s)
     new.habits = set(new.shape.habits)
     new.scheduler.now, new.trace, new.counts, new.archives = old.now, old.trace, old.counts, old.archives
-    new.history, new.heirloom = _history_until(base, old.history), base
+    new.history, new.resumed_from = _history_until(base, old.history), base
     new.history.founded_at = old.now
-    new.note("heir", "of %s: %s", base.name, new.shape)
+    new.note("successor", "of %s: %s", base.name, new.shape)
     base.deleted_at, base.archived = min(base.deleted_at, old.now), True
     return new
 
