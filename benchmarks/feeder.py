@@ -10,6 +10,7 @@ from random import Random
 from typing import NamedTuple
 
 import uvloop
+from rig.internals import renamed
 
 from rollbook.config import load
 from rollbook.core import commands
@@ -48,14 +49,8 @@ def _story(kind: int) -> list[Turn]:
         chat = ChatRequest({"model": "stub", "messages": messages})
         basis, row = chat.row(dumps(generation.completion), generation, basis)
         messages, tokens = [*messages, reply], tokens + generation.token_ids
-        turns.append(
-            Turn(
-                chat.fingerprint,
-                commands.Draft(chat.history_digest(generation), basis, row),
-                messages,
-                tokens,
-            )
-        )
+        digest = renamed(chat, "history_digest", "mark")(generation)
+        turns.append(Turn(chat.fingerprint, commands.Draft(digest, basis, row), messages, tokens))
     return turns
 
 

@@ -15,11 +15,12 @@ from random import Random
 from types import SimpleNamespace
 
 import uvloop
+from rig.internals import renamed
 
 from rollbook.config import load
-from rollbook.core import commands
+from rollbook.core import commands, lineage
 from rollbook.core.call import TAKEN, Incarnation, Stamp
-from rollbook.core.lineage import Fingerprint, HistoryDigest, step
+from rollbook.core.lineage import Fingerprint, step
 from rollbook.core.request import CallRequest
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
@@ -29,6 +30,8 @@ from rollbook.host.local_config import CONFIG_NAME
 from rollbook.protocol.process import Process
 from rollbook.protocol.workers.shard_client import ShardClient
 from rollbook.server.launch import open_process
+
+HistoryDigest = renamed(lineage, "HistoryDigest", "Mark")
 
 TURNS = 33
 GENERATION_S = 0.1
@@ -61,15 +64,11 @@ class Load:
     async def _call(self) -> None:
         random, epoch, ledger = self._random, self.run.epoch, self._random.choice(self.ledgers)
         rollout, quote, turn = self._idle.pop(0) if self._idle else (random.randbytes(8).hex(), None, 0)
-        id, history_digest = (
-            f"chatcmpl-{random.randbytes(20).hex()}",
-            HistoryDigest(random.randbytes(16), bytes(8), b""),
-        )
-        steps = (step("user", history_digest.chain) + step("assistant", history_digest.chain)) * turn + step(
-            "user", history_digest.chain
-        )
+        id, chain = f"chatcmpl-{random.randbytes(20).hex()}", random.randbytes(16)
+        digest = HistoryDigest(chain, bytes(8), b"")
+        steps = (step("user", chain) + step("assistant", chain)) * turn + step("user", chain)
         request = CallRequest(rollout, Fingerprint(random.randbytes(16), quote, steps))
-        draft = commands.Draft(history_digest, bytes(60), self._row)
+        draft = commands.Draft(digest, bytes(60), self._row)
 
         async def ask(command: commands.Command) -> tuple[commands.Answer, float]:
             began = time.monotonic()
@@ -81,7 +80,7 @@ class Load:
         self.waits_s.append(arrival_s + record_s)
         await ask(commands.Settle(rollout, id, TAKEN, "taken"))
         if turn + 1 < self._turns:
-            self._idle.append((rollout, history_digest, turn + 1))
+            self._idle.append((rollout, digest, turn + 1))
         else:
             await ask(commands.Declare(rollout, epoch, ending="finished"))
             self.finished.append(rollout)

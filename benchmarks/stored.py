@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 import uvloop
+from rig.internals import renamed
 from worker import DIALECTS, Load
 
 from rollbook.client import AsyncRollbook
@@ -42,7 +43,7 @@ async def measure(directory: Path, turns: int, group: int) -> None:
 
     async def stored() -> int:
         """With three hosts, each has one copy of every shard."""
-        await asyncio.sleep(2 * timing.OFFLOAD_ENDED)
+        await asyncio.sleep(2 * renamed(timing, "OFFLOAD_ENDED", "SHELVE_ENDED"))
         return footprint.bytes_under(Path(cluster.hosts[0].dir) / "ledger")
 
     try:

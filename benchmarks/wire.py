@@ -1,7 +1,7 @@
 """The byte passes of one call, in a tight loop: reading the request, reading the answer, and packing the row.
 
 It plays the drill's conversations against the stub's model, and prints µs of CPU a call beside the floor,
-which is the hashing that the stored formats require. `digest` covers every fingerprint, mark and basis, so
+which is the hashing that the stored formats require. `digest` covers every fingerprint, history and basis, so
 it must be equal for any two checkouts.
 """
 
@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
+from rig.internals import renamed
 
 from rollbook.drill.traffic.dialects import dialect_of
 from rollbook.drill.traffic.episode import Reply, Script
@@ -67,12 +68,12 @@ def play(path: str, calls: list[tuple[bytes, bytes]], *, familiar: bool) -> tupl
         times.append(time.thread_time())
         generation = read_generation(answer)
         times.append(time.thread_time())
-        history_digest = chat.history_digest(generation)
+        history = renamed(chat, "history_digest", "mark")(generation)
         basis, _ = chat.row(dumps(chat.reply("call", generation)), generation, basis)
         times.append(time.thread_time())
         blake3(text if familiar else b"").digest(), sha256(b"" if familiar else text).digest()
         times.append(time.thread_time())
-        results.update(msgspec.msgpack.encode([chat.fingerprint, history_digest, basis]))
+        results.update(msgspec.msgpack.encode([chat.fingerprint, history, basis]))
         if number:
             spent = [sum + end - start for sum, start, end in zip(spent, times, times[1:], strict=False)]
     return [1e6 * each / (len(calls) - 1) for each in spent], results.hexdigest()[:8]

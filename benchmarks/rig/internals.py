@@ -42,3 +42,8 @@ def set_shards(shards):
     """So that a few hosts have as many copies each, or as many shards to ask, as those of a large cluster."""
     start = (keeper := named("Keeper")).__init__
     keeper.__init__ = lambda self, *given: start(self, *given[:5], shards=shards)
+
+
+def renamed(owner, name, earlier):
+    """An attribute that an older checkout has under its `earlier` name."""
+    return getattr(owner, name if hasattr(owner, name) else earlier)

@@ -72,4 +72,4 @@ def test_a_wrong_setting_is_named(settings):
 def test_a_stream_gets_its_keep_alives_early_only_where_a_balancer_may_cut_it(headers, early):
     config = config_with(public_url="https://rollbook.example.org")
     worker = SimpleNamespace(process=None)
-    assert Signpost(config, worker, "http://h0:8400").may_be_cut(headers) == early
+    assert Signpost(config, worker, "http://h0:8400").may_be_cut_off(headers) == early

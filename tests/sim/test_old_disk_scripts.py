@@ -241,7 +241,7 @@ def test_many_shards_are_noted_as_soon_as_one_and_in_few_writes(hosts):
 NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
 
 
-@pytest.mark.parametrize("workers", ["live", "quarantined", pytest.param("die", thresholds=NO_WITNESS)])
+@pytest.mark.parametrize("workers", ["live", "quarantined", pytest.param("die", marks=NO_WITNESS)])
 def test_two_disks_that_lose_only_their_last_moment_stall(workers):
     async def lose_the_last_call(stage):
         await calls_and_a_note(stage)

@@ -191,12 +191,12 @@ async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle
 @script(Plant(Log.load, " or self.end < self.indexed", ""), "kept its index")
 async def a_snapshot_goes_bad_between_two_reads_of_a_restart(stage):
     async def then_rot(log, size):
-        position = await marked(log, size)
+        position = await indexed(log, size)
         file.flips[position + frames.HEADER_SIZE] = 1
         return position
 
     await some_calls(stage, 3)
-    host, marked = followers(stage)[0], Log._marked
+    host, indexed = followers(stage)[0], Log._indexed_snapshot
     file = stage.cluster.drives[host].files[0]
     await trim_past(stage, log_on(stage, stage.leader).end)
     await asyncio.sleep(3)
@@ -206,7 +206,7 @@ async def a_snapshot_goes_bad_between_two_reads_of_a_restart(stage):
         file.drop_first()
     position, term, _ = msgpack.decode(file.index[b"@"])
     file.index[b"@"] = msgpack.encode((position, term, position))  # As if it had never had those.
-    with patch.object(Log, "_marked", then_rot):
+    with patch.object(Log, "_indexed_snapshot", then_rot):
         log = Log(*await Mount(stage.cluster.drives[host], stage.world.loop).open(0), None)
         await log.load()
     assert not log.end

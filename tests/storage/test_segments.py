@@ -122,7 +122,7 @@ async def test_a_log_from_before_segments_opens_whole(tmp_path):
     assert await listings(log) == LISTINGS
 
 
-@pytest.index_position.parametrize("index", ["kept", "lost", "old"])
+@pytest.mark.parametrize("index", ["kept", "lost", "old"])
 async def test_it_reads_the_same_once_offloaded_and_compacted(tmp_path, index):
     log = await offloaded(tmp_path / "a")
     assert await listings(await opened(tmp_path / "a")) == LISTINGS
@@ -151,7 +151,7 @@ async def test_a_damaged_index_is_refused_once_and_then_made_again(tmp_path):
     assert await listings(await opened(tmp_path / "b")) == LISTINGS
 
 
-@pytest.index_position.parametrize("which", range(4))
+@pytest.mark.parametrize("which", range(4))
 async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
     peer, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
@@ -171,7 +171,7 @@ async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
     assert await listings(alone) == LISTINGS
 
 
-@pytest.index_position.parametrize("which", range(2))
+@pytest.mark.parametrize("which", range(2))
 async def test_a_segment_that_no_copy_has_fails_only_its_readers_until_it_is_put_back(tmp_path, which):
     sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
@@ -188,7 +188,7 @@ async def test_a_segment_that_no_copy_has_fails_only_its_readers_until_it_is_put
     assert await listings(log) == LISTINGS
 
 
-@pytest.index_position.parametrize("which", range(2))
+@pytest.mark.parametrize("which", range(2))
 async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, which):
     sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path, ignore=shutil.ignore_patterns("*.index*"))
@@ -203,7 +203,7 @@ async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, w
     assert (await opened(path)).end == log.end
 
 
-@pytest.index_position.parametrize("settled", [False, True])
+@pytest.mark.parametrize("settled", [False, True])
 async def test_another_shards_segment_is_damage(tmp_path, settled):
     logs = [Log(*await Directory(tmp_path / "a").open(shard), Crew(), shard) for shard in range(2)]
     for shard, log in enumerate(logs):
@@ -258,7 +258,7 @@ async def test_an_earlier_releases_segment_of_another_shard_is_not_given_to_a_fo
         await log.read(0)
 
 
-@pytest.index_position.parametrize("inside", [False, True])
+@pytest.mark.parametrize("inside", [False, True])
 async def test_another_shards_stray_segment_vouches_for_nothing(tmp_path, inside):
     ledger, load = earlier_release(tmp_path)
     if not inside:
@@ -295,7 +295,7 @@ def break_block(monkeypatch, file, at):
     monkeypatch.setattr(os, "pwrite", pwrite)
 
 
-@pytest.index_position.parametrize("finder", [scrub, listings])
+@pytest.mark.parametrize("finder", [scrub, listings])
 async def test_a_block_that_cannot_be_read_is_mended(tmp_path, monkeypatch, caplog, finder):
     peer, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)
@@ -316,7 +316,7 @@ async def test_a_last_block_that_cannot_be_read_is_not_taken_for_a_torn_write(tm
     assert log.end < log.floor
 
 
-@pytest.index_position.parametrize("damaged", [False, True])
+@pytest.mark.parametrize("damaged", [False, True])
 async def test_an_index_of_format_2_serves_only_if_the_log_cannot_make_one(tmp_path, damaged):
     sound, path = await offloaded(tmp_path / "a"), tmp_path / "b"
     shutil.copytree(tmp_path / "a", path)

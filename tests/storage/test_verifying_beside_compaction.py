@@ -14,7 +14,7 @@ from rollbook.protocol.keepers.verify_copy import _Examination
 async def test_damage_that_no_peer_can_mend_is_a_loss_only_if_its_segment_stays(dropped):
     log = SimpleNamespace(book=None, first=0, unmended=SimpleNamespace(position=0))
     log.raw, log.check = AsyncMock(return_value=b""), AsyncMock(side_effect=Unreadable)
-    plan = SimpleNamespace(marks=[0, 100], bytes_per_s=1)
+    plan = SimpleNamespace(boundaries=[0, 100], bytes_per_s=1)
     examination = _Examination(AsyncMock(), SimpleNamespace(log=log, boot=1), plan)
     if dropped:
         asyncio.get_running_loop().call_later(0.1, setattr, log, "first", 100)

@@ -52,21 +52,21 @@ class Vandal:
                 return True
         return self._wrecked and bool(bad)
 
-    def _mark(self, host: str) -> None:
+    def _note_damaged(self, host: str) -> None:
         self._bad += [] if host in self._bad else [host]
         self._cluster.drives[host].ever_faulty = True
 
     def empty(self, host: str) -> None:
-        self._mark(host)
+        self._note_damaged(host)
         self._cluster.drives[host].swap_for({})
 
     def age(self, host: str) -> None:
-        self._mark(host)
+        self._note_damaged(host)
         backup = self._world.random.choice(self._backups[host][-4:])
         self._cluster.drives[host].swap_for({shard: file.copy() for shard, file in backup.items()})
 
     def lose_segment(self, host: str) -> None:
-        self._mark(host)
+        self._note_damaged(host)
         drive = self._cluster.drives[host]
         for file in (file for file in drive.files.values() if file.segments):
             drive.destroyed.append(file.copy())
@@ -86,7 +86,7 @@ class Vandal:
             file.index = dict(backup.get(shard, File()).index)
 
     def flip(self, host: str) -> None:
-        self._mark(host)
+        self._note_damaged(host)
         for file in self._cluster.drives[host].files.values():
             size = len(file.data)
             self._flip(file, max(file.first, size - 300) if self._world.chance(0.4) else file.first, size)
@@ -116,6 +116,6 @@ class Vandal:
         if self._world.chance(0.5) or not all(file.confirmed for file in files):
             self.empty(host)
         else:
-            self._mark(host)
+            self._note_damaged(host)
             for file in files:
                 self._flip(file, file.first, file.confirmed)
