@@ -110,16 +110,16 @@ def test_the_oldest_go_first_and_only_as_many_as_must(tmp_path):
 @pytest.mark.parametrize("sharers", [1, 3])
 @pytest.mark.parametrize("others", [0, 500, 690, 950])
 def test_they_never_make_a_host_low(others, sharers):
-    markers, size = Thresholds(), 0
+    thresholds, size = Thresholds(), 0
 
     def rooms():
         return [Room(10**6 * (1000 - others) - sharers * size, 10**9, 0, sharers)]
 
-    before = markers.level(rooms(), "low")
-    size = markers.for_released(rooms(), size)
-    assert (size, markers.level(rooms(), "low")) == (markers.for_released(rooms(), size), before)
+    before = thresholds.level(rooms(), "low")
+    size = thresholds.for_released(rooms(), size)
+    assert (size, thresholds.level(rooms(), "low")) == (thresholds.for_released(rooms(), size), before)
     assert bool(size) == (others < 600)
-    assert markers.for_released([Room(10**12, 10**12), Room(10**8, 10**9)], 0) == 0
+    assert thresholds.for_released([Room(10**12, 10**12), Room(10**8, 10**9)], 0) == 0
 
 
 def test_a_stored_transcript_reads_as_it_did():
