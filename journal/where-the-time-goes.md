@@ -134,4 +134,4 @@ Its stalls were 9 to 30 s, 34,400 requests got `worker_busy`, and a steady call 
 
 With that turned off and nothing else changed, it **passed** ten minutes later on the same VMs, which lost 6 to 50% of their time. All six promises held over 851,330 replies, and none got `worker_busy`.
 The four stalls were 1,639, 894, 711 and 954 ms. A steady call added 148 ms at the median and 1,469 at p99, and the restore's last first call took 14.9 s. That is no better than the first drill, on other VMs.
-The replies after a retry came only under overload, here and at 100,000. They are not traced.
+The replies after a retry came only under overload, here and at 100,000. They were [traced later](bugs/replies-after-a-retry.md).

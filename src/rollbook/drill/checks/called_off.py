@@ -1,0 +1,95 @@
+"""Part of promise 1. No reply is sent long after its client has retried or been cancelled.
+
+A socket that stays open acknowledges whatever it is sent, so only the ledger's order keeps such a reply out.
+"""
+
+import math
+
+from rollbook.drill.checks.history import History
+from rollbook.drill.checks.verdict import Verdict
+from rollbook.drill.record import Attempt
+
+_LONGEST_CANCEL_S = 15
+"""With no fault, a cancel that takes longer is no excuse."""
+
+
+def check(history: History, verdict: Verdict) -> None:
+    for attempt in history.record.attempts:
+        if attempt.left not in ("retry", "cancel"):
+            continue
+        if not attempt.call:
+            verdict.count(f"kept out by a {attempt.left} elsewhere")
+        elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is None:
+            continue
+        elif any(
+            each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
+        ):
+            verdict.count("late tries replayed what their retry had got")
+        elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
+            verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
+
+
+def _with_its_calling_off(history: History, attempt: Attempt) -> str:
+    words = [history.explain(attempt)]
+    if attempt.left == "cancel":
+        words.append(
+            f"its cancel was sent and answered after {attempt.cancel_sent_s} and {attempt.cancel_s} s"
+        )
+    others = (each for each in history.tries[attempt.timeline, attempt.request] if each is not attempt)
+    return "; ".join(words + [f"another try: {history.describe(each)}" for each in others][:3])
+
+
+def _sharers(history: History, attempt: Attempt) -> list[Attempt]:
+    return history.receipts[attempt.timeline][attempt.call or ""] if attempt.left == "retry" else []
+
+
+def _uploaded(attempt: Attempt) -> float:
+    return math.inf if attempt.upload_s is None else attempt.sent + max(attempt.upload_s, attempt.stuck_s)
+
+
+def _beside_its_retry(history: History, attempt: Attempt) -> bool:
+    """It and its retry each got a call of their own. Whichever came first, there should be one."""
+    if attempt.left == "retry" and history.was_overtaken(attempt):
+        return True
+    tries = history.tries[attempt.timeline, attempt.request]
+    if attempt.left != "retry" or len(tries) != 2 or tries[0] is not attempt:
+        return False
+    retry, base = tries[1], history.base(attempt.timeline)
+    fresh = attempt.call not in base and retry.call not in (None, attempt.call)
+    return fresh and retry.retry > attempt.retry and retry.role == attempt.role
+
+
+def _cancel_s(history: History, attempt: Attempt) -> float:
+    """Until the cancel was answered. Its own slowness is excused only as far as calls were slow as well."""
+    if attempt.cancel_sent_s is None:
+        return math.inf
+    answered_s = math.inf if attempt.cancel_s is None else attempt.cancel_s
+    return min(answered_s, attempt.cancel_sent_s + history.worst_lag_s(attempt.gave_up, attempt.arrived))
+
+
+def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
+    slack_s = max(slack_s, history.slack_in_pauses_s(attempt.sent, attempt.arrived))
+    if attempt.left == "cancel":
+        own = [
+            pause if pause.rolling else history.as_seen_by(attempt.rollout, pause)
+            for pause in history.pauses_of(attempt.rollout)
+        ]
+        answered = attempt.gave_up + (math.inf if attempt.cancel_s is None else attempt.cancel_s)
+        due = attempt.gave_up + slack_s
+        # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
+        if any(due < (pause.released or 0) < attempt.arrived for pause in own):
+            return True
+        # Nor does any delay excuse a reply that was not even made when the cancel was answered.
+        if answered < attempt.sent + attempt.latency_s and not history.may_be_replay(attempt):
+            return True
+        return attempt.arrived > due + min(_cancel_s(history, attempt), _LONGEST_CANCEL_S)
+    tries = history.tries[attempt.timeline, attempt.request]
+    # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
+    if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):
+        return False
+    # A worker with no room turns a retry away unread, unless it has the earlier try itself.
+    read = [each for each in tries if each.code != "worker_busy" or each.worker == attempt.worker]
+    later = [each for each in read if each.sent > attempt.sent]
+    # A retry that came and went before this one was whole could do nothing about it.
+    word = [_uploaded(each) for each in later if each.call or _uploaded(each) >= _uploaded(attempt)]
+    return attempt.arrived > min(word, default=math.inf) + slack_s
