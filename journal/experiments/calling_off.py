@@ -23,7 +23,7 @@ from rollbook.drill.scale.session import perform
 from rollbook.drill.session import claim_directory
 
 sys.path.append("benchmarks")
-from rig.starving import steal  # noqa: E402
+from rig.starving import steal
 
 FROM_S = 36
 """Just inside the pause."""
