@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from rollbook.archive import journal, pins
 from rollbook.archive.files import DAMAGE, MANIFESTS, Archive, Manifest, oldest_first
 from rollbook.core.cluster.journal import Place, has_passed
-from rollbook.core.cluster.resuming import Archived, Placed, Restore, archived_point, key_of
+from rollbook.core.cluster.resuming import Archived, Placed, Restore, archived_point, key_of, lineage
 from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.errors import ApiError
 from rollbook.core.request import is_name
@@ -61,8 +61,16 @@ def in_order(manifests: Iterable[Manifest], restored: Sequence[Restore]) -> list
 
 def point_among(manifests: Iterable[Manifest], restored: list[Restore], prefix: str = "") -> Archived:
     """What a new cluster would resume. It never takes a checkpoint that was only loaded."""
-    own = [Placed(each.loaded, each.place) for each in in_order(manifests, restored) if not each.only_loaded]
-    return archived_point(own, restored, prefix)
+    return archived_point(_own(manifests, restored), restored, prefix)
+
+
+def come_through(manifests: Iterable[Manifest], restored: list[Restore]) -> list[str]:
+    """The names of the checkpoints that led to where the run stands, the newest first."""
+    return list(dict.fromkeys(each.checkpoint.name for each in lineage(_own(manifests, restored), restored)))
+
+
+def _own(manifests: Iterable[Manifest], restored: list[Restore]) -> list[Placed]:
+    return [Placed(each.loaded, each.place) for each in in_order(manifests, restored) if not each.only_loaded]
 
 
 async def standing(archive: Archive, manifests: list[Manifest]) -> Manifest | None:
