@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import threading
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pytest
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.trainers import AgentFailed, SandboxLost
+from rollbook.trainers.rewinding import Rewinder
 from rollbook.trainers.sandboxes import Caller, Processes, SandboxError
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, run, saved
@@ -172,6 +174,31 @@ def test_a_sandbox_that_dies_in_a_save_goes_on_from_the_save_before(launch, lab,
     )
     result, *_ = lab.let_end(*started)
     assert (result.rollout, calls_of(result)[: len(early)]) == (rollout_of(dying), early)
+
+
+def test_a_sandbox_that_a_save_lacks_while_it_waits_for_its_rewind_is_saved_again(
+    launch, lab, tmp_path, monkeypatch
+):
+    async def rewind_late(self, task, real=Rewinder.rewind):
+        lost.set()
+        await asyncio.to_thread(may_rewind.wait, PATIENCE_S)
+        return await real(self, task)
+
+    lost, may_rewind = threading.Event(), threading.Event()
+    monkeypatch.setattr(Rewinder, "rewind", rewind_late)
+    runner = launch(lab.agent, tries=1)
+    started = [lab.start(runner, name) for name in "abc"]
+    dying, *_ = map(lab.box, "abc")
+    runner.save(tmp_path / "1", 1)
+    lab.kill(dying)
+    assert lost.wait(PATIENCE_S)
+    lab.box("b", len(lab.calls(lab.box("b"))) + 1), lab.box("c", len(lab.calls(lab.box("c"))) + 1)
+    for _ in range(2):  # The save that follows a loss comes between these.
+        runner.save(tmp_path / "1", 1)
+    until(lambda: "a" not in saved(tmp_path / "1")["tasks"], "a save without it")
+    may_rewind.set()
+    until(lambda: len(saved(tmp_path / "1")["tasks"]) == 3, "a save with all three")
+    lab.let_end(*started)
 
 
 @pytest.mark.parametrize("failing", ["snapshot", "wait_until_restorable"])

@@ -1,10 +1,10 @@
 """Takes the tasks whose sandboxes have died back to their last snapshots."""
 
-import asyncio
 import logging
 from collections import defaultdict
 
 from rollbook.client import RollbookError
+from rollbook.trainers.saving import Saver
 from rollbook.trainers.tasks import Job, Task
 
 log = logging.getLogger(__name__)
@@ -13,8 +13,8 @@ log = logging.getLogger(__name__)
 class Rewinder:
     """It holds the saves' lock, so that a save sees a task and its rollout both before or both after."""
 
-    def __init__(self, job: Job, lock: asyncio.Lock) -> None:
-        self._job, self._lock = job, lock
+    def __init__(self, job: Job, saver: Saver) -> None:
+        self._job, self._saver = job, saver
         self._waiting: set[Task] = set()
         self._rewound: set[Task] = set()
 
@@ -22,7 +22,7 @@ class Rewinder:
         """False if it cannot go on. Whoever gets the lock first rewinds all that wait, as for a dead node."""
         self._waiting.add(task)
         try:
-            async with self._lock:
+            async with self._saver.lock:
                 by_checkpoint = defaultdict(list)
                 for each in self._waiting:
                     if each.point:
@@ -30,6 +30,7 @@ class Rewinder:
                 self._waiting.clear()
                 for checkpoint, tasks in by_checkpoint.items():
                     await self._rewind(checkpoint, {each.progress.rollout: each for each in tasks})
+                self._saver.hurry_if_it_lacks(self._rewound)
             return task in self._rewound
         finally:
             self._waiting.discard(task)
