@@ -53,8 +53,8 @@ def running(options, folder, tls=False):
             options.only in ("churn", "growth")
         )  # So faults meet moves.
         cluster.command += ["--shards", 6] * (options.only == "growth")
-        # Probes share a cluster and call any worker, so one's faults must not outlast it.
-        cluster.command += ["--quarantine", 0] * (folder.name == "probes")
+        if options.only == "churn" or folder.name == "probes":
+            cluster.with_few_shards()
         cluster.hurried = options.hurried
         try:
             cluster.start()

@@ -48,10 +48,12 @@ class Cluster:
         self.folder, self.dir, self.revived = folder, folder / "cluster", []
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
         self.command += ["--upstream", upstream] * bool(upstream) + ["--tls"] * tls
-        if not self.dir.exists():  # Few, so that each gets enough calls to be compacted.
-            self.command += ["--shards", 2 * hosts]
         self.size, self.hosts, self.up = (hosts, workers), [], None
         self.draining, self.wrapper, self.hurried, self.env = [], [], False, {}
+
+    def with_few_shards(self):
+        """So that each gets enough calls to be compacted. Otherwise it has the default number."""
+        self.command += ["--shards", 2 * self.size[0]] * (not self.dir.exists())
 
     def spawn(self, command):
         env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
@@ -62,6 +64,8 @@ class Cluster:
             )
 
     def start(self):
+        if self.hurried and "--shards" not in self.command:
+            self.with_few_shards()
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
         self.up = self.spawn(

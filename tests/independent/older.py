@@ -243,6 +243,7 @@ def drive(program, folder, port, control, script, hurried=False, model=Model):
     with model(port + 999) as model:
         cluster = Cluster(program, folder, port, control, model.url, workers=1)
         cluster.hurried = hurried
+        cluster.with_few_shards()
         bench = Bench(cluster, model)
         try:
             cluster.start()

@@ -110,6 +110,8 @@ class Bench:
         for host in self.cluster.hosts:
             if not self.cluster.members(host):
                 self.cluster.revive(host)
+        for host in self.cluster.hosts:  # One probe's faults must not count toward a quarantine in the next.
+            self.post(f"hosts/{host['name']}/release")
         status = self.get("status").json
         if status["pause"]:
             self.step(status["pause"]["name"], "abort")
