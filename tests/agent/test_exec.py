@@ -360,6 +360,21 @@ def test_an_agent_that_gives_its_own_receipts_is_left_to(own, send):
     assert exchange.answer().headers["rollbook-receipt"] == "1:c"
 
 
+@pytest.mark.parametrize("header", [b"sec-fetch-mode: cors", b"user-agent: Python-urllib/3"])
+def test_only_an_agent_that_takes_interim_responses_gets_them_and_then_its_reply(
+    own, send, monkeypatch, header
+):
+    monkeypatch.setattr(keep_alives, "FIRST_S", 0)
+    monkeypatch.setattr(keep_alives, "FETCH_SILENCE_S", 0)
+    with socket.create_connection(("127.0.0.1", send.port), PATIENCE_S) as agent:
+        agent.sendall(b"POST /r/r/v1/messages HTTP/1.1\r\n%b\r\nContent-Length: 2\r\n\r\n{}" % header)
+        (first := own.next()).sock.sendall(keep_alives.PROCESSING)  # The worker's own is never passed on.
+        if b"cors" in header:
+            assert agent.recv(99) == keep_alives.PROCESSING
+        first.answer()
+        assert (answer := agent.recv(99)).startswith(b"HTTP/1.1 200") and answer.endswith(b"\r\n\r\n{}")
+
+
 def test_it_takes_a_chunked_upload(own, send):
     with socket.create_connection(("127.0.0.1", send.port), PATIENCE_S) as agent:
         agent.sendall(

@@ -36,9 +36,10 @@ def add_machine(stack, cluster, name, address):
 
 
 @pytest.mark.timeout(400)
-@pytest.mark.parametrize("control", CONTROL_STORES)
-def test_it_grows_to_three_machines_under_calls_and_outlives_the_first(tmp_path, control):
-    up = running_cluster(tmp_path / "c", control=control, hosts=1, workers=1, options=["--shards", 3])
+@pytest.mark.parametrize(("control", "shards"), [("sqlite", 24), ("etcd", 3)], ids=CONTROL_STORES)
+def test_it_grows_to_three_machines_under_calls_and_outlives_the_first(tmp_path, control, shards):
+    options = [] if shards == 24 else ["--shards", shards]
+    up = running_cluster(tmp_path / "c", control=control, hosts=1, workers=1, options=options, defaults=True)
     with up as cluster, ExitStack() as stack:
         book = Rollbook.from_dir(cluster.dir)
         assert "--plain-http" in operate(cluster, "add", "h1", "--address", "127.0.0.11", code=2)
@@ -48,7 +49,7 @@ def test_it_grows_to_three_machines_under_calls_and_outlives_the_first(tmp_path,
             rows = [call.id for call in book.checkpoint_calls("before")]
             add_machine(stack, cluster, "h1", "127.0.0.11")
             hosts = add_machine(stack, cluster, "h2", "127.0.0.12")
-        assert [(each["copies"], each["etcd"]) for each in hosts.values()] == [(3, True)] * 3
+        assert [(each["copies"], each["etcd"]) for each in hosts.values()] == [(shards, True)] * 3
         assert column(hosts, "address")["h0"] == OWN and load(cluster.dir / "rollbook.toml").peer_folder
         assert (tmp_path / "h1" / "h1" / "ledger").exists()
         with book.checkpoint("grown"):

@@ -17,16 +17,25 @@ from tests.sim.loaded import perform_with_rows
 ROWS_PER_S = 100
 
 
-def share_of_capacity(round_s, senders, row_bytes, plant=None):
-    """Late in a crowd of 12 s, less any rows that were sent twice. Each sync takes `round_s`."""
-    deliver, readers, read_at = Network._deliver, {}, []
+def share_of_capacity(*case):
+    return crowded(*case)[0]
+
+
+def crowded(round_s, senders, row_bytes, plant=None):
+    """The share late in a crowd of 12 s, less any rows that were sent twice. Each sync takes `round_s`.
+
+    Also the most rows that were ever on their way to the leader at once.
+    """
+    deliver, readers, read_at, sent, most = Network._deliver, {}, [], 0, 0
 
     def read_slowly(self, source, peer, data, answer):
+        nonlocal sent, most
         then = partial(deliver, self, source, peer, data, answer)
         if len(data) < row_bytes or "/w" not in source.name:
             return then()
         reader = readers.setdefault(peer, uplink.Uplink(self._scheduler, ROWS_PER_S * row_bytes))
-        rows = len(data) // row_bytes
+        sent += (rows := len(data) // row_bytes)
+        most = max(most, sent - len(read_at))
 
         def read():
             read_at.extend([self._scheduler.now] * rows)
@@ -48,7 +57,8 @@ def share_of_capacity(round_s, senders, row_bytes, plant=None):
         failure = perform_with_rows(script, row_bytes, plant=plant, workers=max(12, -(-senders // 3)))
     assert not failure, failure
     first, last = 5 * ROWS_PER_S, 11 * ROWS_PER_S
-    return (last - first) / (read_at[last] - read_at[first]) / ROWS_PER_S * 12 * ROWS_PER_S / len(read_at)
+    share = (last - first) / (read_at[last] - read_at[first]) / ROWS_PER_S * 12 * ROWS_PER_S / len(read_at)
+    return share, most
 
 
 def _line(case):

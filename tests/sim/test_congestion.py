@@ -4,10 +4,11 @@ import dataclasses
 
 import pytest
 
+from rollbook.protocol.congestion import Congestion
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.sim.plants import Plant
-from tests.sim.congested import share_of_capacity
+from tests.sim.congested import ROWS_PER_S, crowded, share_of_capacity
 from tests.sim.loaded import offer, p99_s, perform_with_rows
 
 
@@ -15,8 +16,20 @@ from tests.sim.loaded import offer, p99_s, perform_with_rows
     ("round_s", "senders", "row_bytes"),
     [(0.001, 4, 20_000), (0.3, 4, 20_000), (0.3, 4, 100_000), (0.3, 64, 20_000), (0.11, 512, 100_000)],
 )
-def test_a_crowd_fills_the_shard(round_s, senders, row_bytes):
-    assert share_of_capacity(round_s, senders, row_bytes) > 0.9
+def test_a_crowd_fills_the_shard_and_does_not_flood_it(round_s, senders, row_bytes):
+    share, most_under_way = crowded(round_s, senders, row_bytes)
+    assert share > 0.9
+    assert most_under_way <= most_rows(round_s, senders)
+
+
+def most_rows(round_s, senders):
+    """All windows together: about a second's work, room for the rounds, and each worker's first row."""
+    return ROWS_PER_S * (1.25 + 4 * round_s) + senders
+
+
+def test_windows_that_ignore_how_long_rows_take_flood_it():
+    undone = Plant(Congestion.learn, "under_way * target_s", "100 * under_way * target_s")
+    assert crowded(0.001, 4, 20_000, undone)[1] > most_rows(0.001, 4)
 
 
 @pytest.mark.parametrize(

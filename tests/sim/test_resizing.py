@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import count, islice
 from random import Random
 
 import pytest
@@ -28,12 +29,12 @@ ONE_OF_THREE = {"hosts": 3, "spares": 2, "resizes": True, "rebuild_after_s": 120
 
 def resizing(seed):
     random = Random(seed)
-    count = random.choice((2, 3, 3, 4))
+    size = random.choice((2, 3, 3, 4))
     return {
         "weather": "faulty",
         "faults": tuple(random.sample(FAULTS, random.randint(1, 6))),
-        "hosts": count,
-        "spares": random.choice((0, count - 1, count - 1)),
+        "hosts": size,
+        "spares": random.choice((0, size - 1, size - 1)),
         "duration_s": random.uniform(8, 16),
         "changes_hosts": True,
         "resizes": True,
@@ -51,6 +52,16 @@ def test_every_promise_holds_while_the_number_of_copies_changes(first):
         assert outcome.failure is None, f"seed {seed}"
         counts += outcome.counts
     assert counts["shard.quorum_of_1"] and counts["shard.quorum_of_2"]
+
+
+def test_with_no_fault_a_shard_gives_up_only_the_copies_that_have_no_host():
+    calm = (seed for seed in count(1) if shape.Shape.draw(Random(seed)).weather == "calm")
+    counts = Counter()
+    for seed in islice(calm, 10):
+        outcome = simulate(seed, **resizing(seed) | {"weather": "calm", "faults": ()})
+        assert outcome.failure is None, f"seed {seed}"
+        counts += outcome.counts
+    assert counts["shard.voter_dropped"]
 
 
 def placements(stage):
@@ -171,6 +182,18 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in (1, 2):
         assert perform(function, seed, **shape) is None, f"seed {seed}"
     assert any(symptom in str(perform(function, seed, undone, **shape)) for seed in (1, 2, 3))
+
+
+def test_a_shard_that_goes_down_to_one_copy_unasked_is_caught():
+    eager = Plant(membership._with_fewer, "if active == [own]", "if len(active) < 3")
+
+    async def one_of_three_is_drained(stage):
+        await served(stage)
+        await drain(stage, "h2")
+        await asyncio.sleep(10)
+
+    assert perform(one_of_three_is_drained, 1, resizes=True) is None
+    assert "nobody asked" in str(perform(one_of_three_is_drained, 1, eager, resizes=True))
 
 
 def test_a_lone_host_of_an_earlier_release_still_confirms_alone_and_then_grows():

@@ -8,6 +8,7 @@ import pytest
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import rolling
 from rollbook.core.shard.state.roll import Roll
+from rollbook.protocol import timing
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
@@ -50,6 +51,17 @@ async def a_call_ends_the_wait_at_once(stage):
     roll, rollout, first = await in_a_tool(stage)
     connection = await caught(stage, roll, first)
     assert stage.world.now - connection.exchange.sent_at < 0.25
+    await asyncio.sleep(2)
+    await roll.release({rollout: True})
+    await connection.over
+    assert await committed(stage, roll) == {first.call: "delivered", connection.exchange.call: "held"}
+
+
+async def over_slow_links_a_call_ends_the_wait_by_its_next_probe(stage):
+    stage.world.shape = replace(stage.world.shape, latency_s=0.01)
+    roll, rollout, first = await in_a_tool(stage)
+    connection = await caught(stage, roll, first)
+    assert stage.world.now - connection.exchange.sent_at < timing.KEEP_ALIVE + 0.5
     await asyncio.sleep(2)
     await roll.release({rollout: True})
     await connection.over
@@ -147,6 +159,7 @@ async def a_client_times_out_in_a_long_hold_again_and_again(stage):
     "script",
     [
         a_call_ends_the_wait_at_once,
+        over_slow_links_a_call_ends_the_wait_by_its_next_probe,
         no_call_comes,
         a_call_is_dropped_in_silence_and_its_agent_goes_on,
         a_call_is_caught_beside_one_that_was_dropped,

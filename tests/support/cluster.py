@@ -159,11 +159,15 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=()):
+def running_cluster(
+    directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=(), defaults=False
+):
+    """Unless it has the `defaults`, it has no quarantine, since tests share clusters and one's faults must
+    not outlast it. It then also has few shards, so that each gets some calls."""
     with port_block() as port:
-        options = ["--quarantine", 0, *options]  # Tests share clusters, and one's faults must not outlast it.
-        if "--shards" not in options and not Path(directory).exists():  # Few, so that each gets some calls.
-            options += ["--shards", 2 * hosts]
+        if not defaults:
+            options = ["--quarantine", 0, *options]
+            options += ["--shards", 2 * hosts] * ("--shards" not in options and not Path(directory).exists())
         options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers, *options]
         cluster = Cluster(directory, [*options, *(f"--upstream={url}" for url in upstreams)])
         try:

@@ -38,6 +38,13 @@ class Fleet(Prompter):
         self._set_aside: list[Agent] = []
         """Those that go on as the trainer's if the restore under way comes to nothing."""
         self._connections: list[Connection] = []
+        self._ever_made: list[Connection] = []
+        """With those that their agents have closed."""
+
+    @property
+    def is_quiet(self) -> bool:
+        """No request is on its way, or at a worker."""
+        return not any(each.may_yet_be_served for each in self._ever_made)
 
     def fill(self) -> None:
         while not self._restoring and len(self.agents) < self._world.shape.agents:
@@ -228,10 +235,10 @@ class Fleet(Prompter):
             exchange.races |= exchange.tunnelled and not pinned  # It outlasts the agent that a restore stops.
         text = "%s is sent to %s by the agent of %s, counting %s: %s"
         world.note("client", text, exchange, worker, exchange.home, exchange.retry, prompt)
-        self._connections.append(
-            Connection(world, self._cluster, exchange, agent.loop if agent else world.loop)
-        )
-        return self._connections[-1]
+        connection = Connection(world, self._cluster, exchange, agent.loop if agent else world.loop)
+        self._connections.append(connection)
+        self._ever_made.append(connection)
+        return connection
 
     async def _live(self, agent: Agent) -> None:
         world, sandbox = self._world, agent.sandbox

@@ -218,6 +218,9 @@ class Story:
                 await self._timed_apart(requests.read_checkpoint(pause))
                 world.counts["checkpoint.held_rows"] += pause.committed.counts.held
                 world.counts["checkpoint.carried_calls"] += pause.committed.counts.carried
+        while not self._fleet.is_quiet:  # A request that has yet to reach its shard is in no listing.
+            self._goal = "a request stays at its worker"
+            await asyncio.sleep(0.1)
         while unsettled := [row for row in await requests.calls(None) if row.fate in ("open", "in_doubt")]:
             self._goal = "a call stays open or in doubt"
             await asyncio.sleep(0.3)

@@ -20,10 +20,23 @@ class Moves:
         self._world = world
         self._drives = drives
         self._began: dict[int, float] = {}
+        self._wanted: list[set[str]] = []
+        """The hosts that were not being drained, at each change of those."""
+        self._grew: dict[int, int] = {}
+        """Which of those held when each shard last got more voters."""
+
+    def witness_run(self, run: Run) -> None:
+        if [active := set(run.hosts).difference(run.draining)] != self._wanted[-1:]:
+            self._wanted.append(active)
 
     def witness(self, shard: int, old: Placement, new: Placement) -> None:
         world = self._world
-        if len(new.voters) < len(old.voters) and world.shape.weather == "calm" and not world.shape.resizes:
+        if len(new.voters) > len(old.voters):
+            self._grew[shard] = len(self._wanted) - 1
+        asked = self._wanted[self._grew.get(shard, 0) :]  # A leader may act just after a change of mind.
+        if new.quorum < old.quorum and set(new.voters) not in asked:
+            world.fail("moves", f"Shard {shard} went down to one copy, and nobody asked for that.")
+        if world.shape.weather == "calm" and len(new.voters) < min(len(old.voters), *map(len, asked)):
             world.fail("moves", f"Shard {shard} went down to {new.voters} with no fault.")
         if new.quorum != old.quorum:
             world.counts[f"shard.quorum_of_{new.quorum}"] += 1

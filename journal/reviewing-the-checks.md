@@ -1,0 +1,35 @@
+# Reviewing the checks
+
+**The problem.** Whoever changes the product also changes its tests, and a test that fails is easily made to pass. So someone who wrote none of it read every change to a test or an oracle since `55e4f30f` that nobody else had read.
+
+## Made strict again
+
+| Check | What had slipped | Now |
+| --- | --- | --- |
+| A prune spares what a resume takes | The test gained a first `resume` with its prefix. Without that, `prune --keep 2` kept a checkpoint that a restore had given up, and deleted the one that the run had gone back to | The newest two that the run has come through are spared too. The old test is back |
+| Credits never add up to more than the most | It went with the credits. Nothing bounded the sum of the windows that took their place | All windows together keep at most 1.25 s of a shard's work under way, with room for its rounds and one row for each worker. With four workers and quick rounds, 92 rows were under way, and 129 are allowed. Windows that ignore time are caught |
+| `rollbook exec` passes on interim responses | The relay now sends its own, and only their timing was tested | An agent that takes them reads one from its socket and then its reply. Any other reads none |
+| A rewind may get 503 `sending` | Any rollout's send excused it, for 10 s after its socket had ended | Only a send of the rollout or the call that the answer names, which lasted through the rewind's wait. It gets 10 s only if a checkpoint met it, and otherwise 3 s |
+| A shard goes down to fewer copies | In a story that resizes, any drop passed | The hosts that were not draining must have been just those, since the shard last grew. Ten calm stories now resize too, and a leader that shrinks early is caught |
+| A call ends a hold's wait at once | It ran only at 2 ms a hop or less | At 10 ms a hop it has a script of its own. The request may then be too old to prove its client, so the limit is the next probe |
+| A late agent in a second cluster | The simulator starts none before that cluster's first restore, since the oracle has one timeline 1 | A real cluster serves calls, loads and restores, and none of those calls is left |
+| The outside probes | They ran with no quarantine | They run with the default, and each host's record is cleared between probes |
+| The default of 24 shards | Only the drills and the manual had it | So have the outside runs under faults, growth from one host to three, and a load into a new cluster. Runs that must reach compaction keep two shards a host |
+
+## Left as they are
+
+| Change | Why it is sound |
+| --- | --- |
+| Most tests of real clusters have no quarantine | They share clusters and call any worker. The drills, the fault matrix and the outside runs have the default |
+| Tests of a load that goes on after its restore are gone, from `archives`, the upkeep scripts, the hunts and the probes | So is that state. Damage now shows before any restore, and a directory that an upgrade caught in it is a kept fixture |
+| Tests of `after::` ids are gone | One test asks the same of the rule that replaced them, for ten kinds of request |
+| The relay's tests of a worker's keep-alives and error events are gone | A worker sends the relay neither. The relay's own have tests |
+| Nine hunts have scripts or leaning shapes | Each must still fail by the same check, and pass without its bug |
+| The drill at scale ignores redirected tries when it checks that a rollout keeps to one worker | The cluster chose those workers, not the drill |
+
+## Traced
+
+| Failure | Cause |
+| --- | --- |
+| Seed 1449 at `c4c7dd4b`: a reply "was sent, and is not in the ledger" | The oracle's. A request behind a tunnel outlasted its agent, and reached the model 41 ms after the last listing. The audit now waits until no request is on its way or at a worker, so one that hangs there fails too |
+| A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |
