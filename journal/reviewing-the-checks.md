@@ -32,4 +32,5 @@
 | Failure | Cause |
 | --- | --- |
 | Seed 1449 at `c4c7dd4b`: a reply "was sent, and is not in the ledger" | The oracle's. A request behind a tunnel outlasted its agent, and reached the model 41 ms after the last listing. The audit now waits until no request is on its way or at a worker, so one that hangs there fails too |
+| An outside forgery, `miss_an_open_call`, went unnoticed | It called every hold `working`, and hoped that one had met a long reply. It now puts a hold inside such a reply |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |

@@ -81,8 +81,16 @@ def give_up_at_once(h):
 
 @forgery
 def miss_an_open_call(h):
-    for _, cut, _ in list(holds(h, "cut")):
-        cut |= {"state": "working", "wait_s": 0}
+    """A hold gives up in the middle of a long reply that no fault met."""
+    cut, last = next(
+        (cut, own[-1])
+        for _, cut, tries in holds(h, "cut", "working")
+        for a in tries
+        if a["id"] and len(h.tries[a["timeline"], a["tag"]]) == 1 and not h.faults_in(a["began"], a["at"])
+        if len(own := [p for p in h.made[a["tag"]] if a["began"] < p["start"] < a["at"]]) > 1
+        if own[-1]["start"] - own[0]["start"] > 1.02
+    )
+    cut |= {"state": "working", "wait_s": 0, "p0": last["start"] - 0.01, "p1": last["start"] - 0.01}
 
 
 def kept_replies(h):
