@@ -4,14 +4,16 @@ import json
 import os
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rollbook import RequestRejected
-from rollbook.archive import transcripts
+from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
+from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.space import Room, Thresholds
 from tests.archives.support import checkpoint, client, rollbook, rot
 from tests.support.waiting import until
@@ -64,6 +66,19 @@ def test_they_read_as_before_though_no_checkpoint_or_listing_has_them(new_scene,
     book.cancel(live.rollout)
     book.release_rollouts([live.rollout])
     assert len(book.transcript(live.rollout).turns) == 1
+
+
+@pytest.mark.parametrize("how", ["listed", "found"])
+async def test_a_host_is_asked_though_the_readers_worker_has_yet_to_hear_that_it_joined(monkeypatch, how):
+    async def read_afresh():
+        view.run = Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2})
+
+    view = Mock(run=Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1}), read=read_afresh)
+    monkeypatch.setattr(releasing.Dispatcher, "send", send := AsyncMock())
+    monkeypatch.setattr(releasing, "result_of", lambda _: Mock(names=[], files={}))
+    released = releasing.Released(Mock(process=Mock(view=view)))
+    assert not ([each async for each in released.each()] if how == "listed" else await released.find("r"))
+    assert [call.args[0] for call in send.call_args_list] == ["h0/w0", "h1/w0"]
 
 
 def test_one_that_a_restore_brought_back_replaces_its_transcript(new_scene):

@@ -88,6 +88,7 @@ class Released:
         self._rows: dict[str, bytes | None] = {}
 
     async def find(self, rollout: str) -> Transcript | None:
+        await self._view.read()  # A host may have joined a moment ago.
         hosts = _workers_by_host(self._view.run, set())
         asked = (
             self._dispatcher.send(workers[0], FindReleased("", (), rollout)) for workers in hosts.values()
@@ -101,6 +102,7 @@ class Released:
     async def each(self) -> AsyncIterator[Transcript]:
         """If a host does not answer, the others' come first, and then an error."""
         seen, silent = set[str](), list[str]()
+        await self._view.read()
         for host in self._view.run.hosts:
             try:
                 async for name, data in self._files_of(host):
