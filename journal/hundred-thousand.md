@@ -175,3 +175,8 @@ Promises 2, 3, 4 and 6 held over 3,771,365 replies, through a rewind, a restore,
 | A worker's profile had one very long collection of garbage | [The collector](collector.md) |
 | With no fault, p99 was 2.9 s, the first plain pause stalled for 12.5 s, and the restore's last call took 27 s. The busiest worker ran at 80% and the busiest machine at 83%, of which the VM's own networking took over a core. 443,803 requests got `worker_busy` in all | Open. These hosts have too little slack for a wave at this CPU a call |
 | Reading 1.9 million rows back took 240 s | Open |
+
+## A sixth run
+
+**The question.** The fifth run never saved or rolled. With its rig mended, does every promise hold at this size through saves, a roll, a power loss and a rack's loss, and what is slowest in each?
+One machine has a tenth of the cores that this needs. It takes the same machines, and five more for the store.
