@@ -180,3 +180,26 @@ Promises 2, 3, 4 and 6 held over 3,771,365 replies, through a rewind, a restore,
 
 **The question.** The fifth run never saved or rolled. With its rig mended, does every promise hold at this size through saves, a roll, a power loss and a rack's loss, and what is slowest in each?
 One machine has a tenth of the cores that this needs. It takes the same machines, and five more for the store.
+
+**It failed again,** at `21e999ba`, but it reached its end. The store was five SeaweedFS machines, each with a gateway. The host that lost power was moved to a larger disk before it started again.
+
+```sh
+rollbook drill scale reach --routing base-url --read-on READERS --warm 70 --ramp 30 --hold 20 --play 14 --checkpoints 5 --audit 60 --rewind 2000 --roll 60 --outside-faults --save-to s3://runs/reach --each --go-on
+```
+
+| Step | Seconds | What the record shows |
+| --- | --- | --- |
+| A steady call, at p50 and p99 | 0.12, 0.7 | Workers took 4.4 ms a call, and keepers 2.0. The busiest machine ran at 85% |
+| The first pause, a plain one | 1.8 | It had been 12.5 in the fifth run. Nothing got `worker_busy` before the rack's loss |
+| A restore, until its last first call | 25 | For 15 s the fleet served half its usual calls |
+| Three pauses with `each` | 9.4, 10.8, 2.5 | The median queued call took 0.1 s. **The last was always on one of two hosts.** The second began 5 s after the power loss, and its prepare took 6.0 |
+| A roll, with the rack cut off as it commits | 9.3 to commit | A hold and its release took 1.3 s at p99 |
+| Two pauses without the rack | 30.4, 21.7 | The same slow host, which had also been given two leads and three copies. One more outlasted its limit |
+| Seven saves | 53 to 143 | 26 GB for the first, and 4 to 16 for each other |
+
+So at this size **the stall is the queue of one slow host**, which nothing took load from.
+
+The second timeline's ledger was never read, so the run says nothing of its durability. A worker that served a listing on the idle cluster answered a ping in 30 ms, where others took 4. It was quarantined for that, and the listing broke off.
+One more reply was sent 3.5 s after its retry, on a slow host. Six calls without the rack seemed to wait for 30 to 38 s. With no rows, the drill could not tell their wait for admission from that of their replies.
+
+The 24 remaining hosts ended with 20 GB each, all of it live: the drill deletes no checkpoint, and so frees no row.
