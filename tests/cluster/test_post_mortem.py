@@ -131,7 +131,8 @@ def test_a_masked_reply_is_found_explained_and_counted(run):
     before = counted()
     run.book.set_weights(9)
     used, unread, _ = replies = [ask(run, f"m-{name}") for name in ("used", "unread", "live")]
-    run.book.finish("m-used", last_call=used.id)
+    for _ in range(2):  # A repeat is not counted.
+        run.book.finish("m-used", last_call=used.id)
     with pytest.warns(UnprovenWarning):
         run.book.finish("m-unread", last_call=None)
     assert [(each.rollout, each.masked) for each in run.book.rollouts(prefix="m-", masked=True)] == [

@@ -98,9 +98,9 @@ def test_no_proof_makes_the_prefix_a_row(shard):
     shard.declare("c", 1, receipts=(Receipt(1, at),))
     assert code(shard.declare("c", 1, ack=at)) == (404, "unknown_call")
     shard.declare("c", 1, abandon=True)
-    assert shard.declare("c", 1, ending="finished", ack=own) == commands.Declared("finished", 0, 1)
+    assert shard.declare("c", 1, ending="finished", ack=own) == commands.Declared("finished", 0, 1, True)
     assert shard.kinds(shard.checkpoint(), "c") == {own: "delivered"}
-    assert shard.declare("p", 1, ending="finished") == commands.Declared("finished", 1, 1)
+    assert shard.declare("p", 1, ending="finished") == commands.Declared("finished", 1, 1, True)
 
 
 def test_a_child_that_is_forked_after_a_restore_is_untouched_by_it(shard):

@@ -59,7 +59,7 @@ def test_an_untrained_call_passes_proof_on_and_is_left_out(shard, upset):
     first = shard.call("r")
     last = shard.call("r", shard.call("r", first, source=JUDGE))
     shard.call("r", source=JUDGE)
-    assert shard.declare("r", 1, ending="finished", ack=last) == commands.Declared("finished", 0, 2)
+    assert shard.declare("r", 1, ending="finished", ack=last) == commands.Declared("finished", 0, 2, True)
     upset()
     successor = Shard()
     loaded = successor.load(shard.save(scope := shard.checkpoint()), scope.epoch)

@@ -565,7 +565,7 @@ def test_latest_names_the_last_reply_of_an_agent_that_made_one_call_at_a_time(ru
     if settled:
         run.settle("b", TAKEN)
     for _ in range(2):
-        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3)
+        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3, True)
     assert proofs(run) == {"title": "unproven", "a": "quoted", "b": "acked"}
 
 

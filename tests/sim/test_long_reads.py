@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from rollbook.core.commands import Declare
 from rollbook.core.shard.state import labour
+from rollbook.protocol.control.records import tell
 from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every
@@ -57,6 +59,16 @@ def test_reads_at_once_are_all_answered_and_each_is_worked_out_once(jobs):
         found = await every(calls_of(session, each.prompt.rollout) for each in calls)
         assert found == [[each.call] for each in calls] and len(jobs) == len(calls)
 
+    play(work)
+
+
+def test_only_the_first_ending_says_that_it_ended_the_rollout(jobs, monkeypatch):
+    async def work(_, session, calls):
+        ending = Declare(calls[0].prompt.rollout, 0, ending="cancelled")
+        answers = [await tell(Shards(session), ending) for _ in range(2)]
+        assert jobs and [(each.replies, each.ended_now) for each in answers] == [(1, True), (1, False)]
+
+    monkeypatch.setitem(globals(), "JOB_S", 0.1)
     play(work)
 
 

@@ -104,7 +104,7 @@ async def late_calls_to_a_long_rollout_read_it_once(stage):
 
 
 @script(Plant(Log._mend_row, "type[Unreadable] = Lost", "type = Unreadable"), "It got", small_buffers=True)
-@script(Plant(Keeper._copy, "reasons, not problem", "reasons, False"), "not ready", small_buffers=True)
+@script(Plant(Keeper._copy, "changing or not problem", "False"), "not ready", small_buffers=True)
 @script(
     Plant(Keeper._peers, "if host in self._process.view", "if not host and self._process.view"),
     "too soon",

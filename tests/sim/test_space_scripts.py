@@ -309,6 +309,32 @@ async def a_host_that_is_given_a_lost_copy_stays_healthy(stage):
         await asyncio.sleep(0.05)
 
 
+@script(Plant(Keeper._copy, "changing or not", "not"), "not ready", shards=6)
+async def every_host_stays_healthy_while_a_restarted_one_takes_its_leads_back(stage):
+    async def call():
+        while True:
+            await stage.send(stage.workers[0]).over
+
+    async def problems():
+        return {await stage.start(each, health_problem(stage.program(each))) for each in stage.workers}
+
+    def are_home():
+        return all(each.leader == each.favourite for each in placements(stage))
+
+    restart = stage.faults.crash(keeper_name(stage.leader))
+    await asyncio.sleep(3)
+    callers = [stage.world.spawn(call()) for _ in range(3)]
+    restart()
+    while await problems() != {None}:
+        await asyncio.sleep(0.01)
+    assert not are_home()
+    while not are_home() or stage.cluster.problem():
+        assert (found := await problems()) == {None}, found
+    for each in callers:
+        each.cancel()
+    await asyncio.sleep(3)
+
+
 @script(Plant(Feed._read, "2 * (end - self._read_at)", "0"), "never caught up", **NARROW)
 async def a_new_copy_catches_up_under_any_traffic_that_the_others_keep_up_with(stage):
     async def call():

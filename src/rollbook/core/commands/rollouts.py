@@ -61,6 +61,8 @@ class Declared(Message):
     """With an ending, how many of the `replies` are left out for want of a proof."""
     replies: int = 0
     """The delivered ones."""
+    ended_now: bool = False
+    """This command ended the rollout, and is no repeat of one that had."""
 
 
 class Delete(Message):

@@ -71,6 +71,7 @@ class Candidate:
                 await asyncio.sleep(
                     max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
                 )
+            replica.note_readiness()
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
                 continue
