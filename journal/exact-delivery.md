@@ -76,7 +76,10 @@ The question for each was whether the relay knows something that the ledger does
 | Issue | Outcome |
 | --- | --- |
 | `"latest"` names a request that came late, or passes over one that a worker rejected | Ended for `InSandbox`. `exec` notes the reply to the agent's last request in a file, before it hands that over, since the sandbox may end before any receipt leaves. `"latest:ID"` needs both to agree. The id alone would have lost the ledger's check for parallel draws. The price: a reply that only a rejected request quoted is masked |
-| A lost draw becomes a row, since a longer one was cut to its text | Ended within a life: such a client's ambiguous quote delivers nothing, and its receipt does. After a restore no receipt can come, so the quote still counts |
-| An edit or a window makes a history equal another call's | Not ended. Both replies were read, so a parent that the relay named would be a guess from the same text |
-| A clone shares a key | Not ended. A copy inside the sandbox calls through the same relay |
-| A late packet, two lying disks, a bare mount point, SGLang's token in flight | No client sees them |
+| A lost draw becomes a row, since a longer one was cut to its text | Ended. Such a client's ambiguous quote delivers nothing, and its receipt does. A moved image's calls carry its last 16 receipts again, and under a key of the present life those deliver what the checkpoint has as unconfirmed. An agent that was restored from its files alone has no receipts, so there the call stays unconfirmed |
+| An edit or a window makes a history equal another call's | Not ended. Both replies were read, so a parent that the relay named would be a guess from the same text. Calling a link `ambiguous` whenever the agent has read another reply would split every best-of-n and every sub-agent. An invisible mark in the text would change what tools are given. The sample is exact all the same: it trains on the very tokens that are in the history |
+| A clone shares a key | `Runner` gives no key twice, and the old one is refused after a rewind or a resume. A process that copies itself inside the sandbox is a branch of the agent that is judged, and is rightly trained on. Numbered requests would expose a copy that someone makes outside `Runner`, but not that one, so they were not built |
+| A late packet arrives in a pause | It does, and no row is wrong: the receipt makes it one, a snapshot from before it asks again under its key, and one from after it quotes it. A client cannot drop it, since it has not heard of the pause |
+| A bare mount point passes for a new archive | Ended. The trainer's folder says which archive had its checkpoint, and a resume is refused if that one is empty |
+| SGLang's token in flight | `publish` never pauses `in_place` |
+| Two disks lose what they had synced | Not ended. A receipt could show the loss, but not bring the row back |

@@ -136,6 +136,29 @@ def test_a_reply_that_a_tunnel_kept_delays_no_prepare_and_is_a_row_once_it_is_re
 
 
 @pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("snapshot", ["before it", "after it"])
+def test_a_reply_that_arrives_in_a_pause_is_one_row_whenever_the_snapshot_was_taken(
+    stack, scene, book, tunnel, generating, way, snapshot
+):
+    [sandbox] = generating(tunnel.url, [way])
+    tunnel.passing.clear()
+    (agent := sandbox.agent).let_generate()
+    assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    tunnel.passing.set()
+    late = sandbox.reply()
+    checkpoint.commit().ok()
+    book.restore(checkpoint.name)
+    if snapshot == "after it":
+        said = book.transcript(agent.rollout).turns[0].reply["choices"][0]["message"]
+        agent.messages = [*agent.messages, said, {"role": "user", "content": "Go on."}]
+    next_reply = Sandbox(stack, book, agent, way, book.urls[0]).reply()
+    rows = [(each.id, each.parent.id) for each in book.calls(agent.rollout)]
+    assert rows == [(late, None), *[(next_reply, late)] * (snapshot == "after it")]
+    assert (next_reply == late) == (snapshot == "before it") and agent.generated == len(rows)
+
+
+@pytest.mark.parametrize("way", WAYS)
 def test_a_reply_that_a_tunnel_lost_is_replayed_at_whichever_worker(stack, scene, book, generating, way):
     tunnel = stack.enter_context(Tunnel(*book.urls))
     [sandbox] = generating(tunnel.url, [way])

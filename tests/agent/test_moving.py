@@ -113,6 +113,19 @@ def test_a_reply_that_the_original_was_sent_never_reaches_the_copy(places, file,
     assert reply.result(PATIENCE_S).content == b"its own" and old.receipts.empty()
 
 
+def test_a_moved_agent_says_again_which_replies_it_has_read(places, file, agent):
+    old, new = places
+    name(file, old, "first")
+    reply = (ask := agent(old.url))()
+    old.next().answer(more=b"Rollbook-Receipt: 1:c\r\n"), reply.result(PATIENCE_S)
+    old.receipts.get(timeout=PATIENCE_S)
+    reply = ask()
+    assert old.next().headers["rollbook-receipts"] == "none"
+    name(file, new, "first")
+    assert new.next().answer().headers["rollbook-receipts"] == "1:c"
+    reply.result(PATIENCE_S)
+
+
 def test_a_file_that_is_emptied_for_a_snapshot_costs_the_original_nothing(places, file, agent):
     old, _ = places
     name(file, old, "first")

@@ -413,6 +413,18 @@ def test_such_a_draw_waits_for_the_receipt_of_a_client_that_gives_them(run, kind
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("said_by", [None, "its image", "an old agent"])
+def test_after_a_restore_such_a_draw_is_a_row_just_if_the_restored_agent_has_read_it(run, kind, said_by):
+    said(run, kind, "long", ["q"], "look, and I see a key")
+    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    run.round_trip()
+    sender = Sender(1 if said_by == "an old agent" else run.run.timeline, 1, "a" * 16)
+    word = {"by_receipt": True, "sender": sender, "receipts": (Receipt(1, "short"),) if said_by else ()}
+    assert said(run, kind, "next", ["q", "look", "A table."], "take", **word).reason == "ambiguous"
+    assert ("short" in run.checkpoint(run.epoch)) == (said_by == "its image")
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
 def test_turns_in_doubt_that_a_memory_image_does_again_are_rows(kind):
     scope, turns = (run := Run("ledger")).seal(), ["q", "look", "A table.", "take", "A key.", "open"]
     for n in 1, 3, 5:

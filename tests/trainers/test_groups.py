@@ -10,6 +10,7 @@ import pytest
 from rollbook import Rollbook, RollbookError, Runner
 from rollbook.trainers import AgentFailed
 from rollbook.trainers.groups import Pace
+from rollbook.trainers.publishing import ModelServers
 from tests.support.cluster import running_cluster
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import Chatter, calls_of, start
@@ -199,6 +200,20 @@ def test_no_token_is_made_while_weights_load_and_later_ones_have_their_step(own_
         runner.publish(10, load, abort=abort)
         (sample,) = started[0].result(PATIENCE_S).samples
         assert {each.version for each in sample.weight_versions} == {"10"}
+
+
+@pytest.mark.parametrize("abort", [True, False])
+def test_publish_pauses_in_no_mode_that_leaves_a_token_in_flight(own_cluster, tmp_path, monkeypatch, abort):
+    async def post(servers, root, path, body, **options):
+        if (served := await real(servers, root, path, body, **options)) and "pause" in path:
+            modes.append(body.get("mode") or path.partition("mode=")[2])
+        return served
+
+    modes, real = [], ModelServers._post
+    monkeypatch.setattr(ModelServers, "_post", post)
+    with Runner(own_cluster.dir, Chatter(), tmp_path) as runner:
+        runner.publish(1, lambda: None, abort=abort)
+    assert modes in ([["abort"]] if abort else [["retract"], ["keep"]])
 
 
 def test_engines_whose_versions_are_not_the_steps_stop_the_job(own_cluster, tmp_path):

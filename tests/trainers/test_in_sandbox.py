@@ -8,9 +8,11 @@ import shutil
 import signal
 import threading
 from contextlib import suppress
+from copy import copy
 from pathlib import Path
 
 import pytest
+from aiohttp import ClientResponseError
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.trainers import AgentFailed, SandboxLost
@@ -414,6 +416,27 @@ for n in json.load(open("task.json")):
 def test_a_reply_is_not_the_last_call_if_the_next_request_was_rejected(launch, lab, choices, trained):
     runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS]), tries=1)
     assert len(runner.start("a", choices).result(PATIENCE_S).samples) == trained
+
+
+def test_no_two_sandboxes_get_one_key_and_a_survivors_is_refused(launch, lab, tmp_path, monkeypatch):
+    def note(name, episode, caller):
+        episodes.append(copy(episode))
+        begin(name, episode, caller)
+
+    episodes, begin = [], lab.agent._begin
+    monkeypatch.setattr(InSandbox, "_begin", staticmethod(note))
+    runner = launch(lab.agent, tries=1)
+    started, first = lab.start(runner, "a"), lab.box("a")
+    runner.save(tmp_path / "1", 1)
+    lab.kill(first)
+    lab.box("a", len(lab.calls(lab.box("a", but=first))) + 1, but=first)
+    forks = runner.fork("a", ["a.1", "a.2"])
+    until(lambda: len(episodes) == 4, "the forks")
+    assert len({each.key for each in episodes}) == 4
+    with pytest.raises(ClientResponseError, match="410"):
+        asyncio.run(ask(episodes[0], [{"role": "user", "content": "A copy of the first sandbox."}]))
+    lab.let_end(started)
+    assert all(each.result(PATIENCE_S).reward for each in forks)
 
 
 def test_a_request_that_came_late_is_not_the_last_call(launch, lab):

@@ -74,4 +74,7 @@ class Relay:
         """Tells the cluster what became of a reply, unless that has been done."""
         if exchange.receipt:
             (cluster, receipt), exchange.receipt = exchange.receipt, None
-            self._outbox.add(cluster, [(receipt if read else unread(receipt)).encode("latin-1")])
+            if read:
+                self._outbox.add_read(cluster, receipt.encode("latin-1"))
+            else:
+                self._outbox.add(cluster, [unread(receipt).encode("latin-1")])

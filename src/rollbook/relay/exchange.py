@@ -119,7 +119,7 @@ class Exchange:
         upload, headers = Upload(given.body, sent), dict(given.headers)
         carried = self._outbox.take(cluster) if self.vouches else []
         if self.vouches:
-            headers[RECEIPTS.encode()] = b",".join(carried) or b"none"
+            headers[RECEIPTS.encode()] = b",".join(carried + self._outbox.read_before(cluster)) or b"none"
         try:
             while True:
                 coding = {b"content-encoding": IN_PIECES.encode()} if upload.in_pieces else {}

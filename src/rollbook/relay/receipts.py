@@ -8,12 +8,13 @@ import socket
 import struct
 import threading
 import time
+from collections import deque
 from contextlib import suppress
 
 from rollbook.relay.caller import Moved
 from rollbook.relay.following import Following, NoCaller
 from rollbook.relay.messages import in_background, ready
-from rollbook.relay.retrying import RECEIPTS_AT_ONCE, RIDE_WAIT_S, Patience
+from rollbook.relay.retrying import RECEIPTS_AT_ONCE, RECEIPTS_REMEMBERED, RIDE_WAIT_S, Patience
 from rollbook.relay.workers import TICK_S, Cluster
 
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
@@ -52,7 +53,7 @@ def wait_for_reading(agent: socket.socket) -> bool:
 
 
 class Outbox:
-    """Receipts belong to the cluster that gave them. Those of an image's original are dropped."""
+    """Receipts belong to the cluster that gave them. Those of an image's original only ride on its calls."""
 
     def __init__(self, following: Following) -> None:
         self._following = following
@@ -60,6 +61,17 @@ class Outbox:
         self._waiting: list[tuple[Cluster, bytes]] = []
         self._due = 0.0
         self._sending = False
+        self._read: deque[tuple[Cluster, bytes]] = deque(maxlen=RECEIPTS_REMEMBERED)
+
+    def add_read(self, cluster: Cluster, receipt: bytes) -> None:
+        with self._changed:
+            self._read.append((cluster, receipt))
+            self.add(cluster, [receipt])
+
+    def read_before(self, cluster: Cluster) -> "list[bytes]":
+        """Of the last replies, those that the agent read before it was moved here."""
+        with self._changed:
+            return [receipt for giver, receipt in self._read if giver is not cluster]
 
     def add(self, cluster: Cluster, receipts: "list[bytes]") -> None:
         with self._changed:

@@ -25,6 +25,8 @@ DELIVERY = "rollbook-delivery"
 RIDE_WAIT_S = 0.01
 """How long a receipt waits for a call to carry it. A commit or a hold may be waiting for the receipt."""
 RECEIPTS_AT_ONCE = 32
+RECEIPTS_REMEMBERED = 16
+"""A moved agent's calls carry its last ones again, since its checkpoint may lack them."""
 FLUSH_S = 12.0
 """For the last receipts. It is long enough to notice a silent worker and reach another."""
 

@@ -146,13 +146,15 @@ class RestoreRequests(Requests):
         source: Location | None = None,
         *,
         whole: bool | None = None,
+        was_saved: bool = False,
         timeout_s: float = TRANSFER_TIMEOUT_S,
     ) -> Checkpoint:
         """Bring a checkpoint from an archive into this cluster, ready for `restore`.
 
-        It answers once all of it is in, whatever `whole` says.
+        It answers once all of it is in, whatever `whole` says. If it `was_saved` there, an empty archive
+        is taken for a missing mount.
         """
-        body = {"from": source and archive_location(source), "whole": whole}
+        body = {"from": source and archive_location(source), "whole": whole, "was_saved": was_saved or None}
         return parse(Checkpoint, await self._bring(f"{checkpoint_path(name)}/load", body, timeout_s))
 
     async def _patient(self, timeout_s: float) -> Transport:

@@ -60,6 +60,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     epoch = max(arrived_in, entry.book.summary.open_epoch)
     if request.receipts:
         receipts.note(entry, request.rollout, request.receipts, epoch, parent.id)
+        if from_this_life:
+            receipts.note_restored(entry, request.rollout, request.receipts, epoch)
     was_open = branch.was_open(request.fingerprint.request, request.key)
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)

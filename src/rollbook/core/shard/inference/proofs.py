@@ -49,11 +49,9 @@ def _own(book: Book, request: CallRequest, link: Link, from_this_life: bool) -> 
         return quoted
     matched = _matched(branch, request, link.candidates) if link.candidates else ()
     returned = [id for id in matched if _may_have_read(book, request, branch.calls[id], from_this_life)]
-    if link.candidates and not matched:
+    if link.candidates and not matched and not request.by_receipt:  # Or it says which one it has read.
         fitted = (branch.calls[id] for id in _fitted(branch, request, link.candidates))
         doubtful = (call for call in fitted if call.sending or is_set(call.unconfirmed, None))
-        if request.by_receipt:  # It may have cut a longer reply, and gives a receipt for one that it read.
-            doubtful = (call for call in doubtful if call.as_restored)
         returned = [
             c.id for c in doubtful if c.as_restored or _may_have_read(book, request, c, from_this_life)
         ]
