@@ -150,7 +150,7 @@ def test_a_reply_that_arrives_in_a_pause_is_one_row_whenever_the_snapshot_was_ta
     checkpoint.commit().ok()
     book.restore(checkpoint.name)
     if snapshot == "after it":
-        said = book.transcript(agent.rollout).turns[0].reply["choices"][0]["message"]
+        said = book.transcript(agent.rollout).turns[0].reply
         agent.messages = [*agent.messages, said, {"role": "user", "content": "Go on."}]
     next_reply = Sandbox(stack, book, agent, way, book.urls[0]).reply()
     rows = [(each.id, each.parent.id) for each in book.calls(agent.rollout)]
