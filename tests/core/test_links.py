@@ -416,7 +416,7 @@ def test_such_a_draw_waits_for_the_receipt_of_a_client_that_gives_them(run, kind
 @pytest.mark.parametrize("said_by", [None, "its image", "an old agent"])
 def test_after_a_restore_such_a_draw_is_a_row_just_if_the_restored_agent_has_read_it(run, kind, said_by):
     said(run, kind, "long", ["q"], "look, and I see a key")
-    said(run, kind, "short", ["q"], "look", outcome=CUT)
+    said(run, kind, "short", ["q"], "look", outcome=RESET)
     run.round_trip()
     sender = Sender(1 if said_by == "an old agent" else run.run.timeline, 1, "a" * 16)
     word = {"by_receipt": True, "sender": sender, "receipts": (Receipt(1, "short"),) if said_by else ()}

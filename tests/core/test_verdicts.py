@@ -564,8 +564,8 @@ def test_latest_names_the_last_reply_of_an_agent_that_made_one_call_at_a_time(ru
     run.record("b", Stamp(1))
     if settled:
         run.settle("b", TAKEN)
-    for _ in range(2):
-        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3, True)
+    for first in True, False:
+        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3, first)
     assert proofs(run) == {"title": "unproven", "a": "quoted", "b": "acked"}
 
 
