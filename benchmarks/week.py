@@ -10,6 +10,9 @@ Each line of JSON has the sizes in MB at that step, and the median seconds of th
 import argparse
 import base64
 import json
+import os
+import re
+import resource
 import shutil
 import statistics
 import subprocess
@@ -49,6 +52,7 @@ async def agent(episode: Episode) -> Outcome:
 def cluster(root: Path, options: list[str]) -> Iterator[Path]:
     shutil.rmtree(directory := root / "cluster", ignore_errors=True)
     command = [sys.executable, "-m", "rollbook", "up", "--dir", str(directory), "--workers", "1"]
+    command += ["--control", "etcd"]
     command += ["--archive", str(root / "archive"), "--stub-args", "--latency 0", *options]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
         try:
@@ -60,6 +64,27 @@ def cluster(root: Path, options: list[str]) -> Iterator[Path]:
             up.terminate()
 
 
+def memory() -> dict[str, float]:
+    """Of the trainer, and of the largest process of each kind that it has started."""
+
+    def resident(pid: int) -> float:
+        return round(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize() / 1e6)
+
+    def descendants(pid: int) -> Iterator[int]:
+        for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in map(int, listing.read_text().split()):
+                yield from (child, *descendants(child))
+
+    found = {"trainer_memory": resident(os.getpid())}
+    for pid in descendants(os.getpid()):
+        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        for kind in {"worker", "keeper", "etcd"}.intersection(
+            re.split("[./]", each)[-1] for each in command[:4]
+        ):
+            found[f"{kind}_memory"] = max(resident(pid), found.get(f"{kind}_memory", 0))
+    return dict(sorted(found.items()))
+
+
 def sizes(root: Path) -> dict[str, float]:
     def megabytes(pattern: str) -> float:
         return round(max(map(bytes_under, root.glob(pattern)), default=0) / 1e6, 1)
@@ -68,6 +93,12 @@ def sizes(root: Path) -> dict[str, float]:
     return {
         "fullest_ledger": megabytes("cluster/h*/ledger"),
         "fullest_released": megabytes("cluster/h*/released"),
+        "largest_index": round(
+            max(each.stat().st_size for each in root.glob("cluster/h*/ledger/*.index")) / 1e6, 2
+        ),
+        "control_store": megabytes("cluster/h*/etcd"),
+        "logs": round(sum(each.stat().st_size for each in root.glob("cluster/h*/*.log*")) / 1e6, 1),
+        **memory(),
         "archive": megabytes("archive"),
         "archive_files": sum(1 for _ in root.glob("archive/*/*")),
         "archived": sum(1 for _ in root.glob("archive/*/*.manifest")),

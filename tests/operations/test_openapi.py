@@ -122,6 +122,7 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask(f"DELETE {checkpoint}", query="?dry_run=true")
     ask("POST /v1/checkpoints/delete", {"names": ["step-1"], "dry_run": True})
     ask("POST /v1/rollouts/release", {"rollouts": ["absent"]})
+    ask("POST /v1/rollouts/retire", {"first": "retired-0", "before": "retired-9"})
     ask("POST /v1/checkpoints/pin", {"prefix": "pinned.", "names": []})
     lives = [{"rollout": each.rollout, "life": 1} for each in (agent, other)]
     epoch = scene.cluster.get("/v1/checkpoints/step-1").ok()["epoch"]

@@ -12,12 +12,14 @@ from msgspec.structs import replace
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.commands import Seal
+from rollbook.core.shard import retiring
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.state import labour
 from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.storage import frames, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts, recovery, restoring
+from rollbook.protocol.control.retiring import spread
 from rollbook.protocol.keepers import janitor, membership
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
@@ -605,6 +607,37 @@ async def a_deleted_rollout_is_turned_away_by_copies_that_have_only_the_log(stag
     late = stage.send(stage.workers[0], first.prompt)
     await late.over
     assert late.exchange.error == "rollout_ended", "It was admitted."
+
+
+@script(Plant(retiring.is_closed, "book.summary.has_retired(id)", "False"), "was admitted")
+@script(Plant(upkeep.rebury, "= decision.book.summary.has_retired", "= lambda _: False"), "tombstones")
+@script(Plant(upkeep._put, "old or not decision", "True or not decision"), "tombstones")
+async def retired_ids_are_turned_away_and_leave_no_tombstone(stage):
+    async def delete(exchange):
+        await stage.requests.declare("cancel", exchange.prompt.rollout)
+        await stage.requests.delete_rollout(exchange.prompt.rollout)
+        await asyncio.sleep(1)
+
+    def buried():
+        books = (log_on(stage, host).book for host in stage.cluster.hosts)
+        return {each.rollout for book in books for each in book.disk_index.tombstones("", 10)}
+
+    early, late, beyond = calls = sorted(await some_calls(stage, 3), key=lambda each: each.prompt.rollout)
+    await delete(early)
+    await delete(beyond)
+    ledger = stage.program(worker := stage.workers[0]).session.ledger
+    await stage.start(worker, spread(ledger, {early.prompt.rollout: beyond.prompt.rollout}))
+    await delete(late)
+    assert late.prompt.rollout not in buried(), "There are too many tombstones."
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    assert buried() == {beyond.prompt.rollout}, "There are too many tombstones."
+    for name in map(keeper_name, stage.cluster.hosts):
+        stage.faults.lost_index(name)
+    stage.faults.heal()
+    await stage.health()
+    for each in calls:
+        await (again := stage.send(worker, each.prompt)).over
+        assert again.exchange.error == "rollout_ended", "It was admitted."
 
 
 script(Plant(upkeep._locator, "- rollout.buried >=", ">="), "too soon")(

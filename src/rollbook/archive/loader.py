@@ -20,7 +20,7 @@ from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.core.errors import ApiError
-from rollbook.protocol.control import records
+from rollbook.protocol.control import records, retiring
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.restoring import note_refusal, spend
 from rollbook.protocol.control.shards import Shards
@@ -96,6 +96,8 @@ class Loader:
             metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
         await self._import(begun, location, manifest.parts)
+        if manifest.retired:
+            await retiring.spread((await self._worker.enrolled()).ledger, manifest.retired)
         if lost:
             await self._write_off(begun)
         return Moved(loaded=await self._seal(manifest, begun, location, lost))

@@ -177,6 +177,7 @@ class Rollbook(ClientBase):
     endings = _blocking(AsyncRollbook.endings)
     delete_rollout = _blocking(AsyncRollbook.delete_rollout)
     delete_rollouts = _blocking(AsyncRollbook.delete_rollouts)
+    retire = _blocking(AsyncRollbook.retire)
     release_rollouts = _blocking(AsyncRollbook.release_rollouts)
     pin = _blocking(AsyncRollbook.pin)
     delete_checkpoint = _blocking(AsyncRollbook.delete_checkpoint)

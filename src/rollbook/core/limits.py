@@ -23,6 +23,8 @@ URL_BYTES = 2**16
 """Room for the most rollouts that a query may name, at their longest and percent-encoded."""
 DELETIONS = 1000
 """Of the rollouts or checkpoints that one request names."""
+RETIRED_RANGES = 1024
+"""Each first call is compared with them all."""
 HOLDS = 1000
 """Of the rollouts that one hold, release or rewind names."""
 LISTED_ROLLOUTS = 1000

@@ -34,6 +34,9 @@ class Fold:
                 self.relocations += _moves_rows(fact)
                 if isinstance(fact, facts.Buried):
                     self._tombstones[fact.tombstone.rollout] = frame.start
+                elif isinstance(fact, facts.Forgotten):
+                    for rollout in fact.rollouts:
+                        del self._tombstones[rollout]
                 elif isinstance(fact, facts.Reburied):
                     self.reburials += len(fact.tombstones)
                     self._tombstones |= {tombstone.rollout: frame.start for tombstone in fact.tombstones}

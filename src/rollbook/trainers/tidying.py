@@ -33,6 +33,10 @@ class Tidier:
             for each in spare:
                 await each.clear(snapshots)
             self._untidy = False
+            if not self._job.keep_rollouts:
+                await self._job.ids.retire_all_but(
+                    t.progress.rollout for t in self._tasks.values() if not t.ended
+                )
             await book.pin(prefix, checkpoints)
             await book.delete_checkpoints(name for name in names - checkpoints if name.startswith(prefix))
         except (OSError, RollbookError) as error:

@@ -54,6 +54,14 @@ class Deletions(Readings):
             bodies = [{"timeline": timeline, "rollouts": batch} for batch in batches]
             return await self._delete("rollouts", bodies, "release")
 
+    async def retire(self, first: str, before: str) -> str:
+        """Let no rollout begin again with an id of their length from `first` up to `before`, restored or not.
+
+        Those that are deleted then leave nothing. Returns where the range ends, since it only grows.
+        """
+        body = await self._own({"first": first, "before": before})
+        return str((await self._transport.request("POST", "/v1/rollouts/retire", body))[1]["before"])
+
     async def pin(self, prefix: str, names: Iterable[str] | None = None) -> None:
         """From now on, no `keep_last` and no prune by count removes a checkpoint with that prefix.
 

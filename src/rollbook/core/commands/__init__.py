@@ -41,7 +41,7 @@ Query = (
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Batch | Declare | Delete | Exclude | Seal | Import | Freeze
 Saving = SaveTokens | TakeUpTokens
-Opening = Start | Rewind | FindHistory | Fork
+Opening = Start | Retire | Rewind | FindHistory | Fork
 Command = Saving | Change | Opening | Begin | WriteOff | Rolling | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
@@ -53,7 +53,7 @@ Answer = (
     | Replay
     | Answers
     | Wait
-    | Declared
+    | (Declared | RetiredRanges)
     | Rewinds
     | (History | ForkOutcome)
     | Doubts

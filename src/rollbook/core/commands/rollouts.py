@@ -79,6 +79,17 @@ class Delete(Message):
     """The shard's rollouts that the same request deletes. It is given after an `UNCOUNTED`."""
 
 
+class Retire(Message):
+    """Answered by `RetiredRanges`."""
+
+    ranges: dict[str, str]
+    """As in `Summary.retired`."""
+
+
+class RetiredRanges(Message):
+    ranges: dict[str, str]
+
+
 RewindState = Literal["rewound", "restarted", "ended", "stale", "no_checkpoint", "no_snapshot", "sending"]
 
 

@@ -13,7 +13,7 @@ from rollbook.core.call import (
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
-from rollbook.core.shard import adoption, receipts, redraws, rolling, saving, senders, starts
+from rollbook.core.shard import adoption, receipts, redraws, retiring, rolling, saving, senders, starts
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
 from rollbook.core.shard.inference.divergence import explainable
@@ -42,6 +42,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return next_step(entry, request.rollout, attempt)
     if branch.ended:
         return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
+    if not branch.calls and retiring.is_closed(entry.book, request.rollout):
+        return retiring.REFUSED
     if refusal := senders.refusal(entry.book, branch, request.sender):
         return refusal
     from_this_life = senders.is_from_this_life(entry.book, branch, request)

@@ -12,7 +12,7 @@ from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.lineage import STEP_BYTES, step
 from rollbook.core.models import name_of
 from rollbook.core.prefix import ForkedFrom, Prefix
-from rollbook.core.shard import starts
+from rollbook.core.shard import retiring, starts
 from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
@@ -71,7 +71,7 @@ def fork(entry: Entry, command: commands.Fork, run: Run) -> Answer:
     id, branch = command.rollout, entry.book.branch(command.rollout)
     if branch.forked_from == command.origin and not branch.deleted_in:
         return commands.ForkOutcome("forked")
-    if branch.live or branch.ended:
+    if branch.live or branch.ended or retiring.is_closed(entry.book, id):
         return commands.ForkOutcome("taken")
     if not command.prefix:
         return commands.ForkOutcome("no_source")

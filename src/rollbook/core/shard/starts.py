@@ -8,7 +8,7 @@ from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, Refused
 from rollbook.core.models import Settings, is_trained
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import rolling
+from rollbook.core.shard import retiring, rolling
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.rollout import Branch
@@ -25,6 +25,8 @@ def start(entry: Entry, command: commands.Start, run: Run) -> Answer:
         return Refused(409, "already_started", f"Rollout {id} {how}. Start a rollout before its first call.")
     if branch.ended:
         return commands.rollout_ended(branch.ended.ending)
+    if retiring.is_closed(book, id):
+        return retiring.REFUSED
     begin(entry, id, command.settings, run)
     return commands.Declared("live")
 

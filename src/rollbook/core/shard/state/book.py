@@ -40,7 +40,7 @@ from rollbook.core.weights import interned
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
@@ -66,7 +66,7 @@ class Book(Lookup):
     def snapshot(self) -> bytes:
         """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
-        return msgpack.encode(_Snapshot(11, self.summary, [], unsettled, list(self.rollouts)))
+        return msgpack.encode(_Snapshot(12, self.summary, [], unsettled, list(self.rollouts)))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)
@@ -158,6 +158,10 @@ class Book(Lookup):
             case facts.Reburied():
                 self.disk_index.rebury(fact.tombstones, position)
                 shard.tombstones_from = fact.since or shard.tombstones_from
+            case facts.Retired():
+                shard.retired[fact.first] = fact.before
+            case facts.Forgotten():
+                self._forget(fact, position)
             case facts.Exhumed():
                 id = fact.tombstone.rollout
                 self.rollouts[id] = tombstones.exhumed(fact.tombstone, self._touch(id, position).number)
@@ -258,6 +262,14 @@ class Book(Lookup):
         shard.tombstones_from = shard.tombstones_from or position
         shard.tombstone_bytes += grown
         shard.live_bytes += grown
+
+    def _forget(self, fact: facts.Forgotten, position: int) -> None:
+        self.disk_index.forget(fact.rollouts, position)
+        for id in fact.rollouts:
+            self._tombstones.pop(id, None)
+            self._borrowed.pop(id, None)
+        self.summary.tombstone_bytes -= fact.size
+        self.summary.live_bytes -= fact.size
 
     def _revive(self, fact: facts.Revived, position: int) -> None:
         id = fact.locator.rollout

@@ -76,6 +76,9 @@ class DiskIndex:
         if items and (missing := items.items() - self._scan(min(items), len(items))):
             self._change(dict(missing), position)
 
+    def forget(self, rollouts: list[str], position: int) -> None:
+        self._change(dict.fromkeys(map(_tombstone_key, rollouts)), position)
+
     def tombstone(self, rollout: str) -> Tombstone | None:
         value = self._get(_tombstone_key(rollout))
         return _decode_tombstone(value) if value else None

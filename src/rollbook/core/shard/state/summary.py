@@ -198,6 +198,11 @@ class Summary(Struct, array_like=True):
     roll: Roll | None = None
     stamp: int = 0
     """Of the version of the run's record that `serial` names."""
+    retired: dict[str, str] = {}
+    """By the first id of each range, the one before which it ends. A range has only ids as long as those."""
+
+    def has_retired(self, id: str) -> bool:
+        return any(len(id) == len(first) and first <= id < before for first, before in self.retired.items())
 
     @property
     def piece_bytes(self) -> int:

@@ -196,7 +196,8 @@ def _put(decision: Entry, rollout: Rollout, was: Locator | None, locator: Locato
     decision.add(facts.Offloaded(rollout.id, rollout.number, was, locator))
     if tombstone:
         old = decision.book.tombstone(rollout.id)
-        if tombstone != old and (tombstone.deletions or tombstone.echoes):
+        needed = old or not decision.book.summary.has_retired(rollout.id)
+        if needed and tombstone != old and (tombstone.deletions or tombstone.echoes):
             decision.add(facts.Buried(tombstone, tombstones.size_of(old)))
 
 
@@ -207,13 +208,18 @@ def _tombstone(book: Book, rollout: Rollout) -> facts.Tombstone:
 
 
 def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
-    """Copy the next tombstones, in a pass that began at position `since`. Returns the last, if any."""
+    """Copy or drop the next tombstones, in a pass that began at `since`. Returns the last, if any."""
     page, size = list[facts.Tombstone](), 0
     for tombstone in islice(tombstones_after(decision.book, after), most):
         page.append(tombstone)
         if (size := size + len(tombstone.echoes)) >= most_bytes:
             break
-    decision.add(facts.Reburied(page, None if page else since))
+    is_retired = decision.book.summary.has_retired
+    if retired := [each for each in page if is_retired(each.rollout)]:
+        ids, size = [each.rollout for each in retired], sum(map(tombstones.size_of, retired))
+        decision.add(facts.Forgotten(ids, size))
+    kept = [each for each in page if not is_retired(each.rollout)]
+    decision.add(facts.Reburied(kept, None if page else since))
     return page[-1].rollout if page else None
 
 
