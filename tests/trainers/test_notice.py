@@ -36,6 +36,9 @@ with Runner(cluster, agent := Chatter(stuck=["a"]), directory) as runner:
             loader.join(0.1)
         assert loader.exitcode == -signal.SIGTERM
     print(agent.calls["a"][0], flush=True)
+    if handler == "asleep":
+        threading.Timer(0.1, signal.raise_signal, [signal.SIGTERM]).start()
+        stop.wait()
     while not stop.wait(0.05):
         pass
     while not Path(directory, "0", "rollbook.json").exists():
@@ -61,6 +64,12 @@ def test_sigterm_ends_the_job_after_a_last_save(small_cluster, book, tmp_path, h
         assert process.wait(PATIENCE_S) == code
     assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"]["calls"] == [call]
     assert book().claimed().run is None
+
+
+def test_a_signal_that_another_thread_takes_wakes_the_main_one(small_cluster, tmp_path):
+    with job(small_cluster, tmp_path, "asleep") as (process, call):
+        assert process.wait(PATIENCE_S) == -signal.SIGTERM
+    assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"]["calls"] == [call]
 
 
 @pytest.mark.parametrize(("handler", "code", "step"), [("none", -signal.SIGTERM, 0), ("saves", 0, 1)])

@@ -14,6 +14,7 @@ LastSave = Callable[[], Future[None]]
 _saves: list[LastSave] = []
 _before: Any = signal.SIG_DFL
 """The handler whose place this one has taken."""
+_wakeup_fd: int | None = None
 
 
 def trainer_handles_it() -> bool:
@@ -33,6 +34,7 @@ def before_the_end(save: LastSave) -> Iterator[None]:
     now = signal.getsignal(signal.SIGTERM)
     if _in_main_thread() and not _saves and now not in (_handle, signal.SIG_IGN, None):
         _before = signal.signal(signal.SIGTERM, _handle)
+        _listen()
     _saves.append(save)
     try:
         yield
@@ -41,6 +43,41 @@ def before_the_end(save: LastSave) -> Iterator[None]:
             _saves.remove(save)
         if _in_main_thread() and not _saves:
             _put_back()
+            _stop_listening()
+
+
+def _listen() -> None:
+    """Any thread may take the signal, and Python runs the handler only once the main thread next wakes."""
+    global _wakeup_fd
+    heard, told = os.pipe()
+    os.set_blocking(told, False)
+    if (other := signal.set_wakeup_fd(told, warn_on_full_buffer=False)) != -1:  # An event loop wakes by that.
+        signal.set_wakeup_fd(other)
+        os.close(heard)
+        os.close(told)
+        return
+    _wakeup_fd = told
+    if signal.getsignal(signal.SIGURG) is signal.SIG_DFL:  # With a handler, it ends the main thread's wait.
+        signal.signal(signal.SIGURG, lambda *_: None)
+
+    def listen() -> None:
+        with open(heard, "rb", buffering=0) as signals:
+            while numbers := signals.read(64):
+                if signal.SIGTERM in numbers:
+                    for save in list(_saves) if is_heard() else ():  # The main thread may be stuck for good.
+                        save()
+                    signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)
+
+    threading.Thread(target=listen, name="rollbook-signals", daemon=True).start()
+
+
+def _stop_listening() -> None:
+    global _wakeup_fd
+    if _wakeup_fd is not None:
+        if (other := signal.set_wakeup_fd(-1)) != _wakeup_fd:
+            signal.set_wakeup_fd(other)
+        os.close(_wakeup_fd)
+        _wakeup_fd = None
 
 
 def _in_main_thread() -> bool:
@@ -71,6 +108,7 @@ def _forget() -> None:
     """A forked process, such as a data loader's, has no runner."""
     _saves.clear()
     _put_back()
+    _stop_listening()
 
 
 os.register_at_fork(after_in_child=_forget)
