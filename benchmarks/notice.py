@@ -26,7 +26,8 @@ NOTICE_S = 30
 AGENT = """
 import json, os, time, urllib.request
 slow = json.load(open("task.json"))
-messages = json.load(open("state.json")) if os.path.exists("state.json") else [{"role": "user", "content": "Go."}]
+messages = [{"role": "user", "content": "Go."}]
+messages = json.load(open("state.json")) if os.path.exists("state.json") else messages
 headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
 while True:
     body = json.dumps({"model": "stub", "messages": messages, "stub": {"latency_s": 0.5}}).encode()
@@ -91,7 +92,7 @@ def main() -> None:
     parser.add_argument("--job", type=Path, help=argparse.SUPPRESS)
     given = parser.parse_args()
     if given.job:
-        return job(given.job, given.sandboxes, given.case)
+        job(given.job, given.sandboxes, given.case)  # It ends only by a signal.
     for case in [given.case] if given.case else CASES:
         with tempfile.TemporaryDirectory() as folder, cluster(Path(folder), ["--hosts", "1"]):
             print(json.dumps(measure(Path(folder), given.sandboxes, case)), flush=True)
