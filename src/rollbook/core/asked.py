@@ -14,38 +14,48 @@ LifeName = tuple[int, int]
 
 
 class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    """A request that made a call or replayed one. Field order is a stored format."""
+    """A request that made a call or replayed one. Field order is a stored format.
+
+    The tuples of ids name the replies that the request shows its sender to have. Each leaves out the call's
+    verified parent, and any call that the others lead to.
+    """
 
     epoch: int
-    """The first whose checkpoint has it. That is never a sealed one."""
+    """The first epoch whose checkpoint has the request. That epoch was not yet sealed when it came."""
     tick: int
-    """The shard's `ticks`, so it arrived before each request or delivery with a higher one."""
+    """The shard's `ticks` on arrival. Every request or delivery with a higher tick came later."""
     timeline: int
     life: int
     from_this_life: bool
-    """No agent from before this life can have sent it."""
+    """No agent from before this life can have sent the request. False means only that one may have."""
     key: str | None = None
-    """The random part of its API key. In a rollout's first life it is None, but for a second agent's key."""
+    """The random part of the API key. In a rollout's first life it is None, but for a second agent's key."""
     quoted: tuple[str, ...] = ()
-    """Here and below, its call's parent is left out, and so is any call that the others lead to."""
+    """The calls that the request names as its parent, or that every candidate for its parent goes on from."""
     marked: tuple[str, ...] = ()
+    """The calls whose last tool call's id is in the request's history."""
     echoed: tuple[str, ...] = ()
+    """The calls whose whole reply is in the history, where nobody else could have written that reply."""
     replay: bool = False
-    """It did not make its call. A call from an earlier release has only such requests."""
+    """The request did not make its call. A call from an earlier release has only such requests."""
     base: int = 0
-    """The epoch of any checkpoint that its life began from, or 1 for a fresh start. Format 8 lacks it."""
+    """The epoch of any checkpoint that the life began from, or 1 for a fresh start. Format 8 lacks it."""
     unlinked: bool = False
-    """After a restore or a rewind, it was replayed a call whose parent its own link does not name."""
+    """After a restore or a rewind, the request was replayed a call whose parent its own link does not
+    name.
+    """
     overlaps: tuple[str, ...] = ()
-    """The calls whose replies were permitted before its `tick`, but unwritten when their worker got it."""
+    """The calls whose replies were permitted before `tick`, but unwritten when the worker got the request."""
     new_key: bool = False
-    """Its key was made for its life, which a restore or a rewind began."""
+    """The API key was made for this life, which a restore or a rewind began."""
     matched: tuple[str, ...] = ()
-    """Its history is this call's very prompt and reply, though it may have that from another call."""
+    """The history is this call's very prompt and reply, though the sender may have that from another call."""
     opened_by: str = ""
-    """The random part of its API key, if it has no parent and is of a rollout's first life."""
+    """The random part of the API key, if the request has no parent and is of a rollout's first life."""
     contested: tuple[str, ...] = ()
-    """It echoes these, but an agent from before this life can have the same text from a discarded call."""
+    """The request echoes these calls, but an earlier life's agent can have the same text from a discarded
+    one.
+    """
 
     @property
     def life_name(self) -> LifeName:
@@ -57,20 +67,22 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
 
     @property
     def order(self) -> tuple[int, int, int]:
+        """Sorts a rollout's requests by their arrival."""
         return self.tick, self.timeline, self.life
 
     @property
     def undated(self) -> "Asked":
-        """Equal for two requests of which the later adds only its time."""
+        """The request without its time, so equal for two of which the later shows nothing new."""
         return replace(self, epoch=0, tick=0, replay=False, overlaps=())
 
     @property
     def certain(self) -> tuple[str, ...]:
-        """The proofs that rest on no odds, and fit no other call."""
+        """The calls that are proven by an id, which rests on no odds and fits no other call."""
         return self.quoted + self.marked
 
     @property
     def shown(self) -> tuple[str, ...]:
+        """Every call that the request proves, if it is the rewarded agent's."""
         return self.quoted + self.marked + self.echoed + self.matched
 
     def proofs(self) -> Iterator[tuple[str, Proof]]:
@@ -79,7 +91,7 @@ class Asked(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
         yield from ((id, "echoed") for id in self.echoed)
 
     def with_parent(self, parent: str | None) -> "Asked":
-        """For a request that has no call to keep its link."""
+        """Adds the parent to `quoted`, for a request that has no call to keep its link."""
         return replace(self, quoted=(*self.quoted, parent)) if parent else self
 
     def proves(self, call: str) -> bool:

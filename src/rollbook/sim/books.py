@@ -67,6 +67,10 @@ class Fold:
             locator.pin or upkeep.suspect(book, locator) for locator in locators
         ):
             return "has locators to sweep, and says that it has none"
+        branches = (branch for rollout in self.rollouts() for branch in rollout.branches.values())
+        for call in (call for branch in branches for call in branch.calls.values()):
+            if rule := call.broken_invariant():
+                return f"has a call that breaks a rule. {rule}: {call}"
         if problem := self._wrong_share():
             return problem
         live = sum(locator.size for locator in locators) + sum(each.size for each in book.rollouts.values())

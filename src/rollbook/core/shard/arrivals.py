@@ -36,6 +36,12 @@ _BUSY = "Calls are coming faster than the ledger can store them. Try again."
 
 
 def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answer:
+    """Step 1 of a call. The same attempt may arrive again, and then gets the answer that it would get now.
+
+    In order, this checks the sender, finds the parent and the proofs, looks for an earlier call that the
+    request repeats, and applies the limits. It then logs a claim on that call's reply, or a new call. A new
+    call may adopt an abandoned one's generation or its saved tokens.
+    """
     request, attempt, retry = command.request, command.attempt, command.request.retry or 0
     branch = entry.book.branch(request.rollout)
     if attempt in branch.calls or attempt in branch.other_attempts or branch.has_outlived(attempt):
@@ -168,14 +174,16 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
 
 
 def _settle_returned(entry: Ruling, rollout: str, shown: proofs.Shown) -> None:
+    """Delivers the undelivered replies that the request has sent back whole."""
     for id in shown.returned:
         entry.prove(entry.book.branch(rollout).calls[id], "echoed" if id in shown.echoed else "quoted")
 
 
 def _keep_refused(entry: Ruling, rollout: str, asked: Asked, parent: Link) -> None:
-    """No client retries it, so it may be all that shows the agent to have used its last reply.
+    """Keeps the proofs of a request that is refused for good.
 
-    A life keeps enough of them for each of its threads, and not all that a loop sends.
+    No client retries it, so it may be all that shows the agent to have used its last reply. A life keeps
+    enough of them for each of its threads, and not all that a loop sends.
     """
     branch, asked = entry.book.branch(rollout), asked.with_parent(parent.id)
     for id in asked.certain:
@@ -197,6 +205,7 @@ def unclaimed(entry: Ruling, rollout: str, attempt: str) -> Refused:
 
 
 def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
+    """What the attempt's worker is to do now: replay the stored row, generate a reply, or give up."""
     branch = entry.book.branch(rollout)
     if not (call := branch.claimed_by(attempt)):
         return unclaimed(entry, rollout, attempt)
@@ -218,6 +227,7 @@ def next_step(entry: Ruling, rollout: str, attempt: str) -> Answer:
 
 
 def basis(entry: Ruling, call: Call) -> bytes | None:
+    """The `basis` of the call's verified parent. It is empty if that came from another model."""
     if not call.parent.id:
         return None
     parent = entry.book.branch(call.rollout).calls[call.parent.id]
@@ -225,7 +235,10 @@ def basis(entry: Ruling, call: Call) -> bytes | None:
 
 
 def _too_large(entry: Ruling, rollout: str, step_bytes: int, repeat: Repeat | None) -> Refused | None:
-    """A call that fails leaves no row, but its steps are stored."""
+    """The refusal for a rollout that has outgrown its share of the disks.
+
+    A call that fails leaves no row, but its steps are stored, so `step_bytes` count too.
+    """
     size = step_bytes + (known.size if (known := entry.book.find(rollout)) else 0)
     if size <= limits.ROLLOUT_SMALL_BYTES or (repeat and repeat.action in (Action.REPLAY, Action.WAIT)):
         return None
@@ -239,7 +252,10 @@ def _too_large(entry: Ruling, rollout: str, step_bytes: int, repeat: Repeat | No
 
 
 def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:
-    """A replay adds no call, and a retry that replaces an open call adds no open one."""
+    """The refusal for a rollout with too many calls, or too many open ones.
+
+    A replay adds no call, and a retry that replaces an open call adds no open one.
+    """
     if repeat and repeat.action in (Action.REPLAY, Action.WAIT):
         return None
     swaps = bool(repeat and repeat.action is Action.REPLACE and repeat.earlier.claim)

@@ -30,6 +30,10 @@ _REPLACED = Refused(
 
 
 def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None:
+    """The answer to a key that is for a later life, or that a later life's key has replaced.
+
+    None serves it.
+    """
     if not sender or _is_present(book, branch, sender):
         return None
     if sender.timeline > book.summary.timeline:
@@ -45,7 +49,7 @@ def refusal(book: Book, branch: Branch, sender: Sender | None) -> Refused | None
 
 
 def note_key(entry: Entry, rollout: str, asked: Asked) -> None:
-    """For a request that is kept."""
+    """Records the first use of a key that was made for this life. From then on, older keys are refused."""
     if asked.new_key and not entry.book.branch(rollout).rekeyed:
         entry.add(facts.Rekeyed(rollout))
 
@@ -60,7 +64,11 @@ def asked(
     unlinked: bool = False,
     opens_like: Sequence[Call] | None = None,
 ) -> Asked:
-    """`opens_like` is for a request that makes a call with no parent: the other calls with that request."""
+    """What the ledger keeps of this request.
+
+    `opens_like` is given for a request that makes a call with no parent. It has the other calls with an equal
+    request.
+    """
     request = arrival.request
     branch, shard = book.branch(request.rollout), book.summary
     name = request.sender.name if request.sender else ""
@@ -103,23 +111,31 @@ def _begins_again(key: str, equal: Sequence[Call]) -> bool:
 
 
 def _overlaps(branch: Branch, unwritten: tuple[str, ...]) -> tuple[str, ...]:
-    """Only a call's one send counts. If it has had another claim, that may have brought the reply earlier."""
+    """The calls among `unwritten` whose replies the request's sender cannot have had yet.
+
+    Only a call's one send counts. If it has had another claim, that may have brought the reply earlier.
+    """
     calls = (branch.calls[attempt] for attempt in unwritten if attempt in branch.calls)
     return tuple(call.id for call in calls if call.maybe_received and not (call.trail or call.went_back))
 
 
 def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:
+    """Whether the key was made for the present timeline and life."""
     return (sender.timeline, sender.life) == (book.summary.timeline, branch.life)
 
 
 def is_from_this_life(book: Book, branch: Branch, request: CallRequest) -> bool:
+    """Whether the URL or the key shows that no agent of an earlier life can have sent the request."""
     if (request.timeline, 1) == (book.summary.timeline, branch.life):
         return True
     return _is_present(book, branch, request.sender) if request.sender else not book.restored_in(branch)
 
 
 def _is_first_life(book: Book, rollout: str) -> bool:
-    """The life's first request settles it, since the ledger may forget earlier lives."""
+    """Whether no restore or rewind has touched the rollout since it began.
+
+    The life's first request settles that, since the ledger may forget earlier lives.
+    """
     known, branch = book.find(rollout), book.branch(rollout)
     if not known or not (restored_in := book.restored_in(branch)):
         return True

@@ -11,7 +11,9 @@ from rollbook.core.shard.state.entry import Entry
 
 
 def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
-    """Of the send that the call's claim has permission for."""
+    """Notes what the outcome of the call's permitted send shows: a replay taken, or a reply that may be
+    lost.
+    """
     if not (send := call.sending):
         return
     if event is TAKEN and call.went_back and not call.replayed_in:
@@ -21,16 +23,18 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
 
 
 def note_unconfirmed(entry: Entry, call: Call, epoch: int) -> None:
+    """From `epoch` on, nobody knows whether the client has the reply."""
     if not is_set(call.unconfirmed, None):
         entry.add(facts.Unconfirmed(call.rollout, call.id, _unsealed(entry, call, epoch), on=True))
 
 
 def note_known(entry: Entry, call: Call, epoch: int) -> None:
-    """From `epoch` on, the call is delivered or given up."""
+    """From `epoch` on, the call is no longer unconfirmed: it is delivered or given up."""
     epoch = _unsealed(entry, call, epoch)
     if is_set(call.unconfirmed, None) or (call.unconfirmed and call.unconfirmed[-1] > epoch):
         entry.add(facts.Unconfirmed(call.rollout, call.id, epoch, on=False))
 
 
 def _unsealed(entry: Entry, call: Call, epoch: int) -> int:
+    """`epoch`, or the first one after it that no checkpoint has sealed for this rollout."""
     return max(epoch, entry.book.open_epoch_of(entry.book.branch(call.rollout)))

@@ -32,6 +32,12 @@ from rollbook.core.shard.state.rollout import Branch
 
 
 def find(book: Book, request: CallRequest, *, from_this_life: bool) -> Link | Refused:
+    """The request's link, or a refusal if its history goes on from a reply that this life's agent cannot
+    have.
+
+    A link is `verified` only if just one call that the client may have received fits the history. A
+    *lookalike* is any other call that fits it too.
+    """
     fingerprint, branch = request.fingerprint, book.branch(request.rollout)
     # A prompt of token ids has no steps, and `follows` is then its worker's match and not its client's word.
     matched = fingerprint.quote if fingerprint.follows and not fingerprint.steps else None
@@ -63,6 +69,9 @@ def _heeding_name(branch: Branch, request: CallRequest, link: Link) -> Link:
 
 
 def _link(book: Book, request: CallRequest, from_this_life: bool) -> Link | Refused:
+    """The link by the whole history or, if that ends in a prefill of the harness's, by the turns before
+    it.
+    """
     fingerprint = request.fingerprint
     link = _quoted(book, request, fingerprint, from_this_life)
     if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
@@ -75,6 +84,7 @@ def _link(book: Book, request: CallRequest, from_this_life: bool) -> Link | Refu
 def _quoted(
     book: Book, request: CallRequest, fingerprint: Fingerprint, from_this_life: bool
 ) -> Link | Refused:
+    """The link by `fingerprint.quote`: the calls that fit it, narrowed by ids and marks, and then counted."""
     if not fingerprint.quote or (fingerprint.unresolved and not from_this_life):
         return fingerprint.unresolved or Link("root")
     rollout, chain = request.rollout, fingerprint.quote.chain
@@ -125,7 +135,10 @@ def _quoted(
 
 
 def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], present: list[Call]) -> bool:
-    """Asking again discarded an unconfirmed call, but this request names it, or fits no other."""
+    """Whether the request goes on from an unconfirmed call that was discarded because it was asked for again.
+
+    That is so if the request names that call, or fits no other.
+    """
     named = {request.parent, *(mark.name for mark in request.marks[-1:])}
     gone = {call.id for call in matches} - {call.id for call in present}
     return any(
@@ -152,7 +165,10 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
 
 
 def _has_reasoning(fingerprint: Fingerprint, call: Call) -> bool:
-    """A harness may leave it out, but makes up no other."""
+    """Whether the quote has the call's reasoning or none.
+
+    A harness may leave it out, but makes up no other.
+    """
     return bool(
         fingerprint.quote
         and call.history_digest
@@ -188,7 +204,10 @@ def _may_be_a_lookalikes(book: Book, fingerprint: Fingerprint, call: Call, match
 
 
 def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
-    """An earlier child with this id may have been forked at a reply that this one's history has too."""
+    """Whether the quoted reply may be part of the history that this rollout was forked with.
+
+    An earlier child with this id may have been forked at that reply, and then discarded.
+    """
     if not ((prefix := branch.prefix) and prefix.history_digest and (quote := fingerprint.quote)):
         return False
     if step("assistant", quote.chain) in prefix.steps:
@@ -202,7 +221,10 @@ def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
 
 
 def _pointed_at(branch: Branch, request: CallRequest) -> list[Call]:
-    """The calls of its last mark and of `Rollbook-Parent`. They choose among matches, and make none."""
+    """The calls that the request's last mark and `Rollbook-Parent` name.
+
+    They choose among matches, and make none.
+    """
     found = branch.marked(request.marks[-1].name) if request.marks else []
     if (named := branch.calls.get(request.parent or "")) and all(call is not named for call in found):
         found = [*found, named]
@@ -212,7 +234,9 @@ def _pointed_at(branch: Branch, request: CallRequest) -> list[Call]:
 def _is_anothers_reply(
     branch: Branch, request: CallRequest, pointed: list[Call], matches: list[Call]
 ) -> bool:
-    """The client points at another call as this reply's, so its history only came to equal these."""
+    """Whether the client points at another call as its last reply's, so its history only came to equal
+    `matches`.
+    """
     if not pointed or {mark.name for mark in request.marks} & {mark_name(call.id) for call in matches}:
         return False
     replies = {reply for call in matches if call.history_digest for reply in call.history_digest.whole}
@@ -232,6 +256,7 @@ def _is_anothers_reply(
 
 
 def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
+    """Whether a chain of verified links and certain proofs leads from any of `calls` back to `earlier`."""
     reached, seen = list(calls), set[str]()
     for call in reached:
         if call is earlier:
@@ -245,9 +270,10 @@ def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
 def _may_be_own(
     branch: Branch, fingerprint: Fingerprint, discarded: HistoryDigest, from_this_life: bool
 ) -> bool:
-    """This life's agent can have edited a history of its own to equal the discarded one.
+    """Whether this life's agent can have edited a history of its own to equal the discarded one.
 
-    Nobody knows whose it is, so it is served and proves nothing. A refusal could end a restored agent.
+    Nobody then knows whose the request is, so it is served and proves nothing. A refusal could end a restored
+    agent.
     """
     edited = branch.beside(discarded) if from_this_life else branch.longer_than(discarded)
     longer = (call for call in edited if _has_reasoning(fingerprint, call))
@@ -271,7 +297,7 @@ def _given_again(branch: Branch, quoted: HistoryDigest) -> Iterator[Call]:
 
 
 def _is_longer(branch: Branch, fingerprint: Fingerprint, quoted: HistoryDigest, call: Call) -> bool:
-    """Whether its history may be longer than the quoted one."""
+    """Whether the call's history may be longer than the quoted one."""
     if not fingerprint.steps and call.history_digest:
         return call.history_digest.size > quoted.size or call.parent.link == "unresolved"
     left = assistant_turns(fingerprint.steps)
@@ -300,7 +326,10 @@ def _had_a_lookalike(book: Book, call: Call, discarded: list[str]) -> bool:
 
 
 def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:
-    """A client that never had an empty reply can send the call's own turns again, so they are no quote."""
+    """Whether the request only repeats the call's own turns, and so does not quote it.
+
+    A client that never had an empty reply sends a history that looks like a quote of that reply.
+    """
     return call.request == fingerprint.request or (
         call.added_nothing and fingerprint.steps.endswith(call.steps[-STEP_BYTES:])
     )

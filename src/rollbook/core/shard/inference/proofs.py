@@ -20,19 +20,27 @@ A request copies this much, in case its retry finds a lookalike beside it.
 
 
 class Shown(NamedTuple):
-    """As in `Asked`."""
+    """The calls that a request proves, by the kind of proof.
+
+    But for `returned`, the fields are those of `Asked`.
+    """
 
     quoted: tuple[str, ...] = ()
     marked: tuple[str, ...] = ()
     echoed: tuple[str, ...] = ()
     matched: tuple[str, ...] = ()
     returned: tuple[str, ...] = ()
-    """The calls that it delivers, beside those quoted and marked: it has sent their replies back whole."""
+    """The calls that the request delivers, beside those quoted and marked: it has sent their replies back
+    whole.
+    """
     contested: tuple[str, ...] = ()
 
 
 def shown(book: Book, request: CallRequest, link: Link, *, from_this_life: bool) -> Shown | Refused:
-    """Beyond its verified parent. It is refused if only an agent of an earlier life can have one of them."""
+    """The replies that the request proves, beyond its verified parent.
+
+    The request is refused if only an agent of an earlier life can have one of them.
+    """
     if isinstance(own := _own(book, request, link, from_this_life), Refused) or not link.candidates:
         return own
     branch = book.branch(request.rollout)
@@ -44,6 +52,7 @@ def shown(book: Book, request: CallRequest, link: Link, *, from_this_life: bool)
 
 
 def _own(book: Book, request: CallRequest, link: Link, from_this_life: bool) -> Shown | Refused:
+    """The proofs in the request itself, without those that it shares with the candidates for its parent."""
     rollout, branch = request.rollout, book.branch(request.rollout)
     if isinstance(quoted := _quoted(book, request, link), Refused):
         return quoted
@@ -113,7 +122,11 @@ def _may_have_read(book: Book, request: CallRequest, call: Call, from_this_life:
 
 
 def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
-    """The only one that this life's own agent can have, or else that fits as it is and was quoted before."""
+    """Of an ambiguous link's candidates, the one that the request goes on from, if that can be told.
+
+    That is the only one that this life's own agent can have, or else the only one that fits as it is and was
+    quoted before.
+    """
     if len(had := _had(branch, candidates)) == 1:
         known = len(candidates) < limits.CANDIDATES_SHOWN and all(id in branch.calls for id in candidates)
         return (had[0].id,) if known else ()
@@ -121,7 +134,7 @@ def _matched(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) 
 
 
 def _fitted(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -> tuple[str, ...]:
-    """The only one that its history equals with nothing cut off."""
+    """The only candidate whose history equals the request's with nothing cut off, if there is just one."""
     had, fingerprint = _had(branch, candidates), request.fingerprint
     quotes = filter(None, (fingerprint.quote, fingerprint.before_prefill))
     fits = [
@@ -134,10 +147,12 @@ def _fitted(branch: Branch, request: CallRequest, candidates: tuple[str, ...]) -
 
 
 def _had(branch: Branch, ids: tuple[str, ...]) -> list[Call]:
+    """The calls among `ids` whose replies this life's own agent can have."""
     return [call for id in ids if (call := branch.calls.get(id)) and not call.beyond_restored_client]
 
 
 def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | Refused:
+    """The calls that the request names by id, other than its verified parent."""
     calls, found = book.branch(request.rollout).calls, list[str | None]()
     followed = calls.get(request.fingerprint.follows or "")
     if followed and followed.maybe_received and not link.candidates:
@@ -153,7 +168,10 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
 
 
 def _shared_history(branch: Branch, candidates: tuple[str, ...]) -> Shown:
-    """A client with any one of these calls has it. A full list may lack some of their lookalikes."""
+    """What a client has, whichever of these candidates is its true parent.
+
+    A list of candidates that is at its limit may lack some lookalikes, so those are looked up.
+    """
     if not all(id in branch.calls for id in candidates):
         return Shown()
     lookalikes = [branch.calls[id] for id in candidates]
@@ -202,6 +220,9 @@ class _Unexplained:
         self.echoes = dict.fromkeys(request.echoes)
 
     def explain_by(self, proven: Call) -> None:
+        """Drops the marks and echoes of a proven call and its near ancestors, since it already leads to
+        them.
+        """
         reached = [proven]
         for call in reached:
             if self.marks:

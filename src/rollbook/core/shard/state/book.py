@@ -48,14 +48,22 @@ class _Snapshot(Struct, array_like=True):
 
 
 class Book(Lookup):
+    """One shard's state.
+
+    Every copy has the same book at the same log position, since only `apply` changes it.
+    """
+
     def __init__(self, disk_index: DiskIndex | None = None, snapshot: bytes = b"") -> None:
         super().__init__(disk_index or DiskIndex())
         self.unsettled: dict[str, Call] = {}
-        """The present timeline's calls that are claimed or in doubt."""
+        """The present timeline's calls that are claimed or in doubt.
+
+        A seal and a fencing look only at these.
+        """
         self.uncarried: dict[str, None] = {}
         """The rollouts that the latest snapshot still lacks."""
         self._unsettled_ids: dict[str, list[str]] = {}
-        """Those calls of the rollouts that a `partial` book has yet to get."""
+        """The ids of the `unsettled` calls of the rollouts that a `partial` book has yet to get."""
         if snapshot:
             self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
             if stored.format == 1:
@@ -64,7 +72,10 @@ class Book(Lookup):
                 legacy_snapshots.from_format_2(self)
 
     def snapshot(self) -> bytes:
-        """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
+        """The state at the start of a segment, without the rollouts, which follow in `Carried` facts.
+
+        Packing and storing them all at once would stop every copy for that long.
+        """
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
         return msgpack.encode(_Snapshot(12, self.summary, [], unsettled, list(self.rollouts)))
 
@@ -83,11 +94,14 @@ class Book(Lookup):
 
     @property
     def partial(self) -> bool:
-        """It began at a snapshot whose rollouts have not all come, so it can fold and do nothing else."""
+        """Whether the book began at a snapshot whose rollouts have not all come.
+
+        It can then only fold facts.
+        """
         return not self.uncarried.keys() <= self.rollouts.keys()
 
     def is_held(self, rollout: str) -> bool:
-        """By a rolling checkpoint."""
+        """Whether a rolling checkpoint holds the rollout, so that none of its replies may be sent."""
         return self._hold(rollout) is not None
 
     def _hold(self, rollout: str) -> RolloutHold | None:
@@ -191,6 +205,10 @@ class Book(Lookup):
                 shard.roll.apply(fact, position)
 
     def _restore(self, fact: facts.Restored) -> None:
+        """Starts a timeline from a checkpoint.
+
+        Only counts are copied now, and a rollout's calls when it is next used.
+        """
         shard = self.summary
         # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
         base = shard.timelines.setdefault(fact.base_timeline, Timeline())
@@ -240,7 +258,10 @@ class Book(Lookup):
                 del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
 
     def _write_off(self, fact: facts.WrittenOff, position: int) -> None:
-        """Its number stays among the unended, so that no list of those passes for whole."""
+        """Forgets a rollout whose record no copy has.
+
+        Its number stays among the unended, so that no list of those passes for whole.
+        """
         shard, locator = self.summary, fact.locator
         unended = [(each, each.unended.get(locator.number)) for each in shard.timelines.values()]
         self._offload(facts.Offloaded(locator.rollout, locator.number, locator, None), position)
@@ -286,6 +307,7 @@ class Book(Lookup):
         return blocks[at]
 
     def _touch(self, id: str, position: int) -> Rollout:
+        """The rollout in memory that a fact is about to change. An unknown id becomes a new one."""
         rollout = self.rollouts.get(id)
         if not rollout:
             ensure(id not in self.uncarried, "A fact came before its rollout's part of the snapshot")
@@ -507,7 +529,10 @@ class Book(Lookup):
                 self._rewind(rollout, branch, fact)
 
     def _rewind(self, rollout: Rollout, last: Branch, fact: facts.Rewound) -> None:
-        """Earlier facts have ended the last life's claims and doubts."""
+        """Starts a rollout's next life from a checkpoint.
+
+        Earlier facts have ended the last life's claims and doubts.
+        """
         new = self.derived(rollout, fact.base_timeline, fact.base_epoch).restored(fact.base_epoch)
         gone, back = (Tally.of_all(life.calls_in(fact.epoch), held=False) for life in (last, new))
         self.present.add(Stamp(fact.epoch), back + -gone)
@@ -591,7 +616,7 @@ class Book(Lookup):
             branch.note_came_back(fact.request, fact.retry)
 
     def _note_request(self, branch: Branch, call: Call, asked: Asked) -> None:
-        """It has just got the call's claim."""
+        """Keeps the request that has just got the call's claim."""
         assert call.claim
         hold = self._hold(call.rollout)
         self._keep_request(
@@ -599,9 +624,10 @@ class Book(Lookup):
         )
 
     def _keep_request(self, branch: Branch, call: str, asked: Asked, hold: RolloutHold | None) -> None:
-        """Every request passes here. It came in `hold`, whose cut will postpone it.
+        """Adds a request to those of `call`. Every request passes here.
 
-        It takes the place of the last of two or more equal ones, if no checkpoint can tell them apart.
+        If it came in `hold`, that hold's cut will postpone it. It takes the place of the last of two or more
+        equal ones, if no checkpoint can tell them apart.
         """
         at = len(known := branch.requests_of(call))
         if asked.opened_by and asked.key and asked.key not in branch.other_agents:
@@ -639,6 +665,7 @@ class Book(Lookup):
         quoted.has_child, quoted.quoted_in = True, min(quoted.quoted_in or epoch, epoch)
 
     def _move(self, branch: Branch, call: Call, fact: facts.Moved) -> None:
+        """Changes a call's state. This is the one place where a call of the present timeline is delivered."""
         if fact.event is not TAKEN:
             call.note(Sighting(fact.event, fact.cause, fact.by, self.summary.open_epoch, call.sending))
         elif call.trail and call.claim:
