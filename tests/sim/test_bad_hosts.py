@@ -82,6 +82,20 @@ def test_a_bad_host_is_kept_out_while_it_is_bad_and_for_longer_the_next_time(fau
     assert play(script, seed) is None
 
 
+@pytest.mark.parametrize(("fault", "spared"), [("quota", True), ("starved", False)])
+def test_a_worker_that_halts_a_little_is_not_taken_for_slow_while_it_serves_a_listing(fault, spared):
+    async def script(stage):
+        with stage.program("h1/w0").being_read():
+            end = FAULTS[fault](stage.faults)
+            await asyncio.sleep(35)
+            assert bool(run_of(stage).quarantined) != spared
+        await stage.until(lambda: is_out(stage, "h1"))
+        end()
+        await stage.health()
+
+    assert play(script) is None
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_calls_on_a_slow_worker_leave_no_doubt_as_it_goes(seed):
     async def script(stage):
