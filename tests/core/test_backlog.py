@@ -80,3 +80,23 @@ def test_a_clump_that_comes_a_moment_early_does_not_put_off_the_refusals():
     even = ([400] + [0] * 9) * 12
     early = [*even[:29], 399, 1, *even[31:]]
     assert first_refused(early) == first_refused(even) == 50
+
+
+@pytest.mark.parametrize(("held", "refuses"), [(1600, False), (0, True)])
+def test_the_agents_that_a_pause_held_are_a_burst_however_slowly_they_come_back(held, refuses):
+    """They are 16 s of work. A refusal would only have each upload its request again."""
+    backlog, queue, refused = Backlog(0.5, 4), deque(), 0
+    backlog.refusal_s(0, 0, 0, 1)
+    backlog.replied += held
+    for tenth in range(200, 600):
+        moment = tenth / 10
+        for _ in range(30 if tenth < 280 else 10):
+            if backlog.refusal_s(moment, len(queue), moment - queue[0] if queue else 0, 1):
+                refused += 1
+            else:
+                queue.append(moment)
+        for _ in range(min(10, len(queue))):
+            queue.popleft()
+            backlog.served += 1
+            backlog.replied += 1
+    assert bool(refused) == refuses

@@ -2,7 +2,8 @@
 
 Every rollout's first call, a restore and the end of a pause each make a long queue, which is waited out. An
 agent sends nothing more until it is answered, so new calls soon stop outrunning the answers. If they go on
-doing so, the queue *stands*. It is then kept short, by refusing calls as they come.
+doing so, the queue *stands*. It is then kept short, by refusing calls as they come. Calls that only make up
+for earlier replies, such as those that a pause held, outrun nothing: they come from the same agents.
 """
 
 import math
@@ -23,6 +24,8 @@ _LULL_CALLS, _LONGEST_LULL_S = 4, 10.0
 _STALL = 1.5
 """A queue that has not moved for this many lulls is stalled or paused, which hides its pace."""
 _PROBE = 0.2
+_EXPECTED_S = 120.0
+"""How long it takes to half forget the agents that had a reply, and have not called again."""
 
 
 class Backlog:
@@ -36,6 +39,8 @@ class Backlog:
         self.stands = False
         self._since = self._last = -math.inf
         self._new = 0
+        self._expected = 0.0
+        """The replies that no new call has followed yet, as of the last sample."""
         self._per_s = self._pressure_s = self._calm_s = self._idle_s = 0.0
         self._spare = self._evened_s = 0.0
         """The last sample's calls beyond those that count, and the pressure with the sample before's too."""
@@ -74,18 +79,21 @@ class Backlog:
         return 1 / self._per_s if self._per_s else 0
 
     def _begin(self, moment: float) -> None:
+        remembered = self._expected * math.exp2((self._since - moment) / _EXPECTED_S)
+        self._expected = max(0, remembered + self.replied - self._new)
         self._since, self._new, self.served, self.replied = moment, 0, 0, 0
 
     def _sample(self, moment: float, *, full: bool) -> None:
         span_s, done = moment - self._since, max(self.served, self.replied)
         if max(done, self._new) < _SAMPLE_CALLS and span_s < _STALL * self._lull_s:
             return
-        self._calm_s = 0 if self._new > _OUTRUN * done else self._calm_s + span_s
+        new = max(min(self._new, done), self._new - self._expected)
+        self._calm_s = 0 if new > _OUTRUN * done else self._calm_s + span_s
         if self._calm_s >= CALM_S:
             self._ease()
         self._idle_s = 0 if done else self._idle_s + span_s
         if self._idle_s < _STALL * self._lull_s:
-            self._grow(min(span_s, GROWING_S / 2), done or 1)
+            self._grow(min(span_s, GROWING_S / 2), new, done or 1)
             self._pace(done / span_s, span_s, full=full)
         self._begin(moment)
 
@@ -93,15 +101,15 @@ class Backlog:
         self.stands = False
         self._pressure_s = self._spare = self._evened_s = 0
 
-    def _grow(self, span_s: float, done: int) -> None:
+    def _grow(self, span_s: float, new: float, done: int) -> None:
         """One sample may get the next one's clump of calls. That dip is no relief, if the flood goes on."""
         most = (_OUTRUN + 1) * done
-        before_s = self._evened_s if self._new >= most else self._pressure_s
+        before_s = self._evened_s if new >= most else self._pressure_s
         self._pressure_s, self._evened_s = (
-            min(max(0, before_s + span_s * min(1, new / done - _OUTRUN)), GROWING_S)
-            for new in (self._new, self._new + self._spare)
+            min(max(0, before_s + span_s * min(1, calls / done - _OUTRUN)), GROWING_S)
+            for calls in (new, new + self._spare)
         )
-        self._spare = max(0, self._new - most)
+        self._spare = max(0, new - most)
 
     def _pace(self, per_s: float, span_s: float, *, full: bool) -> None:
         """Only a queue in which calls wait shows the most that it can do. Otherwise try a little more."""
