@@ -1,11 +1,10 @@
 import pytest
 
-from rollbook.core.shard.state import rollout
 from tests.core.shard import Run
 
 
 @pytest.fixture(params=["ledger", "archive", "indexed"])
 def run(request, monkeypatch):
     if request.param == "indexed":
-        monkeypatch.setattr(rollout, "SCANNED_CALLS", 0)
+        monkeypatch.setattr("rollbook.core.shard.state.branch.SCANNED_CALLS", 0)
     return Run(request.param)

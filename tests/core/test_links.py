@@ -8,7 +8,7 @@ from rollbook.core import commands, limits
 from rollbook.core.call import RESET, TAKEN, Stamp
 from rollbook.core.request import CallRequest, Receipt, Sender
 from rollbook.core.shard.inference import parents
-from rollbook.core.shard.state import rollout, tombstones
+from rollbook.core.shard.state import tombstones
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine_answer import Generation
@@ -289,7 +289,7 @@ def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, 
 
     listed = links()
     monkeypatch.setattr(limits, "TOKEN_PARENTS", 0)
-    monkeypatch.setattr(rollout, "SCANNED_CALLS", 0 if indexed else 64)
+    monkeypatch.setattr("rollbook.core.shard.state.branch.SCANNED_CALLS", 0 if indexed else 64)
     assert links() == listed
 
 

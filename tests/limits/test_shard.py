@@ -48,7 +48,7 @@ def test_a_long_rollout_links_and_finds_an_old_key_among_equal_requests():
 
 def test_the_index_decides_as_a_scan_does(monkeypatch):
     def story(seed, scanned):
-        monkeypatch.setattr("rollbook.core.shard.state.rollout.SCANNED_CALLS", scanned)
+        monkeypatch.setattr("rollbook.core.shard.state.branch.SCANNED_CALLS", scanned)
         rng, shard, answers, claims = random.Random(seed), Shard(), [], []
         for n in range(200):
             quote = rng.choice([None, f"reply {rng.randrange(30)}"])

@@ -15,9 +15,10 @@ from rollbook.core.lineage import HistoryDigest, Link, Quote
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard.state import legacy_snapshots, summary
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.roll import Roll, RolloutHold
-from rollbook.core.shard.state.rollout import Branch, Rollout, from_record
+from rollbook.core.shard.state.rollout import Rollout, from_record
 from rollbook.core.shard.state.summary import Block, Summary, Timeline
 from rollbook.core.shard.storage import frames
 from rollbook.core.tally import Tally

@@ -6,7 +6,8 @@ from rollbook.core.commands import ListReplies, Replies
 from rollbook.core.lineage import HistoryDigest, Link
 from rollbook.core.shard.reads import replies
 from rollbook.core.shard.state import tombstones
-from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.core.shard.state.branch import Branch
+from rollbook.core.shard.state.rollout import Rollout
 from rollbook.wire import rows
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints import token_lineage

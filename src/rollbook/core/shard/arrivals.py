@@ -27,7 +27,7 @@ from rollbook.core.shard.inference.repeats import (
     unseen_tries,
     would_retry,
 )
-from rollbook.core.shard.state.rollout import DISPLACED, OVERTAKEN, Branch
+from rollbook.core.shard.state.branch import DISPLACED, OVERTAKEN, Branch
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")

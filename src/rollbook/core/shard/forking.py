@@ -15,8 +15,8 @@ from rollbook.core.prefix import ForkedFrom, Prefix
 from rollbook.core.shard import retiring, starts
 from rollbook.core.shard.state import tombstones
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch
 
 
 def find_history(book: Book, query: commands.FindHistory) -> Answer:

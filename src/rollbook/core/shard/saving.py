@@ -9,8 +9,8 @@ from rollbook.core.call import Call
 from rollbook.core.commands import Answer, Done, Refused
 from rollbook.core.shard import rolling
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch
 from rollbook.core.shard.state.saved_tokens import owner
 from rollbook.core.shard.storage.spent_tokens import free
 

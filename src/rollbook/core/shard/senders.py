@@ -19,8 +19,8 @@ from rollbook.core.commands import Arrive, Refused
 from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.inference.proofs import Shown
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch
 
 _REPLACED = Refused(
     410,

@@ -10,8 +10,8 @@ from rollbook.core.models import Settings, is_trained
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import retiring, rolling
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch
 
 
 def start(entry: Entry, command: commands.Start, run: Run) -> Answer:

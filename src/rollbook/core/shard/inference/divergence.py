@@ -3,7 +3,7 @@
 from rollbook.core import limits
 from rollbook.core.call import Call
 from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, HistoryDigest, Link, step
-from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.shard.state.branch import Branch
 
 _STEPS_PER_CALL = 8
 """Looking at a call takes as long as looking at this many steps."""

@@ -28,7 +28,7 @@ from rollbook.core.shard.inference.divergence import explain, lacks_its_start
 from rollbook.core.shard.reads import queries
 from rollbook.core.shard.state import shortening, tombstones
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.shard.state.branch import Branch
 
 
 def find(book: Book, request: CallRequest, *, from_this_life: bool) -> Link | Refused:

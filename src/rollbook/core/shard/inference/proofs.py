@@ -10,7 +10,7 @@ from rollbook.core.epochs import is_set
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest, mark_name
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.shard.state.branch import Branch
 
 _NEAREST = 4
 """A row leads to all of its history.

@@ -7,8 +7,8 @@ from rollbook.core.commands import Answer
 from rollbook.core.facts import Ended
 from rollbook.core.prefix import ForkedFrom
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS, Page
-from rollbook.core.shard.state.rollout import Branch
 
 _MOST_SCANNED = 1000
 """Of the ids that one page passes over. No record is read for them."""

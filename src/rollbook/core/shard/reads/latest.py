@@ -8,8 +8,8 @@ from itertools import islice
 
 from rollbook.core.call import Call, Stored
 from rollbook.core.commands import Chunks, ListLive, LivePage, ReadLatestRows
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.rollout import Branch
 from rollbook.core.shard.state.summary import NEVER
 
 _LAST_CALLS = 4

@@ -9,9 +9,9 @@ from rollbook.core.effort import is_unrecorded, unpack_effort
 from rollbook.core.overview import Overview, Search
 from rollbook.core.shard.state import verdicts
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.lookup import PAGE_ROLLOUTS
-from rollbook.core.shard.state.rollout import Branch
 
 _STRIDE, _STRIDES = 128, 16
 """The disk index is read only upwards, so a page steps down it by so many numbers, at most so many times."""

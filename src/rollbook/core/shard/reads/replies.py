@@ -11,8 +11,8 @@ from rollbook.core import limits
 from rollbook.core.basis import DIGEST_BYTES, decode_basis
 from rollbook.core.call import DISCARDED, Call
 from rollbook.core.commands import ListReplies, Refused, Replies, SentReply, rollout_ended
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.rollout import Branch
 
 _FEW = 32
 """Of each kind of call. Two equal ones say as much as any number."""

@@ -7,7 +7,8 @@ from rollbook.core.call import Call
 from rollbook.core.commands import Answer, Life, Refused, Scope, Seen
 from rollbook.core.shard.reads.queries import PAGE_CALLS, missing_seal
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.core.shard.state.branch import Branch
+from rollbook.core.shard.state.rollout import Rollout
 
 
 def trace_call(book: Book, query: commands.TraceCall) -> Answer:

@@ -30,10 +30,11 @@ from rollbook.core.call import (
 from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard.state import legacy_snapshots, saved_tokens, summary, tombstones
+from rollbook.core.shard.state.branch import DISPLACED, Branch
 from rollbook.core.shard.state.disk_index import DiskIndex
 from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.state.roll import Roll, RolloutHold
-from rollbook.core.shard.state.rollout import DISPLACED, Branch, Packed, Rollout, from_record
+from rollbook.core.shard.state.rollout import Packed, Rollout, from_record
 from rollbook.core.shard.state.summary import LOADING, NEVER, Block, Loss, Summary, Timeline
 from rollbook.core.tally import Tally
 from rollbook.core.weights import interned

@@ -11,7 +11,7 @@ from copy import copy
 from functools import partial
 from typing import Any, TypeVar, cast
 
-from rollbook.core.shard.state.rollout import Branch
+from rollbook.core.shard.state.branch import Branch
 
 T = TypeVar("T")
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from msgspec import Raw, Struct, msgpack
 
 from rollbook.core.shard.state import summary
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.rollout import Branch
 from rollbook.core.shard.state.summary import NEVER, pack_numbers
 
 _BLOCKS_FIELD = 10

@@ -15,7 +15,8 @@ from rollbook.core import facts
 from rollbook.core.call import Call
 from rollbook.core.facts import SavedRollout, Tombstone
 from rollbook.core.request import mark_name
-from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.core.shard.state.branch import Branch
+from rollbook.core.shard.state.rollout import Rollout
 
 _ECHO_BYTES = 4
 """An echo is only compared with requests of its own rollout that match no call."""

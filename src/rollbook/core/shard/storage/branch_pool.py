@@ -9,8 +9,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from rollbook.core.call import Call
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.rollout import Branch, Rollout, layout_of
+from rollbook.core.shard.state.rollout import Rollout, layout_of
 
 LONG_CALLS = 1000
 """A shorter branch stays whole, so that its calls' stories do."""

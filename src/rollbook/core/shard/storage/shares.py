@@ -10,7 +10,8 @@ from functools import partial
 from rollbook.core.call import DELIVERED, Call
 from rollbook.core.facts import Locator, Past, Share
 from rollbook.core.shard.state.book import Book
-from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.core.shard.state.branch import Branch
+from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.tally import Tally
 
 

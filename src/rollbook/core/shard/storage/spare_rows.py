@@ -5,9 +5,10 @@ A load brings its own copy of each row. Such a life keeps its calls, which turn 
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
 from rollbook.core.shard.state.lookup import Lookup
-from rollbook.core.shard.state.rollout import Branch, Rollout
+from rollbook.core.shard.state.rollout import Rollout
 from rollbook.core.shard.storage.branch_pool import needed_epochs
 
 

@@ -20,8 +20,9 @@ from rollbook.core.facts import Locator, SavedRollout
 from rollbook.core.saved import totals
 from rollbook.core.shard.state import labour, tombstones
 from rollbook.core.shard.state.book import Book
+from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.entry import Entry
-from rollbook.core.shard.state.rollout import Branch, Rollout, record_in_steps, record_of
+from rollbook.core.shard.state.rollout import Rollout, record_in_steps, record_of
 from rollbook.core.shard.state.summary import LOADING
 from rollbook.core.shard.storage import branch_pool, shares, spare_rows, spent_tokens
 from rollbook.core.shard.storage.takeover import Terms
