@@ -9,6 +9,7 @@ import signal
 import threading
 from contextlib import suppress
 from copy import copy
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -439,10 +440,12 @@ def test_no_two_sandboxes_get_one_key_and_a_survivors_is_refused(launch, lab, tm
     assert all(each.result(PATIENCE_S).reward for each in forks)
 
 
-def test_a_request_that_came_late_is_not_the_last_call(launch, lab):
+def test_a_request_that_came_late_is_not_the_last_call(launch, lab, book):
     def judge(read):
         """The ledger gets a request after the last reply that the agent read."""
         asyncio.run(ask(episodes[0], [{"role": "user", "content": "Given up, and late."}]))
+        calls = partial(book().calls, episodes[0].rollout)
+        until(lambda: [each.fate for each in calls()] == ["delivered"] * 2, "the ledger to know of both")
 
     async def agent(episode):
         episodes.append(episode)
