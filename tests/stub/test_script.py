@@ -11,7 +11,7 @@ from tests.support.http import bearer, fetch
 TOOLS = [{"type": "function", "function": {"name": "bash"}}]
 LOOK = {"text": "Look.", "reasoning": "Hm.", "calls": [{"name": "bash", "arguments": {"command": "ls"}}]}
 BROKEN = {"calls": [{"name": "bash", "arguments": "{oops"}]}
-TASKS = [{"when": "archive_job", "replies": [{"text": "Run."}]}, {"when": "task", "replies": [LOOK, BROKEN]}]
+TASKS = [{"when": "chore", "replies": [{"text": "Run."}]}, {"when": "task", "replies": [LOOK, BROKEN]}]
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def test_the_prompt_picks_a_task_and_the_turns_pick_its_reply(file):
     assert first["tool_calls"][0]["function"] == {"name": "bash", "arguments": '{"command":"ls"}'}
     second = model.generate(body("A task.", "assistant", "assistant", "tool")).message
     assert (second["content"], second["tool_calls"][0]["function"]["arguments"]) == (None, "{oops")
-    assert model.generate(body("An archive job for the task.")).message["content"] == "Run."
+    assert model.generate(body("A chore for the task.")).message["content"] == "Run."
 
 
 @pytest.mark.parametrize(
