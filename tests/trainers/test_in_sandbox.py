@@ -441,15 +441,25 @@ def test_no_two_sandboxes_get_one_key_and_a_survivors_is_refused(launch, lab, tm
 
 
 def test_a_request_that_came_late_is_not_the_last_call(launch, lab, book):
+    def wait_for_deliveries(count):
+        calls = partial(book().calls, episodes[0].rollout)
+        until(lambda: [each.fate for each in calls()] == ["delivered"] * count, f"{count} deliveries")
+
+    def let_exit():
+        """Its relay ends with its sandbox, perhaps before it has given the last receipt."""
+        wait_for_deliveries(1)
+        lab.gate.touch()
+
     def judge(read):
         """The ledger gets a request after the last reply that the agent read."""
         asyncio.run(ask(episodes[0], [{"role": "user", "content": "Given up, and late."}]))
-        calls = partial(book().calls, episodes[0].rollout)
-        until(lambda: [each.fate for each in calls()] == ["delivered"] * 2, "the ledger to know of both")
+        wait_for_deliveries(2)
 
     async def agent(episode):
         episodes.append(episode)
-        return await InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS], judge)(episode)
+        stays = f"import time\nwhile not os.path.exists({str(lab.gate)!r}): time.sleep(0.01)"
+        boxed = InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS + stays], judge)
+        return (await asyncio.gather(boxed(episode), asyncio.to_thread(let_exit)))[0]
 
     episodes = []
     with pytest.raises(AgentFailed, match="Nothing proves that the agent used 2 of its 2"):
