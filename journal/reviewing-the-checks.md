@@ -35,4 +35,5 @@
 | An outside forgery, `miss_an_open_call`, went unnoticed | It called every hold `working`, and hoped that one had met a long reply. It now puts a hold inside such a reply |
 | Just after a start, a host's released rollouts "cannot be read" | The product's. The reader's worker had yet to hear that the host had joined. It now reads the run's record first |
 | A late request: "1 of its 1 replies" | The test's. Its agent exited, and the relay ended with the sandbox before it had given the last receipt. So that reply was in doubt, in 6 runs of 12 on one core. The agent now waits |
+| An unsaved checkpoint was never counted as just one | The test's. Its second cluster came to the archive last, and so took the run, and every later save failed. It had passed only by reading the count too early |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |

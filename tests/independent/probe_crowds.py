@@ -80,7 +80,9 @@ class Crowd:
         for thread in self.threads:
             thread.join()
         got = {name: tries[-1] for name, tries in self.tries.items() if tries[-1].reply}
-        b.equal(set(self.names) - self.left - got.keys(), set(), "clients that stayed and got no reply")
+        lasts = (self.tries[name] for name in set(self.names) - self.left - got.keys())
+        ends = collections.Counter((x.code or x.raw[:40], round(x.ended - x.began)) for *_, x in lasts)
+        b.equal(dict(ends), {}, "clients that stayed and got no reply, by answer and seconds")
         starts = collections.defaultdict(list)
         for made in list(b.model.generations.values()):
             starts[made["tag"]].append(made["start"])
