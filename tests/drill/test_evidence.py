@@ -137,6 +137,15 @@ def test_only_its_own_row_splits_the_wait_of_a_call_that_failed(story, before_s,
     assert ("waited too long" in story.violations()) == late
 
 
+def test_the_row_of_a_request_beside_it_splits_no_wait(story):
+    failed, beside = (story.ask(name, "a", status=503, error="503 ledger_unavailable") for name in "bc")
+    failed.arrived = failed.ended = failed.sent + 37
+    beside.sent, beside.arrived, beside.ended = failed.sent + 20, failed.sent + 26, failed.sent + 26
+    story.rows["c"] = row = Row("c", ROLLOUT, "abandoned", Link("verified", "a"))
+    row.arrived_at, row.started_at = beside.sent, beside.sent + 5
+    assert "waited too long" in story.violations()
+
+
 @pytest.mark.parametrize(("before_s", "after_s", "late"), [(47, 9, False), (56, 0, True), (25, 31, True)])
 def test_a_frozen_worker_excuses_only_the_time_until_it_woke(story, before_s, after_s, late):
     (prompt,) = story.record.attempts
