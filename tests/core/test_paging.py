@@ -17,8 +17,9 @@ class Pages:
     def __init__(self, run, meanwhile):
         self._run, self._meanwhile = run, meanwhile
 
-    async def in_turn(self, query, _):
-        yield 0, self.pages(query)
+    async def abreast(self, query, _):
+        async for page in self.pages(query):
+            yield 0, page
 
     async def pages(self, query):
         while query.cursor:

@@ -80,36 +80,37 @@ async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> Asyn
             parents.add(row.id)
         return True
 
-    async for _, pages in shards.in_turn(query, shards.shard_of(rollout) if rollout else None):
-        async for page in pages:
-            assert isinstance(page, commands.CallPage)
-            yield list(filter(follows_its_parent, page.items))
+    async for _, page in shards.abreast(query, shards.shard_of(rollout) if rollout else None):
+        assert isinstance(page, commands.CallPage)
+        yield list(filter(follows_its_parent, page.items))
 
 
 async def checkpoint_calls(
     shards: Shards, checkpoint: Checkpoint, *, with_data: bool
 ) -> AsyncIterator[list[commands.Row]]:
-    """Raises at the end of any shard whose rows are not the ones that it sealed."""
     query = commands.ListCalls(checkpoint.scope, None, with_data)
-    async for shard, pages in shards.in_turn(query):
-        seen = Tally()
-        async for page in pages:
-            assert isinstance(page, commands.CallPage)
-            seen = sum((Tally.of(row.id, row.parent, held=row.held) for row in page.items), seen)
-            yield page.items
-            if all_seen(checkpoint, shard, seen):
-                break
-        require_sealed(checkpoint, shard, seen)
+    async for page in sealed_pages(shards, checkpoint, query):
+        assert isinstance(page, commands.CallPage)
+        yield page.items
 
 
-def all_seen(checkpoint: Checkpoint, shard: int, seen: Tally) -> bool:
-    """The rollouts that began after a checkpoint come last, and need not be read."""
-    return seen.rows >= checkpoint.seals[shard].tally.rows
+async def sealed_pages(
+    shards: Shards, checkpoint: Checkpoint, query: commands.ListCalls | commands.ListOutlines
+) -> AsyncIterator[commands.Page]:
+    """Raises at the end of any shard whose rows are not the ones that it sealed."""
+    seen = dict.fromkeys(shards.numbers, Tally())
 
+    def has_all(shard: int) -> bool:
+        """The rollouts that began after a checkpoint come last, and need not be read."""
+        return seen[shard].rows >= checkpoint.seals[shard].tally.rows
 
-def require_sealed(checkpoint: Checkpoint, shard: int, seen: Tally) -> None:
-    if seen != checkpoint.seals[shard].tally:
-        raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
+    async for shard, page in shards.abreast(query, has_all=has_all):
+        assert isinstance(page, commands.CallPage | commands.OutlinePage)
+        rows = page.items if isinstance(page, commands.CallPage) else [s for o in page.items for s in o.steps]
+        seen[shard] += replace(Tally.of_all(rows, held=False), held=sum(row.held for row in rows))
+        yield page
+        if (not page.cursor or has_all(shard)) and seen[shard] != checkpoint.seals[shard].tally:
+            raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
 
 
 async def checkpoint_rollouts(

@@ -12,9 +12,8 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.shard.reads.queries import PAGE_BYTES, PAGE_CALLS
-from rollbook.core.tally import Tally
 from rollbook.protocol import timing
-from rollbook.protocol.control.records import all_seen, require_sealed
+from rollbook.protocol.control.records import sealed_pages
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import ahead, every, now
 
@@ -62,18 +61,10 @@ class SampleReader:
         query = commands.ListOutlines(
             checkpoint.scope if checkpoint else None, train_unproven=self._train_unproven
         )
-        async for shard, pages in self._shards.in_turn(query):
-            seen = Tally()
-            async for page in pages:
-                assert isinstance(page, commands.OutlinePage)
-                if checkpoint:
-                    steps = (step for outline in page.items for step in outline.steps)
-                    seen = sum((Tally.of(step.id, step.parent, held=step.held) for step in steps), seen)
-                yield page.items
-                if checkpoint and all_seen(checkpoint, shard, seen):
-                    break
-            if checkpoint:
-                require_sealed(checkpoint, shard, seen)
+        pages = (page async for _, page in self._shards.abreast(query))
+        async for page in sealed_pages(self._shards, checkpoint, query) if checkpoint else pages:
+            assert isinstance(page, commands.OutlinePage)
+            yield page.items
 
     async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
         """The stored rows of these (rollout, call) pairs, in order.

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from msgspec.structs import replace
 
@@ -15,7 +15,14 @@ from rollbook.protocol.workers.shard_client import TimelineEnded
 
 ANY_TIMELINE = 0
 """For a question about a checkpoint, which no restore changes."""
-_WIDER, _MOST_AHEAD = 4, 16
+_WIDER, _MOST_AHEAD, _AHEAD_BYTES = 4, 16, 2**22
+
+
+def _bytes_in(page: commands.Page) -> int:
+    """Of what can be large in it."""
+    if isinstance(page, commands.OutlinePage):
+        return sum(len(each.ended.metadata) for each in page.items if each.ended)
+    return sum(len(row.data or b"") for row in page.items) if isinstance(page, commands.CallPage) else 0
 
 
 class Shards:
@@ -60,32 +67,41 @@ class Shards:
                 return
             query = replace(query, cursor=page.cursor)
 
-    async def in_turn(
-        self, query: commands.PagedQuery, only: int | None = None
-    ) -> AsyncIterator[tuple[int, AsyncIterator[commands.Page]]]:
-        """Each shard with its pages. While shards have only one, the next are asked ahead, more and more.
+    async def abreast(
+        self,
+        query: commands.PagedQuery,
+        only: int | None = None,
+        *,
+        has_all: Callable[[int], bool] = lambda shard: False,
+    ) -> AsyncIterator[tuple[int, commands.Page]]:
+        """The pages of more and more shards, by turns. No other comes between two pages of one rollout.
 
-        Each answer takes a round of its log, and a small run would otherwise wait for them one by one.
+        Each takes its keeper far longer than this worker, which would otherwise wait for them one by one.
+        `has_all` is asked after each page, and can end a shard early.
         """
 
-        async def from_first(shard: int, page: commands.Page) -> AsyncIterator[commands.Page]:
-            yield page
-            if page.cursor:
-                async for later in self.pages(shard, replace(query, cursor=page.cursor)):
-                    yield later
+        def ask(shard: int, cursor: commands.Cursor) -> tuple[int, asyncio.Task[commands.Answer]]:
+            return shard, ahead(
+                self.ask(shard, replace(query, cursor=cursor), self.timeline_for(query.scope))
+            )
 
         left, width = deque(self.numbers if only is None else [only]), 1
         asked = deque[tuple[int, asyncio.Task[commands.Answer]]]()
         try:
             while left or asked:
                 while left and len(asked) < width:
-                    shard = left.popleft()
-                    asked.append((shard, ahead(self.ask(shard, query, self.timeline_for(query.scope)))))
-                shard, asking = asked.popleft()
-                first = await asking
-                assert isinstance(first, commands.Page)
-                width = 1 if first.cursor else min(_WIDER * width, _MOST_AHEAD)
-                yield shard, from_first(shard, first)
+                    asked.append(ask(left.popleft(), query.cursor))
+                shard, page = asked[0][0], await asked[0][1]
+                assert isinstance(page, commands.Page)
+                asked.popleft()
+                following = page.cursor and ask(shard, page.cursor)
+                if following and page.cursor:
+                    (asked.appendleft if page.cursor[1] else asked.append)(following)
+                width = min(_WIDER * width, _MOST_AHEAD, 1 + _AHEAD_BYTES // (1 + _bytes_in(page)))
+                yield shard, page
+                if following and has_all(shard):
+                    following[1].cancel()
+                    asked.remove(following)
         finally:
             for _, asking in asked:
                 asking.cancel()
