@@ -11,10 +11,11 @@ import msgspec
 
 from rollbook.client.cluster import Cluster
 from rollbook.client.transport import Transport
-from rollbook.drill.readings import SETTLING_S, few_at_a_time, insist
+from rollbook.drill.readings import SETTLING_S, insist
 from rollbook.drill.record import Listing, Pause, Row, Writer
 
-LISTINGS_AT_ONCE = 24
+SHARES = 16
+"""A listing is asked for in shares, each of any worker. So one that breaks off costs only that share."""
 FIRST_ROWS_S = 60.0
 
 
@@ -50,24 +51,23 @@ class BulkReadings:
     async def checkpoints(self, pauses: Sequence[Pause]) -> None:
         parsed = _Parsed()
 
-        async def read(pause: Pause) -> Listing:
-            listing = Listing("checkpoint", pause.timeline, 0, [], pause.name)
-            return await self._read(listing, f"/v1/checkpoints/{pause.name}/calls", parsed)
-
         before: list[Row] = []
-        for listing in await few_at_a_time([partial(read, pause) for pause in pauses], LISTINGS_AT_ONCE):
+        for pause in pauses:
+            listing = Listing("checkpoint", pause.timeline, 0, [], pause.name)
+            await self._read(listing, f"/v1/checkpoints/{pause.name}/calls", parsed)
             self._writer.write(as_changes(listing, before))
             before = listing.rows
 
     async def _read(self, listing: Listing, path: str, parsed: _Parsed) -> Listing:
         transport = Transport(self._target, FIRST_ROWS_S, parsed.__getitem__)
 
-        async def ask() -> list[Row]:
-            batches = transport.shifted(random.random()).stream(path)
+        async def ask(rank: int) -> list[Row]:
+            batches = transport.shifted(random.random()).stream(f"{path}?share={rank}/{SHARES}")
             return [row async for batch in batches for row in batch]
 
         listing.at = time.time()
-        rows = await insist(ask)
+        shares = await asyncio.gather(*(insist(partial(ask, rank)) for rank in range(SHARES)))
+        rows = [row for share in shares for row in share]
         listing.rows = [row for row in rows if row.rollout.startswith(self._prefix)]
         listing.foreign = len(rows) - len(listing.rows)
         return listing
