@@ -6,6 +6,7 @@ import random
 from contextlib import suppress
 from hashlib import sha256
 
+import msgspec
 import pytest
 
 from rollbook.core.errors import ApiError
@@ -16,6 +17,7 @@ from rollbook.relay.pieces import MISSED_CALLS, WHOLE_CALLS, Sent, Upload, cut
 from rollbook.server.calls import recovery
 from rollbook.server.calls.pieces import Missing, Pieces
 from rollbook.server.http.intake import Intake
+from rollbook.wire import rows
 
 
 class Worker:
@@ -94,11 +96,41 @@ def test_a_restored_agent_sends_only_digests_or_from_a_disk_its_last_turn_too():
         deliver(chat(turns), sent, lambda: worker)
         if turns == 45:
             image.digests = set(sent.digests)
-    for restored in image, Sent():  # With its tools, the last turn is too much to send in vain.
-        assert deliver(chat(45), restored, lambda: worker) == [4 + 16 * len(cut(chat(45)))]
+    assert deliver(chat(45), image, lambda: worker) == [4 + 16 * len(cut(chat(45)))]
+    [with_tools] = deliver(chat(45), Sent(), lambda: worker)
     without_tools = json.dumps(json.loads(chat(45)) | {"tools": []}).encode()
     [size] = deliver(without_tools, Sent(), lambda: worker)
-    assert 2 * 3000 < size < 3 * 3000
+    assert 2 * 3000 < size < with_tools < 4 * 3000
+
+
+def test_what_the_ledger_has_given_is_not_looked_for_again():
+    def sought():
+        with pytest.raises(Missing) as miss:
+            worker.rebuild(spelled([b"one", b"two"], []))
+        return miss.value.digests
+
+    worker = Worker()
+    assert len(sought()) == 2
+    worker.pieces.keep("r", {sha256(b"one").digest()[:16]: b"one"})
+    assert not sought()
+    worker.rebuild(spelled([b"one"], []))
+    assert len(sought()) == 1
+
+
+@pytest.mark.parametrize("spelling", [{}, {"separators": (",", ":"), "ensure_ascii": False}])
+def test_an_agent_with_short_and_long_turns_needs_one_request_beside_the_ledger(spelling):
+    def row(request, said):
+        reply = msgspec.json.encode({"choices": [{"message": said}]})
+        return rows._compressed(rows._Row(json.dumps(request, **spelling).encode(), reply, 0, b"", b"", b""))
+
+    body = json.loads(chat(121))
+    for at, message in enumerate(messages := body["messages"]):
+        message["content"] = f"→ {message['content'][: 3000 if at % 3 else 800]}"
+    stored = [row({"messages": [messages[at - 1]]}, messages[at]) for at in range(119, 1, -2)]
+    stored.append(row(body | {"messages": messages[:1]}, messages[1]))
+    (worker := Worker()).pieces.keep("r", {digest: bytes(it) for digest, it in recovery.pieces_in(stored)})
+    [size] = deliver(whole := json.dumps(body, **spelling).encode(), Sent(), lambda: worker)
+    assert size < len(whole) / 5
 
 
 def test_a_first_call_of_messages_needs_no_second_request():
@@ -115,7 +147,7 @@ def test_another_worker_asks_once_and_for_only_what_it_lacks():
 
 
 def test_a_second_miss_sends_the_whole_request_and_the_next_ones_too():
-    first, sent, body = Worker(), Sent(), chat(11)
+    first, sent, body = Worker(), Sent(), chat(15)
     deliver(chat(10), Sent(), lambda: first)
     assert deliver(body, sent, iter([first, Worker()]).__next__)[2] == len(body)
     for _ in range(WHOLE_CALLS):

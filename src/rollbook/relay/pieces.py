@@ -13,9 +13,10 @@ LONG_VALUE_BYTES, PIECE_BYTES = 2**10, 2**13
 MISSED_CALLS, WHOLE_CALLS = 4, 64
 """After so many miss in a row, as behind a proxy that takes workers in turn, so many are sent whole."""
 SPARE_DIGESTS = 1024
-MOST_RISKED_BYTES = 2**15
 KEY_END = re.compile(rb'":(?<!\\":)')
 REPLY = re.compile(b'"(?:assistant|function_call)"')
+STANDING = re.compile(b'"(?:tools|system|instructions)":')
+"""These may follow the messages, and every request has the same."""
 
 
 def cut(body: bytes, split: "Callable[[bytes, bytes, int], list[bytes]]" = bytes.split) -> "list[memoryview]":
@@ -49,15 +50,14 @@ def digest_of(piece: "bytes | memoryview") -> bytes:
 def probably_lacked(pieces: "Sequence[bytes | memoryview]") -> "list[int]":
     """The positions of those to send when nothing is known of the worker. Being wrong costs a round trip.
 
-    The ledger has the long strings up to the last reply. It lacks what lies between them, and what follows.
+    The ledger has the long strings up to the last reply. It lacks what lies between them, and the last turn.
     """
     between = [at for at, piece in enumerate(pieces) if KEY_END.search(piece)]
     replies = [at for at in between if REPLY.search(pieces[at])]
     if not replies:  # A rollout's first call, or else a prompt of token ids, which may be of any call.
         return list(range(len(pieces))) if any(b'"role"' in bytes(pieces[at]) for at in between) else []
-    lacked = sorted({*between, *range(replies[-1], len(pieces))})
-    most = max(MOST_RISKED_BYTES, sum(map(len, pieces)) // 8)  # The worker may still have them all.
-    return lacked if sum(len(pieces[at]) for at in lacked) <= most else []
+    end = next((at for at in between if at > replies[-1] and STANDING.search(pieces[at])), len(pieces))
+    return sorted({*between, *range(replies[-1], end)})
 
 
 class Sent:

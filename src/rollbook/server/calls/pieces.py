@@ -32,10 +32,12 @@ class Missing(ApiError):
     def __init__(self, positions: list[int], digests: set[bytes]) -> None:
         super().__init__(412, "missing_pieces", "Send the request again, with the pieces in `missing` too.")
         self.positions, self.digests = positions, digests
+        """The digests are those that are worth looking for in the ledger."""
 
 
 class _Request(NamedTuple):
     number: int = 0
+    """0 for what was found in the ledger, which then has no more to give."""
     listing: bytes = b""
     """Its pieces' digests."""
     pieces: Sequence[bytes] = ()
@@ -81,7 +83,8 @@ class Pieces:
             more = [old.get(digest) or new[digest] for digest in digests]
         except KeyError:
             lacking = set(digests).difference(old, new)
-            raise Missing([at for at, it in enumerate(digests, shared) if it in lacking], lacking) from None
+            positions = [at for at, it in enumerate(digests, shared) if it in lacking]
+            raise Missing(positions, set() if old and not last.number else lacking) from None
         dropped = last.pieces[shared:]
         shared_bytes = last.size - sum(map(len, dropped))
         if (size := shared_bytes + sum(map(len, more))) > self._body_bytes:

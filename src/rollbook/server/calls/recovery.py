@@ -6,6 +6,7 @@ upload, and can never change a request.
 """
 
 import asyncio
+import json
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 
@@ -31,6 +32,8 @@ _MOST_WAITING = 128
 """A row costs more CPU than an upload. So in a larger crowd the rest use the agents' link meanwhile."""
 _ROW_BYTES_A_PIECE = 2 * PIECE_BYTES
 """A row has its text's tokens too."""
+_PYTHONS_OWN = b'"role": "'
+"""A first row has its messages as they were written. With that space, the client escapes all but ASCII."""
 
 
 class Recovery:
@@ -67,27 +70,30 @@ def pieces_in(stored: list[bytes]) -> Iterator[tuple[bytes, memoryview]]:
 
 
 def _texts_in(stored: list[bytes]) -> Iterator[bytes]:
-    room, of_tokens = limits.BODY_BYTES, list[bytes]()
+    room, of_tokens, replies, escaped = limits.BODY_BYTES, list[bytes](), list[bytes](), False
     for row in stored:
         if (room := room - rows.opened_size(row)) < 0:  # A small row may hold a huge text.
             break
         request, reply = rows.texts_of(row)
         if b'"messages":' in request:
             yield request
-            yield from _parts_of(reply)
+            replies.append(reply)
+            escaped = escaped or _PYTHONS_OWN in request
         else:
             of_tokens.append(row)
+    for reply in replies:
+        yield from _parts_of(reply, escaped=escaped)
     if ids := rows.last_sequence(of_tokens):
         yield b"[%b" % ids
         yield b"[%b" % ids.replace(b",", b", ")  # As Python's own JSON has it.
 
 
-def _parts_of(reply: bytes) -> Iterator[bytes]:
+def _parts_of(reply: bytes, *, escaped: bool) -> Iterator[bytes]:
     """Anthropic's dialect sends a tool call's arguments back as an object, and not in a string."""
     with suppress(RecursionError):  # An engine may nest as it likes.
         if len(reply := set_aside(reply)[0]) < LONG_VALUE_BYTES:
             return
-        yield reply
+        yield json.dumps(loads(reply)).encode() if escaped and not reply.isascii() else reply
         match b'"arguments"' in reply and loads(reply):
             case {"choices": [{"message": {"tool_calls": list(calls)}}]}:
                 for call in calls:
