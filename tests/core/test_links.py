@@ -3,10 +3,11 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands, limits
 from rollbook.core.call import RESET, TAKEN, Stamp
-from rollbook.core.request import CallRequest, Receipt, Sender
+from rollbook.core.request import CallRequest, Receipt, Sender, ToolMark, mark_name
 from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import tombstones
 from rollbook.wire import rows
@@ -14,7 +15,7 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.fingerprints.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
-from tests.core.shard import Run
+from tests.core.shard import Run, history_digest
 from tests.habits.parrot import system
 from tests.wire.samples import assistant, call, user
 
@@ -583,3 +584,20 @@ def test_only_a_few_of_many_equal_replies_are_tried_as_windows(monkeypatch):
     monkeypatch.setattr(parents, "_is_longer", lambda *each: walked.append(each))
     said(run, "messages", "fork", ["q", "yes", "Sure?"], "no")
     assert len(walked) == limits.CANDIDATES_SHOWN
+
+
+def test_a_mark_beyond_an_ambiguous_link_is_an_earlier_turns():
+    def say(id, reply, after=None, **more):
+        run.arrive(id, after=after, **more)
+        digest = replace(history_digest(id), whole=(reply.encode(),))
+        run.ask(commands.Record("r", id, commands.Draft(digest, b"", b"row"), Stamp(run.epoch)))
+        run.settle(id, TAKEN)
+        return run.book.branch("r").calls[id].parent
+
+    run, marks = Run("ledger"), (ToolMark(mark_name(tool := "tool-0123456789abcdef-1-1-f"), True),)
+    say(tool, "Done.")
+    say("said", "Fine.", "a window", marks=marks)
+    say("next", "More.", "said", marks=marks)
+    say("again", "Fine.", "a longer one")
+    assert say("last", "Done.", "said", marks=marks).reason == "ambiguous"
+    assert say("child", "Bye.", "last", marks=marks).id == "last"

@@ -243,25 +243,28 @@ def _is_anothers_reply(
     givers = (
         call for call in pointed if call.history_digest and not replies.isdisjoint(call.history_digest.whole)
     )
-    if any(
-        not _leads_to(branch, matches, call) for call in givers
-    ):  # An earlier turn may have said the same.
+    # An earlier turn may have said the same.
+    if any(not _leads_to(branch, matches, call, by_text=True) for call in givers):
         return True
     # A reply whose tool call is answered has the last mark, unless it got none and its request had that one.
     since = request.fingerprint.steps[request.fingerprint.quoted_size :]
     if not (request.marks and request.marks[-1].last and ROLES.get(since[:1]) == "tool"):
         return False
     marked = branch.marked(request.marks[-1].name)
-    return len(marked) == 1 and not _leads_to(branch, matches, marked[0])
+    return len(marked) == 1 and not _leads_to(branch, matches, marked[0], by_text=True)
 
 
-def _leads_to(branch: Branch, calls: list[Call], earlier: Call) -> bool:
-    """Whether a chain of verified links and certain proofs leads from any of `calls` back to `earlier`."""
+def _leads_to(branch: Branch, calls: list[Call], earlier: Call, *, by_text: bool = False) -> bool:
+    """Whether a chain of verified links and certain proofs leads from any of `calls` back to `earlier`.
+
+    With `by_text`, it may also pass through a call whose very prompt and reply a history has.
+    """
     reached, seen = list(calls), set[str]()
     for call in reached:
         if call is earlier:
             return True
-        shown = {call.parent.id or "", *(id for asked in call.asked for id in asked.certain)} - seen
+        shown = {id for asked in call.asked for id in asked.certain + asked.matched * by_text}
+        shown = (shown | {call.parent.id or ""}) - seen
         reached += (branch.calls[id] for id in shown if id in branch.calls)
         seen |= shown
     return False
