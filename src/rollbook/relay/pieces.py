@@ -57,7 +57,9 @@ def probably_lacked(pieces: "Sequence[bytes | memoryview]") -> "list[int]":
     if not replies:  # A rollout's first call, or else a prompt of token ids, which may be of any call.
         return list(range(len(pieces))) if any(b'"role"' in bytes(pieces[at]) for at in between) else []
     end = next((at for at in between if at > replies[-1] and STANDING.search(pieces[at])), len(pieces))
-    return sorted({*between, *range(replies[-1], end)})
+    # What follows a string counts toward its length, so a row may not take a short one for long.
+    short = (at for at, piece in enumerate(pieces) if len(piece) < LONG_VALUE_BYTES)
+    return sorted({*between, *short, *range(replies[-1], end)})
 
 
 class Sent:
