@@ -1,4 +1,4 @@
-"""How often the first call of a restored agent lacks a piece, with the clients' own cuts and made-up sessions.
+"""How often a restored agent's first call lacks a piece, with the clients' own cuts and made-up sessions.
 
 python journal/experiments/restored_misses.py
 """
