@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -179,7 +180,7 @@ def test_a_sandbox_that_dies_in_a_save_goes_on_from_the_save_before(launch, lab,
     assert (result.rollout, calls_of(result)[: len(early)]) == (rollout_of(dying), early)
 
 
-def test_a_sandbox_that_a_save_lacks_while_it_waits_for_its_rewind_is_saved_again(
+def test_a_sandbox_that_waits_for_its_rewind_is_saved_with_its_last_snapshot(
     launch, lab, tmp_path, monkeypatch
 ):
     async def rewind_late(self, task, real=Rewinder.rewind):
@@ -196,11 +197,11 @@ def test_a_sandbox_that_a_save_lacks_while_it_waits_for_its_rewind_is_saved_agai
     lab.kill(dying)
     assert lost.wait(PATIENCE_S)
     lab.box("b", len(lab.calls(lab.box("b"))) + 1), lab.box("c", len(lab.calls(lab.box("c"))) + 1)
-    for _ in range(2):  # The save that follows a loss comes between these.
-        runner.save(tmp_path / "1", 1)
-    until(lambda: "a" not in saved(tmp_path / "1")["tasks"], "a save without it")
+    before = saved(tmp_path / "1")
+    runner.save(tmp_path / "2", 2)
+    tasks = saved(tmp_path / "2")["tasks"]
+    assert len(tasks) == 3 and tasks["a"]["snapshot"] == before["tasks"]["a"]["snapshot"]
     may_rewind.set()
-    until(lambda: len(saved(tmp_path / "1")["tasks"]) == 3, "a save with all three")
     lab.let_end(*started)
 
 
@@ -480,3 +481,32 @@ def test_a_last_save_has_the_sandboxes_that_the_same_signal_killed(launch, lab, 
         signal.signal(signal.SIGTERM, before)
     assert len(snapshots_in(tmp_path / "0")) == len(early) == 1
     assert saved(tmp_path / "0")["tasks"]["a"]["rollout"] == rollout_of(box)
+
+
+@pytest.mark.parametrize("in_a_save", [False, True])
+def test_a_last_save_has_a_sandbox_in_a_long_tool_as_of_its_last_snapshot(
+    launch, lab, tmp_path, monkeypatch, in_a_save
+):
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOTS_SHARE", 0.1)
+    runner = launch(lab.agent, tries=1)
+    for name in "ab":
+        lab.start(runner, name)
+    slow, quick = map(lab.box, "ab")
+    runner.save(tmp_path / "0", 0)
+    early = saved(tmp_path / "0")["tasks"]
+    lab.box("a", len(lab.calls(slow)) + 2)
+    (lab.gate.parent / "slow-a").touch()
+    until(lambda: "in_tool" in lab.state(slow), "its long tool")
+    with ThreadPoolExecutor() as trainer:
+        if in_a_save:
+            trainer.submit(runner.save, tmp_path / "0", 0)
+            until(runner._saver.lock.locked, "the save")
+        runner._on_sigterm().result(PATIENCE_S)
+    late = saved(tmp_path / "0")["tasks"]
+    assert [late[name]["snapshot"] == early[name]["snapshot"] for name in "ab"] == [True, False]
+    runner.close()
+    (lab.gate.parent / "slow-a").unlink()
+    runner = launch(lab.agent, tries=1)
+    assert runner.restore(tmp_path / "0", 0) == {"a", "b"}
+    results = lab.let_end(*(lab.start(runner, name) for name in "ab"))
+    assert [each.rollout for each in results] == [rollout_of(slow), rollout_of(quick)]

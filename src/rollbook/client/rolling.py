@@ -22,8 +22,10 @@ UNSETTLED_S = 30.0
 """How long a rollout may go on answering `sending` or `in_doubt`. Its agent's next request settles either."""
 WAIT_S = 120.0
 """How long `each` waits for an agent to finish its tool, by default."""
-LONGEST_ASK_S = 20.0
-"""The most of that which one request may wait."""
+LONGEST_ASK_S, SHORTEST_ASK_S = 5.0, 1.0
+"""How much of that one request waits. `when` and `only` are asked again before the next."""
+ASKS_PER_S = 200
+"""Between those bounds, it waits so long that there are no more."""
 
 
 @dataclass
@@ -44,16 +46,26 @@ class _Moment:
 
     when: Callable[[str], When]
     wait_s: float
+    only: Callable[[str], bool]
+    ask_s: float
 
     @classmethod
-    def checked(cls, when: When | Callable[[str], When], wait_s: float | None) -> Self:
+    def checked(
+        cls,
+        when: When | Callable[[str], When],
+        wait_s: float | None,
+        only: Callable[[str], bool] | None,
+        at_once: int,
+    ) -> Self:
         if not callable(when) and when not in get_args(When):
             raise ValueError(f'when must be "now" or "in_call", not {when!r}.')
         if wait_s is not None and (when == "now" or not wait_s >= 0):
             raise ValueError(
                 f'wait_s must be 0 or more and goes only with when="in_call", not {wait_s} with {when!r}.'
             )
-        return cls(when if callable(when) else lambda _: when, WAIT_S if wait_s is None else wait_s)
+        wait_s = WAIT_S if wait_s is None else wait_s
+        ask_s = min(max(at_once / ASKS_PER_S, SHORTEST_ASK_S), LONGEST_ASK_S)
+        return cls(when if callable(when) else lambda _: when, wait_s, only or (lambda _: True), ask_s)
 
 
 class Roll(Attempt):
@@ -125,10 +137,10 @@ class Roll(Attempt):
             raise ValueError(f"over_s must be 0 or more, not {over_s}.")
         if over_s >= self._options["limit_s"]:
             raise ValueError(f"Snapshots over {over_s:g} s would outlast the roll. Give it a longer limit_s.")
-        moment = _Moment.checked(when, wait_s)
+        moment = _Moment.checked(when, wait_s, only, at_once)
         await self._settle([rollout for rollout, each in self._tries.items() if each.given_up])
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
-        rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
+        rollouts = [each for each in await self.uncut() if each not in given_up and moment.only(each)]
         rollouts.sort()  # They are listed shard by shard, and one shard would get every hold for a while.
         began = time.monotonic()
         try:
@@ -250,17 +262,17 @@ class Roll(Attempt):
             await asyncio.sleep(RETRY_S)
         return hold
 
-    async def _hold_when(self, rollout: str, moment: _Moment) -> Hold | str:
-        """Asks until it is held or needs no hold. Otherwise it returns why it gave up."""
+    async def _hold_when(self, rollout: str, moment: _Moment) -> Hold | str | None:
+        """Asks until it is held or needs no hold. It returns why it gave up, or None if `only` did."""
         began = time.monotonic()
-        while True:
+        while moment.only(rollout):
             when, left_s = moment.when(rollout), max(0, began + moment.wait_s - time.monotonic())
             self._tries[rollout] = _Try()
-            wait_s = min(left_s, LONGEST_ASK_S) if when == "in_call" else None
+            wait_s = min(left_s, moment.ask_s) if when == "in_call" else None
             (hold,) = await self.hold([rollout], when=when, wait_s=wait_s)
             self._note(hold)
             if hold.state == "working":
-                if left_s <= LONGEST_ASK_S:
+                if left_s <= moment.ask_s:
                     return f"its agent did not call the model within {moment.wait_s:g} s"
             elif hold.state in ("sending", "in_doubt"):
                 patience_s = max(UNSETTLED_S, moment.wait_s if when == "in_call" else 0)
@@ -269,6 +281,7 @@ class Roll(Attempt):
                 await asyncio.sleep(RETRY_S)
             else:
                 return hold
+        return None
 
     async def _snapshot(self, hold: Hold, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns how the try failed, if it did."""

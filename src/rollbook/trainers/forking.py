@@ -19,7 +19,7 @@ async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
     opened = await job.book.open(name, limit_s=cuts.ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s)
     try:
         roll = await job.book.join(name, on_doubt="keep")
-        progress = await cuts.together(roll, [rollout], cut, partial(how.when_for, task), how.wait_s)
+        progress = await cuts.together(roll, [rollout], cut, partial(how.when_for, task), how)
     finally:
         await job.book.abort(name, epoch=opened.epoch)
     fresh = (

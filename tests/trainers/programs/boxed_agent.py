@@ -22,6 +22,8 @@ while not state["last"]:
     said = {"role": "assistant", "content": reply["choices"][0]["message"]["content"]}
     state["messages"] += [said, {"role": "user", "content": "Go on."}]
     state["calls"].append(reply["id"])
+    if is_slow := Path(task["gate"]).with_name(f"slow-{task['prompt']}").exists():
+        state["in_tool"] = True
     Path("new.json").write_text(json.dumps(state))
     Path("new.json").replace(file)
-    time.sleep(0.2)  # Its tool.
+    time.sleep(600 if is_slow else 0.2)  # Its tool.
