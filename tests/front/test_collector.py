@@ -37,6 +37,13 @@ async def test_a_process_gets_its_own_threshold_back_after_the_last_of_several_p
     assert gc.get_threshold() == OWN
 
 
+async def test_pauses_with_no_calm_between_them_put_off_no_collection_for_good(show, monkeypatch):
+    monkeypatch.setattr(collector, "LONGEST_CROWD_S", 0)
+    assert show(1, pause=True) == show(1) == show(1, pause=True) == collector.IN_A_CROWD
+    await asyncio.sleep(0.01)
+    assert gc.get_threshold() == OWN
+
+
 async def test_a_restore_raises_the_threshold_for_a_while_and_starting_in_a_later_timeline_does_not(show):
     assert (show(5), show(6)) == (OWN[0], collector.IN_A_CROWD)
     await asyncio.sleep(0.01)

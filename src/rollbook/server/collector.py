@@ -17,6 +17,8 @@ from rollbook.system.memory import give_back_memory, resident_bytes
 IN_A_CROWD = 300_000
 """The threshold meanwhile, which still bounds the garbage."""
 AFTER_PAUSE_S, AFTER_RESTORE_S = 3.0, 12.0
+LONGEST_CROWD_S = 60.0
+"""Pauses may follow one another so closely that there is no calm between them."""
 GIVE_BACK_S, WEIGH_S = 10.0, 0.5
 LEAST_GROWTH = 64 * MIB
 """Memory may grow by this much between a worker's collections, or by half if that is more."""
@@ -28,6 +30,7 @@ class Collector:
     def __init__(self, view: View) -> None:
         self._view, self._timeline, self._paused = view, 0, False
         self._usual = gc.get_threshold()[0]
+        self._crowded_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._in_a_crowd = False
 
@@ -36,9 +39,10 @@ class Collector:
         restored, self._timeline = 0 < self._timeline < run.timeline, run.timeline
         changed, self._paused = self._paused != bool(run.pause), bool(run.pause)
         if restored or changed:
-            self._in_a_crowd = True
+            if not self._in_a_crowd:
+                self._in_a_crowd, self._crowded_at = True, running_loop().time()
             gc.set_threshold(IN_A_CROWD)
-            if self._timer:
+            if self._timer and running_loop().time() - self._crowded_at < LONGEST_CROWD_S:
                 self._timer.cancel()
             if not run.pause:
                 seconds = AFTER_RESTORE_S if restored else AFTER_PAUSE_S
