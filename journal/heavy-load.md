@@ -79,3 +79,8 @@ A host sends 0.8 GB for its 650 queued calls, which takes 0.27 s at 25 Gbit/s an
 - **A call's CPU is ten times its bytes' floor, and no line has over 7% of it.** By `perf`, before the native masks, the interpreter had 45% of a worker, the C library 14% and the kernel 12%. Most of that is the cost of [any call](cold-calls.md).
 - **The commit ends the stall,** even with no call queued. Rendering queued calls in the pause could gain at most what `generate_ahead` does, which is 150 ms, and a server would then hear of calls that the gate keeps. So it was not built.
 - **A call holds the request with its ids while it generates.** That is 0.77 MB, which now counts against its worker's buffer.
+
+## On sixteen hosts
+
+**The question.** One machine holds a host's share. Does every promise hold at a million tokens a second, when each row's masks cross a network to two more copies and to eight readers? And what is the stall?
+That needs about 50 cores and 1.1 GB/s from the agents, which one machine cannot give beside the cluster.
