@@ -84,3 +84,20 @@ A host sends 0.8 GB for its 650 queued calls, which takes 0.27 s at 25 Gbit/s an
 
 **The question.** One machine holds a host's share. Does every promise hold at a million tokens a second, when each row's masks cross a network to two more copies and to eight readers? And what is the stall?
 That needs about 50 cores and 1.1 GB/s from the agents, which one machine cannot give beside the cluster.
+
+**It passed,** at `ae316875`, on 16 VMs of 8 cores with eight of 4 cores for the agents. All six promises held over 399,743 replies, at 2,090 calls a second of 499 KB each.
+
+```sh
+rollbook drill scale heavy --processes 3 --routing base-url --warm 60 --ramp 40 --hold 20 --play 20 --checkpoints 3 --audit 30 --each --go-on
+```
+
+| | |
+| --- | --- |
+| CPU a call, in ms: workers, keepers and the stub | 15.5, 6.5, 6.2. That is 1.7 to 2 times what one host's share took on one machine |
+| A steady call's added latency, at p50 and p99 | 79 and 894 ms |
+| The stall of a plain pause of 6 s | 1.19 s |
+| With `each`, and holds of 20 s | 1.79, 0.72 and 1.94 s. The median queued call took under 0.1 s, and the last was on another host each time |
+| From an ending until it was read, at p99 | 1.1 s |
+| A restore with whole requests, until its last first call | **23.6 s**, with the agents' own processes up to 6.6 s late |
+
+With no fault, one worker was quarantined for answering in 90 ms, and 39 calls had to be sent again. There were no saves.
