@@ -12,7 +12,7 @@ pytestmark = pytest.mark.skipif("ROLLBOOK_TEST_AGENTS" not in os.environ, reason
 
 GREETING = "héllo 🌍\n"
 LAST_TASK, MOVED = "Now move the copy.", "It is moved."
-ERRAND, FOUND = "List the files for me.", "There are three."
+SUBTASK, FOUND = "List the files for me.", "There are three."
 
 
 @pytest.fixture(autouse=True)
@@ -34,19 +34,19 @@ def opening(shell):
 
 def own_tools(agent, file):
     """Writes, reads and edits a file, and starts a sub-agent."""
-    errand = {"description": "An errand", "prompt": ERRAND}
+    subtask = {"description": "A subtask", "prompt": SUBTASK}
     steps = {
         "Claude Code": {
             "Write": {"file_path": file, "content": "draft\n"},
             "Read": {"file_path": file},
             "Edit": {"file_path": file, "old_string": "draft", "new_string": "final"},
-            "Agent": errand | {"run_in_background": False},
+            "Agent": subtask | {"run_in_background": False},
         },
         "OpenCode": {
             "write": {"filePath": file, "content": "draft\n"},
             "read": {"filePath": file},
             "edit": {"filePath": file, "oldString": "draft", "newString": "final"},
-            "task": errand | {"subagent_type": "general"},
+            "task": subtask | {"subagent_type": "general"},
         },
     }.get(agent, {})
     return [{"calls": [{"name": name, "arguments": arguments}]} for name, arguments in steps.items()]
@@ -80,7 +80,7 @@ def test_a_session_loses_no_reply_through_a_checkpoint_a_restore_and_a_rewind(sa
     third = [{"calls": [shell("mv copy.txt moved.txt")]}, {"text": MOVED}]
     replies = first + second + third
     helper = [{"calls": [shell("ls")]}, {"text": FOUND}]
-    sandbox.model.follow([{"when": ERRAND, "replies": helper}, {"when": TASK, "replies": replies}])
+    sandbox.model.follow([{"when": SUBTASK, "replies": helper}, {"when": TASK, "replies": replies}])
     settings, start, resume = recipes(agent)
 
     sandbox.run_through_checkpoint(["bash", "-ec", settings + start], TASK, HELD)
@@ -102,8 +102,8 @@ def test_a_session_loses_no_reply_through_a_checkpoint_a_restore_and_a_rewind(sa
 
     assert (sandbox.work / "moved.txt").read_text() == GREETING
     check_line(line, replies)
-    errand = [] if agent == "Codex CLI" else sandbox.line_to(FOUND)[:-1]
-    assert sandbox.finish() == ids(line + errand)
+    subtask = [] if agent == "Codex CLI" else sandbox.line_to(FOUND)[:-1]
+    assert sandbox.finish() == ids(line + subtask)
     # Claude Code leaves out the blank text, and fills in a default of its Edit tool.
     assert token_breaks(line) == ([3, 7] if agent == "Claude Code" else [])
 
@@ -120,15 +120,15 @@ def test_a_memory_image_loses_no_reply_through_a_restore_and_a_rewind(sandbox, a
         {"text": DONE, "calls": submit},
     ]
     helper = [{"calls": [shell("ls")]}, {"text": FOUND}]
-    sandbox.model.follow([{"when": ERRAND, "replies": helper}, {"when": TASK, "replies": replies}])
+    sandbox.model.follow([{"when": SUBTASK, "replies": helper}, {"when": TASK, "replies": replies}])
     os.mkfifo(gate)
     with sandbox.running(["bash", "-ec", "".join(recipes(agent)[:2])], TASK):
         until((sandbox.work / "waiting").exists, "the agent to be in its tool")
         sandbox.go_back_as_a_memory_image()
         gate.write_text("Go on.")
     check_line(line := sandbox.line_to(DONE), replies)
-    errand = sandbox.line_to(FOUND)[:-1] if own_tools(agent, "") else []
-    assert sandbox.finish() == ids(line + errand)
+    subtask = sandbox.line_to(FOUND)[:-1] if own_tools(agent, "") else []
+    assert sandbox.finish() == ids(line + subtask)
 
 
 @pytest.mark.parametrize(
