@@ -118,7 +118,9 @@ Its `pin` also released them. And a first job that was cut off before its first 
 That cost is not silent. The earlier cluster's checkpoints are still saved, but the save of its latest fails with `run_moved`, so its trainer deletes no weights and its status shows a problem. One restore there takes the run back.
 A pinned checkpoint gets no such error, since its trainer finds it by name: `Runner`'s branches share their parent's archive.
 
-Three details followed. The turn is taken just before the restore is written, since a refused or repeated request must not take one. Turns are a million apart, since a restart needs a new number for directories that were put back, and must pass nobody.
+At first a save by hand took a turn too, so one stray save failed every later one of the running job. It now takes only the next number, as the job's next commit then does.
+
+Three more details followed. The turn is taken just before the restore is written, since a refused or repeated request must not take one. Turns are a million apart, since a restart needs a new number for directories that were put back, and must pass nobody.
 And a cluster with no entry goes just before any that went on from its present timeline.
 
 ## What is left

@@ -71,8 +71,20 @@ def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_pa
     assert listed(copies)[2:] == ["later", "best", "next", "last"]
     old.restore("best")
     old.save(checkpoint(old, "again").name, copies)
-    new.save(checkpoint(new, "replaced").name, copies)
-    assert listed(copies)[-2:] == ["replaced", "again"]
+    assert listed(copies)[-1] == "again"
+
+
+def test_a_save_by_hand_from_another_cluster_does_not_replace_a_running_job(new_scene, tmp_path):
+    job, other = (
+        client(new_scene(options=["--archive", archive := tmp_path / "archive"])),
+        client(new_scene()),
+    )
+    for turn in "12":
+        checkpoint(job, f"step-{turn}", wait_saved=True)
+        other.save(checkpoint(other, f"other-{turn}").name, archive)
+        assert job.commit(f"step-{turn}", wait_saved=True)
+    checkpoint(job, "step-3", wait_saved=True)
+    assert listed(archive) == ["step-1", "other-1", "step-2", "other-2", "step-3"]
 
 
 def test_one_cluster_s_checkpoints_add_no_entries(new_scene, tmp_path):

@@ -46,12 +46,6 @@ async def _add(archive: Archive, journal: Journal, entry: Entry) -> int:
         entry = entry._replace(number=journal.next_turn)
 
 
-async def passed_number(archive: Archive, run: Run) -> int | None:
-    """The cluster's latest number, if another cluster has begun since."""
-    journal = await read(archive)
-    return None if (own := journal.latest_of(run.cluster)) == journal.last else own
-
-
 async def has_commit_after(archive: Archive, number: int, prefix: str) -> bool:
     for name in await archive.names():
         with suppress(*DAMAGE):
@@ -66,8 +60,8 @@ async def number_for(
 ) -> int:
     """For the last event of `way`, which is about to be written down. The others led to it.
 
-    `in_step` is whether its cluster joins this journal as it begins. If not, each timeline takes a turn at
-    its first save. `began` is as `Run.began` for the event's timeline. If no entry was made for the event, it
+    `in_step` is whether its cluster joins this journal as it begins. If not, each timeline gets an entry at
+    its first save, but no turn. `began` is as `Run.began` for the event's timeline. An event with no entry
     goes before whatever has come of that timeline, or else last. Without `may_add`, it then goes first.
     """
     *before, event = way
@@ -85,7 +79,8 @@ async def number_for(
     if not may_add:
         return number or 0
     after = max(0, math.nextafter(event.date, 0))
-    return await _add(archive, journal, Entry(journal.next_turn, event.cluster, after))
+    number = journal.next_turn if in_step or not journal.entries else journal.last + 1
+    return await _add(archive, journal, Entry(number, event.cluster, after))
 
 
 async def _numbers_after(archive: Archive, journal: Journal, event: Event, began: float) -> list[int]:

@@ -91,7 +91,7 @@ async def awaits_restored(archive: Archive) -> bool:
 
 async def require_unreplaced(archive: Archive, run: Run) -> None:
     """A cluster that has only resumed, as one that evaluates does, has replaced nobody."""
-    if (own := await journal.passed_number(archive, run)) is None:
+    if (own := (await journal.read(archive)).passed_at(run.cluster)) is None:
         return
     restored = any(each.place.number > own for each in await restores(archive))
     if restored or await journal.has_commit_after(archive, own, run.prefix or ""):

@@ -52,7 +52,7 @@ async def release_others(
 
     Once it has been replaced, it does not know what its successor needs.
     """
-    own = await journal.passed_number(archive, run)
+    own = (await journal.read(archive)).passed_at(run.cluster)
     if own is not None and await journal.has_commit_after(archive, own, prefix):
         return
     released, names = (await read(archive)).released, set(await archive.names())

@@ -68,14 +68,22 @@ class Journal(Struct, frozen=True):
         """The number of the entry that a cluster needs before it acts, if any.
 
         After a start it needs one within its turn, since its directories may have been put back from a copy.
+        So it does after another cluster's save by hand, which takes no turn.
         """
+        if (own := self.latest_of(cluster)) is None:
+            return self.next_turn
+        turn = [each for each in self.entries if each.number // _TURN == own // _TURN]
+        top, is_shared = max(each.number for each in turn), any(each.cluster != cluster for each in turn)
+        if beginning and (is_shared or top < self.last):
+            return self.next_turn
+        if self.is_alone(cluster, top) and any((each.number, each.stamp) == (top, stamp) for each in turn):
+            return None
+        return top + 1 if (top + 1) % _TURN else None
+
+    def passed_at(self, cluster: str) -> int | None:
+        """The last number of that cluster's turn, if another has taken a later one."""
         own = self.latest_of(cluster)
-        if own is None or (own == self.last and not self.is_alone(cluster, own)):
-            return self.next_turn
-        if own < self.last and beginning:
-            return self.next_turn
-        noted = any((each.number, each.cluster, each.stamp) == (own, cluster, stamp) for each in self.entries)
-        return None if noted or any(each.number == own + 1 for each in self.entries) else own + 1
+        return None if own is None or (end := (own // _TURN + 1) * _TURN - 1) >= self.last else end
 
     def covering(self, event: Event) -> int | None:
         """The event's number. None if its cluster had not reached this archive by then."""
