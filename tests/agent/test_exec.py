@@ -442,10 +442,34 @@ def test_the_relay_is_no_child_of_the_agent(own):
     assert "ChildProcessError" in process.communicate()[1]
 
 
-def test_as_a_containers_first_process_it_gives_the_agent_its_signals_and_no_child(own):
-    container = "unshare", "--pid", "--fork", "--kill-child"
-    if not shutil.which("unshare") or subprocess.run([*container, "true"], capture_output=True).returncode:
+@pytest.fixture
+def container():
+    words = "unshare", "--pid", "--fork", "--kill-child"
+    if not shutil.which("unshare") or subprocess.run([*words, "true"], capture_output=True).returncode:
         pytest.skip("It needs a namespace of processes.")
+    return words
+
+
+ENDS_WITH_THE_SHELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its end kills the relay.")
+
+
+@pytest.mark.parametrize(
+    "shell", [(), pytest.param(("sh", "-c", '"$@"; true', "sh"), marks=ENDS_WITH_THE_SHELL)]
+)
+def test_a_container_outlasts_the_receipt_for_its_agents_last_reply(own, container, shell, tmp_path):
+    (relay := tmp_path / "relay.py").write_text(
+        bundle.source().replace("RIDE_WAIT_S = 0.01", "RIDE_WAIT_S = 3600")
+    )
+    agent = "import os, urllib.request as u\n"
+    agent += "u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}').read()"
+    with run(
+        own, sys.executable, "-c", agent, launcher=(*container, *shell, sys.executable, relay)
+    ) as process:
+        own.next().answer(more=RECEIPT)
+    assert process.returncode == 0 and not own.receipts.empty()
+
+
+def test_as_a_containers_first_process_it_gives_the_agent_its_signals_and_no_child(own, container):
     agent = """
 import os, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
