@@ -39,6 +39,25 @@ async def test_a_crowd_goes_a_few_to_a_turn_and_replies_go_first(full):
     assert order == ["request"] + 20 * ["reply"] + 20 * ["retry"] + 18 * ["request"]
 
 
+async def test_for_a_while_after_a_restore_no_reply_passes_an_earlier_request(monkeypatch):
+    async def crowd():
+        async def take(kind):
+            await (shared.for_reply() if kind == "reply" else shared.for_request(retry=False))
+            order.append(kind)
+
+        order = []
+        await asyncio.gather(*(take(kind) for kind in ("request", "reply", "request") for _ in range(9)))
+        return order
+
+    monkeypatch.setattr(scheduler, "TURN_S", -1)
+    shared, moment = Scheduler(lambda: moment), 0
+    shared.expect_every_rollout()
+    moment = 600  # Until the sandboxes have started.
+    assert await crowd() == 9 * ["request"] + 9 * ["reply"] + 9 * ["request"]
+    moment += timing.OVERLOADED
+    assert (await crowd())[1:10] == 9 * ["reply"]
+
+
 @pytest.mark.parametrize(("cost_s", "each_turn"), [(0.001, scheduler.MOST_PER_TURN), (0.004, 8), (0.05, 4)])
 async def test_a_turn_takes_as_many_of_a_crowd_as_it_has_time_for(cost_s, each_turn):
     order, sizes, shared = [], [], Scheduler(lambda: cost_s * len(order))
