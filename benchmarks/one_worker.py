@@ -1,0 +1,157 @@
+"""One worker with its share of 100,000 rollouts, for several checkouts at once. See docs/contributing/rigs.md.
+
+    python benchmarks/one_worker.py ../old .
+
+Unlike beside.py's, it has hundreds of calls open, each for seconds, and asks many keepers over TLS.
+Each measured worker gets a core to itself, and all else shares the rest. Give it two more than checkouts.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import ExitStack
+from itertools import product
+from pathlib import Path
+
+from rig import checkouts
+from rig.agents import HEAVY_KINDS, KINDS, SENDINGS, Call, Crowd, Traffic
+from rig.checkouts import quantile_ms
+from rig.events import Events
+
+from rollbook.config import load
+from rollbook.drill import processes
+from rollbook.drill.cluster import free_ports
+from rollbook.host import certificates
+
+RAMP_S, TURN_S = 5, 0.5
+SETTINGS = {"workers": 1, "keepers": 1, "listen": "127.0.0.1", "control": "sqlite", "sqlite": "control.db"}
+
+
+class Run:
+    def __init__(self, checkout, sending, options, stack):
+        self.name, self._options, self._stack = f"{checkout.name}-{sending}", options, stack
+        scratch = tempfile.TemporaryDirectory(prefix="one-worker-", dir="/dev/shm")
+        self._folder = folder = Path(stack.enter_context(scratch))
+        port = free_ports(10 * options.hosts + 1)
+        sites = {f"h{number}": ("127.0.0.1", port + 1 + 10 * number) for number in range(options.hosts)}
+        self.config = checkouts.configure(folder, options.kind, sites, port, certificates="tls", **SETTINGS)
+        certificates.issue(load(folder / "rollbook.toml"))
+        first = [*checkouts.with_shards(2 * options.hosts), *options.first]
+        self._nodes = [
+            stack.enter_context(checkouts.node(checkout, folder, host, folder / host, first))
+            for host in sites
+        ]
+        self._traffic = Traffic(options.kind, sending=sending).of_size(options.kb)
+        stack.enter_context(checkouts.model(self.config, folder, self._traffic))
+
+    def move_to(self, core):
+        os.sched_setaffinity(self._pid, {core})
+
+    def start(self, since, until):
+        [self._pid] = (each.pid for each in processes.family(self._nodes[0].pid) if each.kind == "worker")
+        self._agents = checkouts.apart(self._play, since, until)
+        self._stack.callback(self._agents.kill)
+
+    def _play(self, since, until):
+        events, worker = Events(), checkouts.workers_of(self.config)[0]
+        crowd = Crowd(
+            events, self._traffic, range(self._options.rollouts), lambda _: worker, self.config["token"]
+        )
+        crowd.start(since, RAMP_S)
+        events.run(until)
+        (self._folder / "calls.json").write_text(json.dumps(crowd.calls))
+
+    def usage(self):
+        faults, _, _, _, _, kernel = map(int, self._read("stat").rpartition(")")[2].split()[7:13])
+        own = checkouts.usage(self._pid)
+        keepers = sum(checkouts.usage(node.pid)["keeper.cpu_s"] for node in self._nodes)
+        return {
+            "worker ms": 1000 * own["worker.cpu_s"],
+            "its loop": int(self._read(f"task/{self._pid}/schedstat").split()[0]) / 1e6,
+            "kernel": 1000 * kernel / os.sysconf("SC_CLK_TCK"),
+            "faults": faults,
+            "switches": own["worker.switches"],
+            "keepers": 1000 * keepers,
+            "at": time.time(),
+        }
+
+    def _read(self, name):
+        return Path(f"/proc/{self._pid}/{name}").read_text()
+
+    def watch(self, command):
+        return subprocess.Popen(
+            command, shell=True, env=os.environ | {"WORKER": str(self._pid), "NAME": self.name}
+        )
+
+    def figures(self, before, after):
+        self._agents.join()
+        calls = [Call(*each) for each in json.loads((self._folder / "calls.json").read_text())]
+        timed = [call for call in calls if before["at"] < call.came < after["at"]]
+        checkouts.require_no_traceback(self._folder)
+        if not (added := [call.added_s for call in timed if not call.error]):
+            sys.exit(f"{self.name} answered no call.")
+        checkouts.require_one_line(checkouts.workers_of(self.config)[0], self.config["token"], "r1-0")
+        each = {name: (after[name] - before[name]) / len(added) for name in after}
+        return Counter(call.error for call in timed if call.error), {
+            "calls": len(added),
+            "calls/s": 1 / each.pop("at"),
+            **each,
+            "p50 ms": quantile_ms(added, 0.5),
+            "p99 ms": quantile_ms(added, 0.99),
+            "worst": quantile_ms(added, 1),
+        }
+
+
+def take_turns(runs, cores, until):
+    """The cores of a virtual machine differ in speed, so the workers go round them."""
+    while (now := time.time()) < until:
+        for place, run in enumerate(runs):
+            run.move_to(cores[(place + int(now / TURN_S)) % len(runs)])
+        checkouts.sleep_until(min(until, now + TURN_S - now % TURN_S))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("checkouts", nargs="+", type=Path)
+    add("--kind", choices=KINDS + HEAVY_KINDS, default="chat")
+    add("--sending", choices=SENDINGS, nargs="+", default=["whole"], help="each checkout runs with each")
+    add("--kb", type=float, default=250, help="the mean size of a request")
+    add("--rollouts", type=int, default=780)
+    add("--hosts", type=int, default=4, help="each leads two shards")
+    add("--warm", type=float, default=18, help="a rollout's first call here has a whole history to store")
+    add("--seconds", type=float, default=20)
+    add("--first", nargs="+", default=[], metavar="LINE", help="of Python, for each process to start with")
+    add("--during", metavar="COMMAND", help="such as a profiler. It gets $NAME and $WORKER")
+    options = parser.parse_args()
+    choices, cores = list(product(options.checkouts, options.sending)), sorted(os.sched_getaffinity(0))
+    if len(cores) <= len(choices):
+        parser.error("It needs more cores than runs.")
+    os.sched_setaffinity(0, cores[len(choices) :])
+    with ExitStack() as stack:
+        runs = [Run(checkout.resolve(), sending, options, stack) for checkout, sending in choices]
+        for run in runs:
+            checkouts.until_healthy(run.config)
+        timed = time.time() + 1 + options.warm
+        for run in runs:
+            run.start(timed - options.warm, timed + options.seconds + 1)
+        take_turns(runs, cores, timed)
+        watchers = [run.watch(options.during) for run in runs if options.during]
+        before = [run.usage() for run in runs]
+        take_turns(runs, cores, timed + options.seconds)
+        after = [run.usage() for run in runs]
+        for watcher in watchers:
+            watcher.wait()
+        results = list(map(Run.figures, runs, before, after))
+    print(f"{options.kind:24}", *(f"{name:>9}" for name in results[0][1]))
+    for run, (errors, figures) in zip(runs, results, strict=True):
+        print(f"{run.name:24}", *(f"{value:9.2f}" for value in figures.values()), dict(errors) or "")
+
+
+if __name__ == "__main__":
+    main()
