@@ -53,7 +53,9 @@ class Run:
         os.sched_setaffinity(self._pid, {core})
 
     def start(self, since, until):
-        [self._pid] = (each.pid for each in processes.family(self._nodes[0].pid) if each.kind == "worker")
+        family = [each for node in self._nodes for each in processes.family(node.pid)]
+        self._pid = next(each.pid for each in family if each.kind == "worker")
+        self._keepers = [each.pid for each in family if each.kind == "keeper"]
         self._agents = checkouts.apart(self._play, since, until)
         self._stack.callback(self._agents.kill)
 
@@ -67,21 +69,17 @@ class Run:
         (self._folder / "calls.json").write_text(json.dumps(crowd.calls))
 
     def usage(self):
-        faults, _, _, _, _, kernel = map(int, self._read("stat").rpartition(")")[2].split()[7:13])
-        own = checkouts.usage(self._pid)
-        keepers = sum(checkouts.usage(node.pid)["keeper.cpu_s"] for node in self._nodes)
+        faults, _, _, _, _, kernel = map(int, _read(self._pid, "stat").rpartition(")")[2].split()[7:13])
+        loop_ns, _, switches = map(int, _read(self._pid, "schedstat").split())
         return {
-            "worker ms": 1000 * own["worker.cpu_s"],
-            "its loop": int(self._read(f"task/{self._pid}/schedstat").split()[0]) / 1e6,
+            "worker ms": _cpu_ms(self._pid),
+            "its loop": loop_ns / 1e6,
             "kernel": 1000 * kernel / os.sysconf("SC_CLK_TCK"),
             "faults": faults,
-            "switches": own["worker.switches"],
-            "keepers": 1000 * keepers,
+            "switches": switches,
+            "keepers": sum(map(_cpu_ms, self._keepers)),
             "at": time.time(),
         }
-
-    def _read(self, name):
-        return Path(f"/proc/{self._pid}/{name}").read_text()
 
     def watch(self, command):
         return subprocess.Popen(
@@ -105,6 +103,14 @@ class Run:
             "p99 ms": quantile_ms(added, 0.99),
             "worst": quantile_ms(added, 1),
         }
+
+
+def _read(pid, name):
+    return Path(f"/proc/{pid}/{name}").read_text()
+
+
+def _cpu_ms(pid):
+    return 1000 * time.clock_gettime(~pid << 3 | 2)  # As `clock_getcpuclockid` gives.
 
 
 def take_turns(runs, cores, until):
