@@ -34,8 +34,10 @@ from rollbook.protocol.waiting import beside, now
 from rollbook.wire.engine_answer import ASK_FOR, Generation, Interrupted, settings_of
 from rollbook.wire.engine_extras import Span
 from rollbook.wire.engine_failures import Aborted, Setback
+from rollbook.wire.fingerprints.chat_turns import PROSE
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
+from rollbook.wire.parsing.scanning import ListField
 from rollbook.wire.sieve import Sieve
 
 _PROBE = {"max_tokens": 1, "user": "rollbook-saving", **ASK_FOR}
@@ -57,10 +59,20 @@ _HARD_SETTINGS = re.compile(
     rb'|parallel_tool_calls": ?f|tool_choice": ?("r|\{))'
 )
 _MEDIUM = Sieve(b'_url":{', b'_url": {')
+_MESSAGES = ListField("messages", PROSE)
 _LOSSES, _NO_BREAKS_S = 3, 600.0
 """Once saving has cost so many replies in a row at a server, none is saved there for so long."""
 _ASKINGS = 8
 """Only the process of vLLM's that has a request can abort it, so a few askings in vain mean nothing."""
+
+
+def _without_long_texts(body: bytes) -> bytes:
+    """A trial asks of the history only whether it has media, and decoding it would stop the loop."""
+    try:
+        messages, end, _ = _MESSAGES.items(body, start := _MESSAGES.start(body), text=lambda *_: "")
+        return dumps(_MESSAGES.others(body, start, end, loads) | {"messages": messages})
+    except ValueError:
+        return body
 
 
 class Request(NamedTuple):
@@ -353,7 +365,8 @@ class Saver:
         self._known_safe = True
 
     def _trial(self, made: Generation) -> Continuation:
-        return Continuation(self._body, [Piece(made)], self._savers.habits, chat=self._chat, name=self._name)
+        body = _without_long_texts(self._body) if self._chat else self._body
+        return Continuation(body, [Piece(made)], self._savers.habits, chat=self._chat, name=self._name)
 
     async def _one_token(self, server: Informant, rank: int | None) -> Generation | None:
         request: Json = loads(settings_of(self._body))

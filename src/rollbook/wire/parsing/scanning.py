@@ -55,7 +55,11 @@ class ListField:
         return found.end()
 
     def items(
-        self, body: bytes, after: int, more: Places | None = None, text: Callable[[bytes, bytes], Text] = Text
+        self,
+        body: bytes,
+        after: int,
+        more: Places | None = None,
+        text: Callable[[bytes, bytes], object] = Text,
     ) -> Items:
         """Those that follow the list's bracket, or one of its commas."""
         most = limits.NESTING - 1, limits.VALUES
