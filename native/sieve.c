@@ -168,3 +168,26 @@ static PyObject *find_any(PyObject *module, PyObject *arguments) {
     while (in < end && !word_at(&s, in, end)) in++;
     return _Py_BuildValue_SizeT("n", in < end ? (Py_ssize_t)(in - text) : (Py_ssize_t)-1);
 }
+
+static PyObject *runs(PyObject *module, PyObject *arguments) {
+    const Byte *in, *listed;
+    Py_ssize_t size, count, most;
+    char first;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#cy#n", &in, &size, &first, &listed, &count, &most)) return NULL;
+    Byte allowed[256] = {0};
+    while (count--) allowed[*listed++] = 1;
+    if (allowed[(Byte)first]) return refuse("an argument is out of range");
+    Byte *kept = PyMem_Malloc(2 * (size_t)size + 1), *out = kept; /* Two bytes or more become two more. */
+    if (!kept) return PyErr_NoMemory();
+    for (const Byte *end = in + size; in < end && (in = __builtin_memchr(in, first, (size_t)(end - in)));) {
+        const Byte *start = in++;
+        while (in < end && in - start <= most && allowed[*in]) in++;
+        if (in == start + 1 || in == end) continue;
+        copy(out, start, (size_t)(in + 1 - start));
+        out += in + 1 - start;
+        *out++ = '\n';
+    }
+    PyObject *result = PyBytes_FromStringAndSize((const char *)kept, out - kept);
+    PyMem_Free(kept);
+    return result;
+}

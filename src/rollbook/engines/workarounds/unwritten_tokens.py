@@ -6,6 +6,8 @@ No route lists a model's special tokens. So the server is asked about each tag w
 import asyncio
 import re
 
+import _rollbook_native as native
+
 from rollbook.engines.workarounds.asking import Asked, ids_of, tokens_among
 from rollbook.protocol.waiting import every
 from rollbook.wire.parsing.bounds import too_complex
@@ -14,6 +16,11 @@ TAGS = r'<[^\s<>"\\]{1,64}>', r"\[(?:(?:/?[A-Z_]{3,32}|gMASK)\]|e~\[)"
 MOST_SPELLINGS = 65_536
 
 _IN_JSON = [re.compile(each.encode()) for each in TAGS]
+_OUTLINES = (
+    (b"<", bytes(range(256)).translate(None, b' <>"\\')),
+    (b"[", b"ABCDEFGHIJKLMNOPQRSTUVWXYZ_/ge~"),
+)
+"""For each of `TAGS`, its first byte and what may come before its last. The patterns see only such places."""
 _BARRED = (b"<|", "<\uff5c".encode())
 _LONGEST, _STEP_BYTES = 66, 2**18
 _A_QUESTION, _AT_ONCE = 2048, 16
@@ -57,8 +64,9 @@ async def _tags_in(text: bytes) -> set[bytes]:
     for start in range(0, len(text), _STEP_BYTES):
         if start:
             await asyncio.sleep(0)
-        for pattern in _IN_JSON:
-            tags.update(pattern.findall(text, start, start + _STEP_BYTES + _LONGEST))
+        step = text[start : start + _STEP_BYTES + _LONGEST]
+        for pattern, (first, inside) in zip(_IN_JSON, _OUTLINES, strict=True):
+            tags.update(pattern.findall(native.runs(step, first, inside, _LONGEST)))
         if len(tags) > MOST_SPELLINGS:
             raise too_complex(f"{MOST_SPELLINGS} different tags that may spell control tokens")
     return tags
