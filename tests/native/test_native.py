@@ -3,6 +3,7 @@
 import gc
 import random
 import shutil
+import socket
 import sys
 from contextlib import suppress
 from itertools import pairwise, product
@@ -47,6 +48,14 @@ def test_a_column_has_each_objects_value_as_it_was_written():
 def test_integers_of_every_length_come_back_as_they_were():
     text = b"".join(each + b"," for each in NUMBERS)
     assert native.spelled(native.packed(text, 0)) == text
+
+
+def test_a_sockets_option_is_the_kernels():
+    with socket.socket() as sock:
+        asked = socket.IPPROTO_TCP, socket.TCP_CONGESTION
+        assert native.socket_option(sock.fileno(), *asked) == sock.getsockopt(*asked, 256).ljust(256, b"\0")
+    with pytest.raises(OSError, match="Bad file descriptor"):
+        native.socket_option(-1, *asked)
 
 
 async def test_writes_are_whole_and_in_order_on_a_disk_that_is_short_interrupted_or_failing():

@@ -37,7 +37,8 @@ class PausedClients:
     ) -> None:
         """The arguments are `Worker.checkpoint_limit_s` and `Worker.snapshots_unguarded`."""
         self._checkpoint_limit_s, self._unguarded = checkpoint_limit_s, unguarded
-        self._sockets: set[ClientSocket] = set()
+        self._sockets: dict[ClientSocket, float] = {}
+        """The soonest that each can have been silent for too long."""
         self._timer: asyncio.TimerHandle | None = None
         self._excused_at = -math.inf
 
@@ -46,22 +47,23 @@ class PausedClients:
         """Goes around a call."""
         socket.bear_silence()
         socket.may_be_paused = self._unguarded
-        self._sockets.add(socket)
+        self._sockets[socket] = -math.inf
         self._timer = self._timer or asyncio.get_running_loop().call_later(_LOOK_S, self._look)
         try:
             yield
         finally:
-            self._sockets.remove(socket)
+            del self._sockets[socket]
 
     def _look(self) -> None:
         """Only the shards know who is held, and a hold lasts any time while its call is generating."""
         self._timer = asyncio.get_running_loop().call_later(_LOOK_S, self._look) if self._sockets else None
         if limit_s := self._checkpoint_limit_s():
             self._excused_at = now()
-        for socket in self._sockets:
-            if socket.silent_s() < SILENCE_S:
-                continue
-            if limit_s:
+        moment = now()
+        for socket in [socket for socket, due in self._sockets.items() if due <= moment]:
+            if (left_s := SILENCE_S - socket.silent_s()) > 0:
+                self._sockets[socket] = moment + left_s
+            elif limit_s:
                 socket.bear_silence(limit_s)
             elif now() >= self._excused_at + SILENCE_S:
                 socket.hang_up()

@@ -10,6 +10,7 @@ import ctypes
 import fcntl
 import math
 import socket
+import struct
 import termios
 import weakref
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
 from typing import Any, cast
 
+from _rollbook_native import socket_option
 from aiohttp import web
 from aiohttp.http import RawRequestMessage
 
@@ -32,8 +34,7 @@ _REFILL_S = 0.1
 """How long a sender that was kept back may take to fill the socket again."""
 
 _libc = ctypes.PyDLL(None)  # Keeps the GIL, since the call does not block.
-_info = (ctypes.c_uint32 * 14)()  # Linux's `struct tcp_info`, as far as tcpi_last_data_recv.
-_info_size = ctypes.pointer(ctypes.c_uint(ctypes.sizeof(_info)))
+_since_data_ms = struct.Struct("=52xI").unpack_from  # `tcpi_last_data_recv`, in Linux's `struct tcp_info`.
 _received = memoryview(bytearray(2**18))
 """Shared, since what is read into it is copied at once."""
 _head = _received[:HEAD_BYTES]
@@ -138,8 +139,11 @@ class Timed(asyncio.BufferedProtocol):
         return _head if self.wary() else _received
 
     def _idle_s(self) -> float:
-        failed = _libc.getsockopt(self._descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, _info, _info_size)
-        return 0.0 if failed else float(_info[-1] / 1000)  # The read will fail too.
+        try:
+            info = socket_option(self._descriptor, socket.IPPROTO_TCP, socket.TCP_INFO)
+        except OSError:
+            return 0.0  # The read will fail too.
+        return float(_since_data_ms(info)[0] / 1000)
 
     def buffer_updated(self, nbytes: int) -> None:
         now = self._now()
