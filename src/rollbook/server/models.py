@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
-from functools import partial
+from functools import cache, partial
 
 from rollbook.config import Config
 from rollbook.core.cluster.run import Change, Run
@@ -81,7 +81,8 @@ def _upstreams(config: Config, role: Role, worker: Worker) -> Upstreams:
     made.open_roll = lambda: view.run.rolling
     made.savers.restored_rolls = lambda: view.run.restored_rolls
     made.tally.count_saving = lambda outcome: meters.SAVINGS.labels(outcome).inc()
-    made.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
+    tries = cache(meters.ENGINE_TRIES.labels)
+    made.tally.count = lambda outcome: tries(outcome).inc()
     made.tally.count_unrecorded = meters.UNRECORDED.inc
     view.listeners.append(follow)
     return made
