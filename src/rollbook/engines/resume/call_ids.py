@@ -10,11 +10,10 @@ import secrets
 import string
 from typing import Any
 
-from cachetools import LRUCache
-
 from rollbook.engines.forms.engine_tokens import ToolCall
 from rollbook.engines.forms.partial import CannotContinue
 from rollbook.engines.servers import questions
+from rollbook.engines.servers.memory import Lately
 from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import ASK_FOR, Generation
 
@@ -30,14 +29,15 @@ _FORCED = {
 
 class CallIds:
     def __init__(self) -> None:
-        self._meaningful: LRUCache[Server, bool] = LRUCache(1024)
-        self._mistrals: LRUCache[Server, bool] = LRUCache(1024)
+        self._meaningful: Lately[Server, bool] = Lately(1024)
+        self._mistrals: Lately[Server, bool] = Lately(1024)
 
     def learn(self, server: Server, made: Generation) -> None:
         match made.completion["choices"][0].get("message"):
             case {"tool_calls": [{"id": str(id), "function": {"name": str(name)}}, *_]}:
-                self._meaningful[server] = id.rpartition(":")[0].removeprefix("functions.") == name
-                self._mistrals[server] = bool(_MISTRALS.fullmatch(id))
+                form = id.rpartition(":")[0].removeprefix("functions.") == name, bool(_MISTRALS.fullmatch(id))
+                if form != (self._meaningful.get(server), self._mistrals.get(server)):
+                    self._meaningful[server], self._mistrals[server] = form
 
     async def given(
         self, server: Server, model: Any, tokens: list[int], calls: list[ToolCall]
@@ -53,7 +53,9 @@ class CallIds:
             if made := await questions.generated(server, body):
                 self.learn(server, made)
         # A model that always thinks may not get to that call, but this reply shows whether it writes ids.
-        if self._meaningful.setdefault(server, bool(written)):
+        if server not in self._meaningful:
+            self._meaningful[server] = bool(written)
+        if self._meaningful[server]:
             raise CannotContinue("no_parser")
         return self._in_form(server, calls)
 

@@ -7,11 +7,10 @@ With speculative decoding that step has several tokens, so the ending need not b
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from cachetools import TTLCache
-
 from rollbook.engines.forms.engine_tokens import HALF_A_CHARACTER
 from rollbook.engines.forms.partial import CannotContinue, Partial
 from rollbook.engines.servers import questions
+from rollbook.engines.servers.memory import Lately
 from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import Generation
 from rollbook.wire.parsing.fields import Json
@@ -26,7 +25,7 @@ _Decode = Callable[[list[int], bool], Awaitable[str | None]]
 
 class LastSteps:
     def __init__(self) -> None:
-        self._ends: TTLCache[tuple[Server, int], bool] = TTLCache(4096, questions.KNOWN_S)
+        self._ends: Lately[tuple[Server, int], bool] = Lately(4096, questions.KNOWN_S)
         """Whether a token ends a reply. It is looked up only for special ones."""
 
     def learn(self, server: Server, body: bytes, made: Generation) -> None:

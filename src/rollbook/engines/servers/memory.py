@@ -7,13 +7,36 @@ from contextvars import Context
 from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
-from cachetools import LRUCache
-
 from rollbook.engines.drawing import admitted
 from rollbook.engines.servers import questions
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import now, running_loop
 
+K = TypeVar("K")
 T = TypeVar("T")
+
+
+class Lately(dict[K, T]):
+    """Forgets an entry after `seconds`, and the oldest beyond `most`. Only `[key] =` may add one.
+
+    It is for what every call looks up. A library's cache runs five functions of Python for that.
+    """
+
+    def __init__(self, most: int, seconds: float | None = None) -> None:
+        self._most, self._seconds = most, seconds
+        self._timers: dict[K, asyncio.TimerHandle] = {}
+
+    def __setitem__(self, key: K, value: T) -> None:
+        self._forget(key)
+        if len(self) >= self._most:
+            self._forget(next(iter(self)))
+        super().__setitem__(key, value)
+        if self._seconds:
+            self._timers[key] = running_loop().call_later(self._seconds, self._forget, key, context=Context())
+
+    def _forget(self, key: K) -> None:
+        self.pop(key, None)
+        if timer := self._timers.pop(key, None):
+            timer.cancel()
 
 
 @dataclass
@@ -33,7 +56,7 @@ class _Entry:
 
 class Memory:
     def __init__(self) -> None:
-        self._entries: LRUCache[object, _Entry] = LRUCache(4096)
+        self._entries: Lately[object, _Entry] = Lately(4096)
 
     async def recall(
         self, key: object, question: Callable[[], Awaitable[T]], *, within_s: float | None = None
@@ -42,10 +65,11 @@ class Memory:
 
         With `within_s`, an old answer serves while it is renewed, and a first may raise `TimeoutError`.
         """
-        entry = self._entries.setdefault(key, _Entry())
-        if now() - entry.at >= questions.KNOWN_S:
+        if not (entry := self._entries.get(key)):
+            entry = self._entries[key] = _Entry()
+        if not (fresh := now() - entry.at < questions.KNOWN_S):
             await admitted()  # Another may have asked by then.
-        if now() - entry.at < questions.KNOWN_S:
+        if fresh or now() - entry.at < questions.KNOWN_S:
             return cast(T, entry.answer)
         if not entry.asking:
             entry.asking = asyncio.create_task(entry.renew(question), context=Context())  # It is no call's.

@@ -23,20 +23,21 @@ class Versions:
         """The trainer names its weights at the servers. So one with no name has been started again."""
         self._asked_at = -math.inf
         self._asking: asyncio.Task[None] | None = None
-
-    @property
-    def in_use(self) -> list[str]:
-        return sorted({*self._named.values()})
+        self.in_use: list[str] = []
 
     def keep_only(self, urls: Collection[str]) -> None:
         self._named = {url: each for url, each in self._named.items() if url in urls}
         self._told = {url: each for url, each in self._told.items() if url in urls}
+        self.in_use = sorted({*self._named.values()})
 
     def note(self, url: str, version: str | None) -> None:
+        before = self._named.get(url)
         if version:
             self._named[url], self.are_given = version, True
         elif version != UNTOLD:
             self._named.pop(url, None)
+        if self._named.get(url) != before:
+            self.in_use = sorted({*self._named.values()})
 
     def told(self, url: str, version: str | None) -> None:
         """By the worker that watches the servers. Only a change is news, since a reply may be newer."""

@@ -13,6 +13,7 @@ from cachetools import TTLCache
 from rollbook.core.errors import ApiError
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Unreached
+from rollbook.engines.servers.memory import Lately
 from rollbook.engines.servers.questions import Server
 from rollbook.wire.engine_answer import Generation, Interrupted, settings_of, token_limit
 from rollbook.wire.engine_failures import Aborted, Paused, Setback, Unanswered, unusable
@@ -25,7 +26,7 @@ _REPETITION = "repetition_detected"
 
 class HiddenEndings:
     def __init__(self) -> None:
-        self._versions: TTLCache[Server, str] = TTLCache(1024, questions.KNOWN_S)
+        self._versions: Lately[Server, str] = Lately(1024, questions.KNOWN_S)
         self._end_tokens: TTLCache[tuple[Server, str], int] = TTLCache(1024, questions.KNOWN_S)
 
     async def reveal(self, server: Server, body: bytes, made: Generation) -> None:

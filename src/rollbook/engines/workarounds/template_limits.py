@@ -7,10 +7,9 @@ the shortest one of its shape. Otherwise a request is read here only if it may h
 from collections.abc import Awaitable, Callable, Sequence
 from hashlib import sha256
 
-from cachetools import TTLCache
-
 from rollbook.core.errors import ApiError
 from rollbook.engines.forms.pins import noting
+from rollbook.engines.servers.memory import Lately
 from rollbook.engines.servers.questions import GREEDY, GREETING, KNOWN_S
 from rollbook.engines.workarounds.system_messages import (
     MOVING_PROBES,
@@ -35,10 +34,10 @@ class TemplateLimits:
     """All of a cluster's servers are taken to have the same templates."""
 
     def __init__(self) -> None:
-        self._refused: TTLCache[bytes, set[Shape]] = TTLCache(1024, KNOWN_S)
+        self._refused: Lately[bytes, set[Shape]] = Lately(1024, KNOWN_S)
         """By `_template_of`, since a request may bring a template of its own."""
-        self._moves: TTLCache[bytes, bool] = TTLCache(1024, KNOWN_S)
-        self._efforts: TTLCache[tuple[bytes, str], str] = TTLCache(1024, KNOWN_S)
+        self._moves: Lately[bytes, bool] = Lately(1024, KNOWN_S)
+        self._efforts: Lately[tuple[bytes, str], str] = Lately(1024, KNOWN_S)
 
     async def generate(self, body: bytes, generate: Generate, probe: Generate) -> Generation:
         """`probe` answers a request that is no call's."""
