@@ -8,11 +8,12 @@ See journal/collector.md.
 
 import asyncio
 import gc
+import time
 
 from rollbook.core.limits import MIB
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import running_loop
-from rollbook.system.memory import give_back_memory, resident_bytes
+from rollbook.system.memory import give_back_memory, into_huge_pages, resident_bytes
 
 IN_A_CROWD = 300_000
 """The threshold meanwhile, which still bounds the garbage."""
@@ -20,6 +21,8 @@ AFTER_PAUSE_S, AFTER_RESTORE_S = 3.0, 12.0
 LONGEST_CROWD_S = 60.0
 """Pauses may follow one another so closely that there is no calm between them."""
 GIVE_BACK_S, WEIGH_S = 10.0, 0.5
+BUSY = 0.15
+"""Of a core."""
 LEAST_GROWTH = 64 * MIB
 """Memory may grow by this much between a worker's collections, or by half if that is more."""
 CROWDS_GROWTH = 3
@@ -33,6 +36,8 @@ class Collector:
         self._crowded_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._in_a_crowd = False
+        self._is_weighed = False
+        """Whenever its memory has grown by half, it gives back what it can."""
 
     def observe(self) -> None:
         run = self._view.run
@@ -54,7 +59,7 @@ class Collector:
 
     async def collect_by_memory(self) -> None:
         """For a worker. What its failed calls leave is few objects, which hold large bodies."""
-        self._usual, size = IN_A_CROWD, resident_bytes()
+        self._usual, self._is_weighed, size = IN_A_CROWD, True, resident_bytes()
         gc.set_threshold(IN_A_CROWD)
         while True:
             await asyncio.sleep(WEIGH_S)
@@ -65,7 +70,13 @@ class Collector:
                 size = resident_bytes()
 
     async def give_back(self) -> None:
+        """A busy worker would soon need those pages again, and giving any back breaks up its huge ones."""
         while True:
+            spent_s = time.thread_time()
             await asyncio.sleep(GIVE_BACK_S)
-            if not self._in_a_crowd:
+            if self._in_a_crowd:
+                continue
+            if self._is_weighed and time.thread_time() - spent_s > BUSY * GIVE_BACK_S:
+                await asyncio.to_thread(into_huge_pages)
+            else:
                 give_back_memory()

@@ -19,22 +19,29 @@ def tune_memory() -> None:
         mallopt(_M_MMAP_THRESHOLD, 4 << 20)
         mallopt(_M_TRIM_THRESHOLD, 16 << 20)
         mallopt(_M_ARENA_MAX, 1)  # Or each of a keeper's many disk threads would keep buffers of its own.
-        Thread(target=_into_huge_pages, args=[glibc], name="pages", daemon=True).start()
+        Thread(target=into_huge_pages, name="pages", daemon=True).start()
     gc.freeze()
     gc.set_threshold(10_000)
 
 
-def _into_huge_pages(glibc: ctypes.CDLL) -> None:
-    """The heap so far is mostly code, whose addresses each wake-up must look up. See journal/cold-calls.md.
+def into_huge_pages() -> None:
+    """A call's code and objects lie all over the heap, and each page's address has to be looked up again.
 
-    The kernel may take its time, or decline. Later memory is left alone, so that no call waits for a page.
+    It takes only ranges that are mostly in use, and may take its time, so it is for a thread. New memory
+    gets small pages, so that no call waits for a large one. See journal/cold-calls.md.
     """
+    if not (glibc := _glibc()):
+        return
+    size, present = ctypes.c_size_t(_HUGE_PAGE), ctypes.create_string_buffer(_HUGE_PAGE // mmap.PAGESIZE)
     for line in Path("/proc/self/maps").read_bytes().splitlines():
         span, rights, _, _, _, *name = line.split()
         if rights == b"rw-p" and name in ([], [b"[heap]"]):
             start, end = (int(each, 16) for each in span.split(b"-"))
-            for at in range(start + -start % _HUGE_PAGE, end - _HUGE_PAGE + 1, _HUGE_PAGE):
-                glibc.madvise(ctypes.c_void_p(at), ctypes.c_size_t(_HUGE_PAGE), _MADV_COLLAPSE)
+            for at in map(
+                ctypes.c_void_p, range(start + -start % _HUGE_PAGE, end - _HUGE_PAGE + 1, _HUGE_PAGE)
+            ):
+                if not glibc.mincore(at, size, present) and present.raw.count(0) < len(present) // 4:
+                    glibc.madvise(at, size, _MADV_COLLAPSE)
 
 
 def give_back_memory() -> None:
