@@ -14,7 +14,9 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -48,6 +50,7 @@ class Run:
         ]
         self._traffic = Traffic(options.kind, sending=sending).of_size(options.kb)
         stack.enter_context(checkouts.model(self.config, folder, self._traffic))
+        self._commit = None
 
     def move_to(self, core):
         os.sched_setaffinity(self._pid, {core})
@@ -81,6 +84,14 @@ class Run:
             "at": time.time(),
         }
 
+    def pause(self):
+        post = partial(checkouts.ask, checkouts.workers_of(self.config)[1], self.config["token"], "POST")
+        began, (_, prepared) = time.time(), post("/v1/checkpoints/step/prepare", {})
+        checkouts.sleep_until(began + self._options.hold)
+        self._commit = time.time()
+        status, said = post("/v1/checkpoints/step/commit", {"epoch": json.loads(prepared)["epoch"]})
+        assert status == 200, said
+
     def watch(self, command):
         return subprocess.Popen(
             command, shell=True, env=os.environ | {"WORKER": str(self._pid), "NAME": self.name}
@@ -102,7 +113,18 @@ class Run:
             "p50 ms": quantile_ms(added, 0.5),
             "p99 ms": quantile_ms(added, 0.99),
             "worst": quantile_ms(added, 1),
+            **({"wave ms": _wave_ms(calls, self._commit)} if self._commit else {}),
         }
+
+
+def _wave_ms(calls, commit):
+    """Until the last held reply has come, and the last queued call has reached the model."""
+    ends = (
+        each.asked if each.asked > commit else each.came
+        for each in calls
+        if each.sent < commit and not each.asked < commit < each.made
+    )
+    return 1000 * (max(ends) - commit)
 
 
 def _read(pid, name):
@@ -132,6 +154,7 @@ def main():
     add("--hosts", type=int, default=4, help="each leads two shards")
     add("--warm", type=float, default=18, help="a rollout's first call here has a whole history to store")
     add("--seconds", type=float, default=20)
+    add("--hold", type=float, default=0, help="the timed part begins with a pause of so many seconds")
     add("--first", nargs="+", default=[], metavar="LINE", help="of Python, for each process to start with")
     add("--during", metavar="COMMAND", help="such as a profiler. It gets $NAME and $WORKER")
     options = parser.parse_args()
@@ -149,7 +172,11 @@ def main():
         take_turns(runs, cores, timed)
         watchers = [run.watch(options.during) for run in runs if options.during]
         before = [run.usage() for run in runs]
-        take_turns(runs, cores, timed + options.seconds)
+        with ThreadPoolExecutor(len(runs)) as pool:
+            pauses = [pool.submit(run.pause) for run in runs if options.hold]
+            take_turns(runs, cores, timed + options.seconds)
+        for pause in pauses:
+            pause.result()
         after = [run.usage() for run in runs]
         for watcher in watchers:
             watcher.wait()
