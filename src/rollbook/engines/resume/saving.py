@@ -9,11 +9,13 @@ and is streamed from its start if that is of use. See journal/saved-tokens.md.
 import asyncio
 import math
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from contextlib import suppress
 from contextvars import Context
+from functools import cached_property
 from typing import Any, NamedTuple
 
+from blake3 import blake3
 from cachetools import TTLCache
 
 from rollbook.core import limits
@@ -28,6 +30,7 @@ from rollbook.engines.resume.streams import Stream
 from rollbook.engines.retry_log import Tally
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.engine_http import Answer, Unfinished, Unreached
+from rollbook.engines.servers.memory import Lately
 from rollbook.engines.servers.pool import Informant
 from rollbook.protocol.deadlines import Deadlines
 from rollbook.protocol.waiting import beside, now
@@ -35,6 +38,7 @@ from rollbook.wire.engine_answer import ASK_FOR, Generation, Interrupted, settin
 from rollbook.wire.engine_extras import Span
 from rollbook.wire.engine_failures import Aborted, Setback
 from rollbook.wire.fingerprints.chat_turns import PROSE
+from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.fields import Json
 from rollbook.wire.parsing.jsontext import dumps, loads
 from rollbook.wire.parsing.scanning import ListField
@@ -66,11 +70,11 @@ _ASKINGS = 8
 """Only the process of vLLM's that has a request can abort it, so a few askings in vain mean nothing."""
 
 
-def _without_long_texts(body: bytes) -> bytes:
-    """A trial asks of the history only whether it has media, and decoding it would stop the loop."""
+def _with_only_media(body: bytes) -> bytes:
+    """A trial asks nothing else of the history, and decoding its texts would stop the loop."""
     try:
         messages, end, _ = _MESSAGES.items(body, start := _MESSAGES.start(body), text=lambda *_: "")
-        return dumps(_MESSAGES.others(body, start, end, loads) | {"messages": messages})
+        return dumps(_MESSAGES.others(body, start, end, loads) | {"messages": [*filter(has_media, messages)]})
     except ValueError:
         return body
 
@@ -100,6 +104,9 @@ class Savers:
         """For each server, why its latest replies could not go on from being saved."""
         self.queued: set[str] = set()
         """The servers whose last first token was late. Every request to one has a queue probe."""
+        self.obstacles: Lately[Hashable, tuple[bool, str]] = Lately(4096, questions.KNOWN_S)
+        """By kind of request: whether its server is SGLang, and any reason why it can take no break."""
+        self.needs_opening: Lately[Hashable, bool] = Lately(4096, questions.KNOWN_S)
         self.had_unbreakable = False
         """A long reply could take no break."""
         self.ended = 0
@@ -353,20 +360,42 @@ class Saver:
         self._go_unsaved(server.member.url, "no_abort")
 
     async def _try_going_on(self, server: Informant, rank: int | None) -> None:
-        """A token would wait in any queue, so one is asked for only if the server's options do not tell."""
-        try:
-            self._sglang = await self._savers.habits.setup.is_sglang(server)
-            await self._trial(unbegun(sglang=self._sglang)).require_it_goes_on_anywhere(server)
-        except CannotContinue:
-            if not (token := await self._one_token(server, rank)):
-                raise CannotContinue("unsupported") from None
-            self._sglang = "matched_stop" in token.completion["choices"][0]
-            await self._trial(token).require_it_goes_on_anywhere(server)
+        """The answer is the same for all requests with its settings, and takes several questions."""
+        kind, obstacles = self._kind(server), self._savers.obstacles
+        if not (found := obstacles.get(kind)):
+            why = await self._obstacle(server, rank)
+            found = obstacles[kind] = self._sglang, why
+        self._sglang, why = found
+        if why:
+            raise CannotContinue(why)
         self._known_safe = True
 
+    async def _obstacle(self, server: Informant, rank: int | None) -> str:
+        """A token would wait in any queue, so one is asked for only if the server's options do not tell."""
+        with suppress(CannotContinue):
+            self._sglang = await self._savers.habits.setup.is_sglang(server)
+            await self._trial(unbegun(sglang=self._sglang)).require_it_goes_on_anywhere(server)
+            return ""
+        if not (token := await self._one_token(server, rank)):
+            return "unsupported"
+        self._sglang = "matched_stop" in token.completion["choices"][0]
+        try:
+            await self._trial(token).require_it_goes_on_anywhere(server)
+        except CannotContinue as why:
+            return str(why)
+        return ""
+
+    @cached_property
+    def _for_trials(self) -> bytes:
+        return _with_only_media(self._body) if self._chat else settings_of(self._body)
+
+    def _kind(self, server: Informant) -> Hashable:
+        """All that a trial depends on."""
+        return server.member, self._chat, self._name(), blake3(self._for_trials).digest()
+
     def _trial(self, made: Generation) -> Continuation:
-        body = _without_long_texts(self._body) if self._chat else self._body
-        return Continuation(body, [Piece(made)], self._savers.habits, chat=self._chat, name=self._name)
+        habits = self._savers.habits
+        return Continuation(self._for_trials, [Piece(made)], habits, chat=self._chat, name=self._name)
 
     async def _one_token(self, server: Informant, rank: int | None) -> Generation | None:
         request: Json = loads(settings_of(self._body))
@@ -382,9 +411,11 @@ class Saver:
             self._savers.had_unbreakable, self._savers.short_in_a_row = True, 0
 
     async def _needs_opening(self, server: Informant) -> bool:
+        kind, known = self._kind(server), self._savers.needs_opening
         with suppress(CannotContinue, ApiError, Setback):
-            return await self._trial(unbegun(sglang=False)).needs_stream_throughout(server)
-        return False
+            if kind not in known:
+                known[kind] = await self._trial(unbegun(sglang=False)).needs_stream_throughout(server)
+        return known.get(kind, False)
 
     def _go_unsaved(self, url: str, why: str) -> None:
         self._known_safe = False
