@@ -6,6 +6,7 @@ import socket
 import ssl
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -69,6 +70,15 @@ async def test_looking_for_a_goodbye_loses_none_of_the_next_request(client, serv
     client.sendall(b" and a third")
     await until(lambda: len(above.heard) >= 31)
     assert above.heard == b"request and another and a third"
+
+
+@secured
+async def test_a_long_request_is_never_in_openssls_buffer_at_once(client, server, above):
+    buffer, sizes, request = server._incoming, [], bytes(range(256)) * 1000
+    server._incoming = SimpleNamespace(write=lambda data: sizes.append(buffer.write(data) and buffer.pending))
+    await asyncio.to_thread(client.sendall, request)
+    await until(lambda: len(above.heard) > len(request))
+    assert above.heard == b"request" + request and max(sizes) <= 2**15
 
 
 @secured

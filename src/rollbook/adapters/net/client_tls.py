@@ -14,6 +14,7 @@ from typing import Any, cast
 HANDSHAKE_S = 30.0
 _READ_BYTES = 2**16
 _RECORD_BYTES = 2**14
+_PART_BYTES = 2**15
 _HANDSHAKE_RECORD = 0x16
 _HINT = b"This port speaks HTTPS. Use an https:// URL.\n"
 _NOT_TLS = b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(_HINT) + _HINT
@@ -74,6 +75,12 @@ class ClientTls(asyncio.Transport, asyncio.Protocol):
             self.tcp.close()
 
     def _decrypt(self, data: bytes) -> None:
+        """In parts, since OpenSSL's buffer keeps the largest size that it has had, for each connection."""
+        for at in range(0, len(data), _PART_BYTES):
+            if not self.tcp.is_closing():
+                self._decrypt_part(data[at : at + _PART_BYTES])
+
+    def _decrypt_part(self, data: bytes) -> None:
         self._incoming.write(data)
         ended = False
         try:
