@@ -1,4 +1,4 @@
-"""One worker with its share of 100,000 rollouts, for several checkouts at once. See docs/contributing/rigs.md.
+"""One worker with its share of 100,000 rollouts, for several checkouts at once.
 
     python benchmarks/one_worker.py ../old .
 
@@ -31,6 +31,8 @@ from rollbook.drill.cluster import free_ports
 from rollbook.host import certificates
 
 RAMP_S, TURN_S = 5, 0.5
+MEASURED = -1
+"""The first worker also watches the model servers for all."""
 SETTINGS = {"workers": 1, "keepers": 1, "listen": "127.0.0.1", "control": "sqlite", "sqlite": "control.db"}
 
 
@@ -39,9 +41,14 @@ class Run:
         self.name, self._options, self._stack = f"{checkout.name}-{sending}", options, stack
         scratch = tempfile.TemporaryDirectory(prefix="one-worker-", dir="/dev/shm")
         self._folder = folder = Path(stack.enter_context(scratch))
-        port = free_ports(10 * options.hosts + 1)
-        sites = {f"h{number}": ("127.0.0.1", port + 1 + 10 * number) for number in range(options.hosts)}
-        self.config = checkouts.configure(folder, options.kind, sites, port, certificates="tls", **SETTINGS)
+        port = free_ports(10 * options.hosts + options.servers)
+        sites = {
+            f"h{number}": ("127.0.0.1", port + options.servers + 10 * number)
+            for number in range(options.hosts)
+        }
+        servers = [f"http://127.0.0.1:{port + number}/v1" for number in range(options.servers)]
+        settings = SETTINGS | {"certificates": "tls", "upstreams": servers}
+        self.config = checkouts.configure(folder, options.kind, sites, port, **settings)
         certificates.issue(load(folder / "rollbook.toml"))
         first = [*checkouts.with_shards(2 * options.hosts), *options.first]
         self._nodes = [
@@ -57,13 +64,13 @@ class Run:
 
     def start(self, since, until):
         family = [each for node in self._nodes for each in processes.family(node.pid)]
-        self._pid = next(each.pid for each in family if each.kind == "worker")
+        self._pid = [each.pid for each in family if each.kind == "worker"][MEASURED]
         self._keepers = [each.pid for each in family if each.kind == "keeper"]
         self._agents = checkouts.apart(self._play, since, until)
         self._stack.callback(self._agents.kill)
 
     def _play(self, since, until):
-        events, worker = Events(), checkouts.workers_of(self.config)[0]
+        events, worker = Events(), checkouts.workers_of(self.config)[MEASURED]
         crowd = Crowd(
             events, self._traffic, range(self._options.rollouts), lambda _: worker, self.config["token"]
         )
@@ -101,6 +108,7 @@ class Run:
         self._agents.join()
         calls = [Call(*each) for each in json.loads((self._folder / "calls.json").read_text())]
         timed = [call for call in calls if before["at"] < call.came < after["at"]]
+        steady = [call.added_s for call in timed if not call.error and call.sent > before["at"]]
         checkouts.require_no_traceback(self._folder)
         if not (added := [call.added_s for call in timed if not call.error]):
             sys.exit(f"{self.name} answered no call.")
@@ -110,9 +118,9 @@ class Run:
             "calls": len(added),
             "calls/s": 1 / each.pop("at"),
             **each,
-            "p50 ms": quantile_ms(added, 0.5),
-            "p99 ms": quantile_ms(added, 0.99),
-            "worst": quantile_ms(added, 1),
+            "p50 ms": quantile_ms(steady, 0.5),
+            "p99 ms": quantile_ms(steady, 0.99),
+            "worst": quantile_ms(steady, 1),
             **({"wave ms": _wave_ms(calls, self._commit)} if self._commit else {}),
         }
 
@@ -152,6 +160,7 @@ def main():
     add("--kb", type=float, default=250, help="the mean size of a request")
     add("--rollouts", type=int, default=780)
     add("--hosts", type=int, default=4, help="each leads two shards")
+    add("--servers", type=int, default=1, help="of the model")
     add("--warm", type=float, default=18, help="a rollout's first call here has a whole history to store")
     add("--seconds", type=float, default=20)
     add("--hold", type=float, default=0, help="the timed part begins with a pause of so many seconds")

@@ -141,13 +141,10 @@ def kill(node):
 @contextmanager
 def model(config, folder, traffic, last=math.inf):
     def serve():
-        Model(
-            events := Events(),
-            urlsplit(config["upstreams"][0]).port,
-            traffic,
-            tokenizer_of(config, folder),
-            last,
-        )
+        first, *others = (urlsplit(url).port for url in config["upstreams"])
+        served = Model(events := Events(), first, traffic, tokenizer_of(config, folder), last)
+        for port in others:
+            served.listen(port)
         events.run(math.inf)
 
     process = apart(serve)

@@ -42,8 +42,11 @@ class Model:
         if tokenizer:
             self._learn(tokenizer)
         self.masked = Masked(self, ids, [_ENTRY % each for each in logprobs]) if traffic.masks else None
-        self._listener = socket.create_server(("127.0.0.1", port), backlog=8192)
-        events.watch(self._listener, lambda: _Connection(self, self._listener.accept()[0]))
+        self.listen(port)
+
+    def listen(self, port):
+        listener = socket.create_server(("127.0.0.1", port), backlog=8192)
+        self.events.watch(listener, lambda: _Connection(self, listener.accept()[0]))
 
     def _learn(self, folder):
         from tokenizers import Tokenizer

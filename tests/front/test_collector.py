@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
@@ -60,3 +61,22 @@ async def test_a_worker_collects_only_once_its_memory_has_grown(show, monkeypatc
     collecting = asyncio.create_task(show.watcher.collect_by_memory())
     assert await collected_at == limit_mib + 20 and gc.get_threshold()[0] == collector.IN_A_CROWD
     collecting.cancel()
+
+
+@pytest.mark.parametrize(
+    ("is_worker", "busy", "gives_back"), [(True, True, False), (True, False, True), (False, True, True)]
+)
+async def test_only_a_busy_worker_keeps_its_free_memory(show, monkeypatch, is_worker, busy, gives_back):
+    done, loop = asyncio.Queue(), asyncio.get_running_loop()
+    monkeypatch.setattr(collector, "GIVE_BACK_S", 0)
+    monkeypatch.setattr(collector, "time", SimpleNamespace(thread_time=count(0, busy).__next__))
+    monkeypatch.setattr(collector, "give_back_memory", lambda: done.put_nowait(True))
+    monkeypatch.setattr(
+        collector, "into_huge_pages", lambda: loop.call_soon_threadsafe(done.put_nowait, False)
+    )
+    chores = [show.watcher.collect_by_memory] * is_worker + [show.watcher.give_back]
+    tasks = [asyncio.create_task(chore()) for chore in chores]
+    assert await done.get() == gives_back
+    for task in tasks:
+        task.cancel()
+    await loop.shutdown_default_executor()
