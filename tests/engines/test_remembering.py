@@ -44,4 +44,5 @@ async def test_a_server_is_asked_once_whether_replies_with_the_same_settings_can
         for _ in range(2):
             with pytest.raises(CannotContinue, match="sampling"):
                 await questions("One", presence_penalty=1)
-        assert await questions([{"type": "text", "text": "Three " * 999}, IMAGE])
+        with pytest.raises(CannotContinue, match="media"):
+            await questions([{"type": "text", "text": "Three " * 999}, IMAGE])
