@@ -61,14 +61,21 @@ class Load:
                 await asyncio.sleep(due - time.monotonic())
                 group.create_task(self._call())
 
+    def _next(self) -> tuple[str, HistoryDigest | None, int, bytes]:
+        """A rollout, the reply that it quotes, its turn and its row."""
+        return *(self._idle.pop(0) if self._idle else (self._random.randbytes(8).hex(), None, 0)), self._row
+
+    def _ledger_for(self, rollout: str) -> ShardClient:
+        return self._random.choice(self.ledgers)
+
     async def _call(self) -> None:
-        random, epoch, ledger = self._random, self.run.epoch, self._random.choice(self.ledgers)
-        rollout, quote, turn = self._idle.pop(0) if self._idle else (random.randbytes(8).hex(), None, 0)
+        rollout, quote, turn, row = self._next()
+        random, epoch, ledger = self._random, self.run.epoch, self._ledger_for(rollout)
         id, chain = f"chatcmpl-{random.randbytes(20).hex()}", random.randbytes(16)
         digest = HistoryDigest(chain, bytes(8), b"")
         steps = (step("user", chain) + step("assistant", chain)) * turn + step("user", chain)
         request = CallRequest(rollout, Fingerprint(random.randbytes(16), quote, steps))
-        draft = commands.Draft(digest, bytes(60), self._row)
+        draft = commands.Draft(digest, bytes(60), row)
 
         async def ask(command: commands.Command) -> tuple[commands.Answer, float]:
             began = time.monotonic()
