@@ -7,11 +7,14 @@ from functools import partial
 import pytest
 
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import election, log, reading
+from rollbook.protocol.keepers import election, log, membership, reading
+from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.levelling import LATE_S, Levelling
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.pace import Pace
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
+from tests.sim.stage import Scripts
 
 SHAPE = {"shards": 12, "quarantine_s": 5}
 STEP_S = 0.00015
@@ -135,3 +138,89 @@ def test_a_slow_keeper_hands_over_while_a_copy_is_filled_and_its_followers_are_b
     monkeypatch.setattr(reading, "CHUNK_BYTES", 2000)
     monkeypatch.setattr(timing, "YIELD_TO_BETTER", 0.25)
     assert perform_with_rows(script, 3000, **SHAPE | {"move_bytes_per_s": 1000}) is None
+
+
+script = Scripts()
+
+
+def steal(stage, host, stopped_s, running_s):
+    """The kernel sees none of it."""
+    process = stage.program(f"{host}/k")._process
+    process.all_cpu_s = lambda: stage.world.now  # It is busy, and not starved.
+    return stage.faults._pulse(partial(stage.faults.freeze, f"{host}/k"), stopped_s, running_s)
+
+
+@script(Plant(Levelling._give_one, "if self.jammed", "if False"), "kept its lead", shards=1)
+async def a_jammed_keeper_hands_over_to_one_that_is_prompt_though_it_is_busy(stage):
+    await asyncio.sleep(3)
+    old, others = stage.leader, [host for host in stage.cluster.hosts if host != stage.leader]
+    for host in others:
+        stage.program(f"{host}/k")._process.queued_s = lambda: 0.12 * stage.world.now
+    ends = [steal(stage, old, 0.19, 0.02), *(steal(stage, host, 0.031, 0.0007) for host in others)]
+    await p99_s(await offer(stage, 40, 7, lambda: f"{others[0]}/w0"))
+    assert stage.leader != old, "It kept its lead."
+    for end in ends:
+        end()
+
+
+@script(Plant(Candidate._should_stand, "standings[host].reluctant", "False"), "went back", shards=1)
+async def a_home_that_gave_its_lead_away_leaves_it_to_the_third_copy_when_the_taker_is_lost(stage):
+    await asyncio.sleep(3)
+    home = stage.leader
+    end = steal(stage, home, 0.19, 0.02)
+    await p99_s(await offer(stage, 40, 7, lambda: f"{home}/w0"))
+    await asyncio.sleep(0.6)
+    taker = stage.leader
+    assert taker != home
+    mend = stage.faults.crash(f"{taker}/k")
+    await stage.until(lambda: stage.leader != taker)
+    assert stage.leader != home, "The lead went back."
+    end()
+    mend()
+    await stage.health()
+
+
+@script(Plant(Candidate._take_over, "self._answering |", "set() |"), "folded afresh", shards=1)
+async def a_home_takes_its_lead_back_with_all_that_a_slow_leader_has(stage):
+    home, worker = stage.leader, f"{stage.leader}/w0"
+    mend = stage.faults.crash(f"{home}/k")
+    await stage.until(lambda: stage.leader != home)
+    mend()
+    await stage.health()
+    old, loads = stage.cluster.replica(stage.leader, 0).log, []
+    old.load = lambda: loads.append(1) or Log.load(old)
+    stage.program(f"{stage.leader}/k")._process.quarantine_s = 0
+    end = stage.faults.slow_link(f"{stage.leader}/k", 0.06)
+    while stage.leader != home:
+        await offer(stage, 100, 0.5, lambda: worker)
+    end()
+    await asyncio.sleep(3)
+    assert not loads, "The old leader's book was folded afresh."
+
+
+@script(
+    Plant(membership._has_room, "if gauged.jammed", "if False"),
+    "went to",
+    hosts=5,
+    shards=1,
+    rebuild_after_s=1,
+)
+async def a_lost_copy_is_rebuilt_on_a_prompt_host(stage):
+    placements = stage.cluster.store.placements
+    slow, prompt = (host for host in stage.cluster.hosts if host not in placements[0].voters)
+    end = steal(stage, slow, 0.19, 0.02)
+    lost = next(host for host in placements[0].voters if host != stage.leader)
+    mend = stage.faults.crash(f"{lost}/k")
+    await stage.until(lambda: lost not in placements[0].members)
+    assert prompt in placements[0].members, "The copy went to the slow host."
+    end()
+    mend()
+    await stage.health()
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in 1, 2:
+        assert perform_with_rows(function, 0, seed, **SHAPE | shape) is None, f"seed {seed}"
+    failures = (perform_with_rows(function, 0, seed, undone, **SHAPE | shape) for seed in range(1, 9))
+    assert any(failure and symptom in failure.message for failure in failures)

@@ -10,6 +10,7 @@ restarted and need it to catch up.
 
 import asyncio
 import logging
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -54,6 +55,8 @@ class Candidate:
         self._rebuild_after_s = rebuild_after_s
         self._reached = -1, UNNOTED
         """The placement's serial, and what was read under it. A stall then needs no more reads."""
+        self._answering: set[str] = set()
+        """The voters that it heard from as it decided to stand."""
 
     @property
     def _home(self) -> str:
@@ -105,6 +108,7 @@ class Candidate:
 
     async def _should_stand(self, placement: Placement) -> bool:
         standings = await self._survey(placement, term=0)
+        self._answering = set(standings)
         if any(standing.term > placement.term for standing in standings.values()):
             await self._process.view.refresh()
             return False
@@ -118,6 +122,7 @@ class Candidate:
         near = [
             host for host, each in standings.items() if each.willing and best.end - each.end <= CHUNK_BYTES
         ]
+        near = [host for host in near if not standings[host].reluctant] or near
         favoured = self._process.host in near and (self._home == self._process.host or self._home not in near)
         # A leader that invites is jammed, so it is always well ahead of its followers.
         if not (favoured or self._replica.is_invited) and self._replica.silence <= timing.YIELD_TO_BETTER:
@@ -139,7 +144,7 @@ class Candidate:
     async def _take_over(self, old: Placement) -> None:
         replica, process = self._replica, self._process
         reached = self._known(old)
-        awaited = old.leader if replica.is_invited else None
+        awaited = self._answering | ({old.leader} if replica.is_invited and old.leader else set())
         declined = None if old.declined == process.host else old.declined
         new = replace(old, term=old.term + 1, leader=process.host, declined=declined)
         won = await process.view.place(replica.shard, old, new)
@@ -182,14 +187,15 @@ class Candidate:
             Janitor(process, replica.leader, replica.log).start()
 
     async def _survey(
-        self, placement: Placement, term: int, reached: Reached = UNNOTED, awaited: str | None = None
+        self, placement: Placement, term: int, reached: Reached = UNNOTED, awaited: Collection[str] = ()
     ) -> dict[str, Standing]:
         """The voters' standings. When fencing, it returns as soon as they are enough to choose from.
 
-        A leader that hands over is `awaited` for longer. It is slow, and has the longest copy.
+        Those that are known to run are `awaited` for longer. An old leader is slow, and has the longest copy.
         """
         process = self._process
         own = await self._replica.standing()
+        own.reluctant = self._replica.shard in process.handed_over
         standings = {process.host: replace(own, willing=not is_burdened(process, self._replica))}
         pending = [host for host in placement.voters if host != process.host]
         progress = Signal()
@@ -209,7 +215,7 @@ class Candidate:
             process.crew.spawn(query(host))
         # A copy that is longer than the chosen one has to fold its book afresh, so hear them all if we can.
         if not await progress.until(lambda: not pending, timing.HEARTBEAT / 2):
-            await progress.until(lambda: awaited not in pending, timing.SURVEY)
+            await progress.until(lambda: not any(host in awaited for host in pending), timing.SURVEY)
             await progress.until(lambda: not pending or (term and _suffice(placement, standings, reached)))
         return dict(standings)
 

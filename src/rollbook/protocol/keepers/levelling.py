@@ -35,6 +35,8 @@ LATE_S, _SAMPLES = 0.01, 3
 A hand-over stops its shard for a moment and takes it from its rollouts' home, so load is not enough."""
 _HIGH, _MARGIN, _TIMES_LATER = 0.8, 0.15, 4
 """Its load must be above the first too. The taker must end up so much lower, and be so much prompter."""
+_JAMMED_S, _LOAD_BESIDE_A_JAM = 0.05, 1.2
+"""A keeper that is so late gives to a prompter one up to this load. On busy hosts, none has much less."""
 _HALF_LIFE_SAMPLES = 7
 """A keeper that was late offers no room for about so long."""
 _FOLLOWING = 0.4
@@ -101,6 +103,10 @@ class Levelling:
             else:
                 self._take_one_back()
 
+    @property
+    def jammed(self) -> bool:
+        return min(self._delays_s) >= _JAMMED_S
+
     async def _time_ticks(self, seconds: float) -> list[float]:
         """Returns how late each was."""
         until, delays = now() + seconds - timing.HEARTBEAT / 2, list[float]()
@@ -129,9 +135,9 @@ class Levelling:
         return work and min(self._load, self._taken) * (1 - _FOLLOWING) * rates.get(shard, 0) / work
 
     def load_with(self, shard: int) -> float:
-        """What its load would be if it took this lead too, or 1 if it would not."""
+        """What its load would be if it took this lead too, or infinite if it would not."""
         resting = now() < self._rests.get(shard, _Rest()).until
-        return 1 if resting else self._load + self._rising + self._cost(shard)
+        return math.inf if resting else self._load + self._rising + self._cost(shard)
 
     async def _give_one(self) -> None:
         process, led = self._process, [shard for shard in self._calls_per_s if self._leads(shard)]
@@ -141,12 +147,13 @@ class Levelling:
         replies = await every(
             ask(process.network, keeper_name(host), Survey(shard), timing.SURVEY) for shard, host in asked
         )
+        claimed = _LOAD_BESIDE_A_JAM + _MARGIN if self.jammed else self._load
         options = [
             (max(reply.load, self._load - self._cost(shard)), reply.load, shard, host, reply.term)
             for (shard, host), reply in zip(asked, replies, strict=True)
             if isinstance(reply, Standing)
             and reply.willing
-            and reply.load < self._load - _MARGIN
+            and reply.load < claimed - _MARGIN
             and reply.lately_late_s * _TIMES_LATER <= fmean(self._delays_s)
         ]
         if not options:
@@ -155,7 +162,7 @@ class Levelling:
         load, cost = self._load, self._cost(shard)
         was_handed_over = shard in process.handed_over
         process.handed_over.add(shard)
-        reply = await ask(process.network, keeper_name(host), TakeLead(shard, term, load), timing.SURVEY)
+        reply = await ask(process.network, keeper_name(host), TakeLead(shard, term, claimed), timing.SURVEY)
         if isinstance(reply, Declined) and not was_handed_over:
             process.handed_over.discard(shard)
             return

@@ -58,6 +58,8 @@ class _Tending:
     """The hosts that lately had no room for a copy, and when."""
     ungauged: set[str] = field(default_factory=set)
     """Those that were passed over only because they did not say what room they have."""
+    jammed: set[str] = field(default_factory=set)
+    """Those whose keepers ran very late when they were last asked for room."""
     unfit: dict[str, Unfitness] = field(default_factory=dict)
     """What the placement is to say, so that no other shard's move waits for one of this shard's to them."""
     awaited: tuple[str | None, float] = None, 0.0
@@ -171,6 +173,7 @@ async def _has_room(tending: _Tending, host: str) -> tuple[bool, bool]:
         tending.ungauged.add(host)
         return False, False
     tending.ungauged.discard(host)
+    tending.jammed = tending.jammed | {host} if gauged.jammed else tending.jammed - {host}
     # A lone voter can record no deletion until it has a second.
     room = gauged.spare if len(leader.placement.voters) > 1 else gauged.working
     filling = sum(each.learner == host for each in process.view.placements)  # Shards are about equal.
@@ -184,9 +187,11 @@ async def _step(tending: _Tending) -> None:
         return
     ample = True
     if new.learner and new.learner not in old.members:
-        known = list(view.placements)
+        known, jammed = list(view.placements), tending.jammed
         fits, ample = await _has_room(tending, new.learner)
         if new.leaving and view.placements != known:  # The move may no longer be due.
+            return
+        if not new.leaving and new.learner in tending.jammed - jammed:  # Another spare may be prompt.
             return
         if not fits:
             tending.cramped[new.learner] = now()
@@ -294,6 +299,13 @@ def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
     )
 
 
+def _is_near(tending: _Tending, learner: str) -> bool:
+    """Two voters have every confirmed entry. Under load, a slower third may never have it all at once."""
+    leader = tending.leader
+    near = tending.lately if leader.has_calls and tending.lately else leader.confirmed
+    return leader.is_whole(learner) and leader.durable(learner) >= max(near, leader.opening)
+
+
 def _with_fewer(tending: _Tending) -> Placement | None:
     leader = tending.leader
     old = leader.placement
@@ -314,7 +326,7 @@ def _with_fewer(tending: _Tending) -> Placement | None:
     if leader.silence(learner) < timing.PEER and fits and not out:
         if _fits(tending, learner, old.voters):
             voters = (*old.voters, learner)
-            if _all_have(leader, voters if len(old.voters) == 1 else (learner,)):
+            if _all_have(leader, voters) if len(old.voters) == 1 else _is_near(tending, learner):
                 return replace(old, voters=voters, learner=None)
         elif _all_have(leader, voters := (*heard, learner)):  # It is in the silent one's rack.
             return replace(old, voters=voters, learner=silent[0])
@@ -384,11 +396,12 @@ def _spare(tending: _Tending, placement: Placement, heard: list[str]) -> str | N
         balance.takers(run, process.view.placements),
     )
 
-    def drawbacks(host: str) -> tuple[bool, bool, bool, int]:
+    def drawbacks(host: str) -> tuple[bool, bool, bool, bool, int]:
         return (
             host in tending.unfit,
             host not in takers,
             not racks.fits(host, placement.voters, COPIES),
+            host in tending.jammed,
             copies[host],
         )
 

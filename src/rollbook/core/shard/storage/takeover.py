@@ -61,6 +61,8 @@ class Standing(Message):
     """The most that its keeper's timers have been late on average, in the last several seconds."""
     keeper: int = 0
     """Which of its host's keepers it is."""
+    reluctant: bool = False
+    """It has given this lead away for lack of time, so it takes over only if no other copy can."""
 
     @property
     def rank(self) -> tuple[int, int]:
