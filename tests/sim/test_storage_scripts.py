@@ -20,7 +20,7 @@ from rollbook.core.shard.storage import frames, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts, recovery, restoring
 from rollbook.protocol.control.retiring import spread
-from rollbook.protocol.keepers import janitor, membership
+from rollbook.protocol.keepers import idleness, janitor, membership
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.keeper import Keeper
@@ -177,7 +177,7 @@ async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
         await stage.until(lambda: log.segments[-1] > last)
 
 
-@script(Plant(Janitor._offload_idle, "upkeep.discarded_whole(book, rollout)", "False"), "still in memory")
+@script(Plant(idleness._is_discarded, "upkeep.discarded_whole(book, rollout)", "False"), "still in memory")
 async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle(stage):
     with patch.object(timing, "OFFLOAD_IDLE", 120):
         [kept], pause = await some_calls(stage, 1), await checkpoint(stage, "c")

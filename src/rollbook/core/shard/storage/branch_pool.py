@@ -58,10 +58,13 @@ def _is_copy(call: Call, earlier: list[Branch]) -> bool:
     return any((same := each.calls.get(call.id)) and same.maybe_received for each in earlier)
 
 
-def is_heavy(book: Lookup, rollout: Rollout) -> bool:
+def is_large(rollout: Rollout) -> bool:
+    """Whether it may be heavy. Only a change to it can make it so."""
     sizes = [len(life.calls) for _, life in rollout.lives()]
-    if len(sizes) < 3 or sum(sizes) < HEAVY_CALLS:
-        return False
+    return len(sizes) >= 3 and sum(sizes) >= HEAVY_CALLS
+
+
+def is_heavy(book: Lookup, rollout: Rollout) -> bool:
     long = _long(book, rollout, _needed(book, rollout))
     return sum(len(branch.calls) for _, branch, _ in long) >= HEAVY_CALLS
 

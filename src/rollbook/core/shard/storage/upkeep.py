@@ -8,6 +8,7 @@ while first, which makes a late repeat of its request harmless.
 import dataclasses
 from collections.abc import Iterator
 from functools import partial
+from heapq import nsmallest
 from itertools import islice
 
 from msgspec import msgpack
@@ -371,7 +372,7 @@ def carry_slice(decision: Entry, most_calls: int, most: int) -> None:
 def oldest(book: Book, most: int) -> list[tuple[int, str]]:
     """The rollouts that need the earliest parts of the log, each with its first position."""
     in_memory = [(each.oldest, id) for id, each in book.rollouts.items() if each.oldest is not None]
-    return sorted(in_memory + book.disk_index.by_age(most))[:most]
+    return nsmallest(most, in_memory + book.disk_index.by_age(most))
 
 
 def rows_of(book: Book, ids: list[str]) -> list[Stored]:
