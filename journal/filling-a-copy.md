@@ -14,7 +14,7 @@ The limit is 64 MiB/s, and no disk or link was full. We found four causes by rea
 | A stalled shard still paced its new copy, and had it yield to calls that waited for that very copy | It does neither | 24.8 and 2.2 s |
 | A learner became a voter only if a look found it with all that was confirmed, which a slower host may never have | While there are calls, it needs what was confirmed at the look before, as in a planned move | Over 30, and 3.8 s |
 
-[Waiting commands](bugs/replies-wait-in-turn-for-a-stalled-shard.md) also asked that leader again 20 times a second each. [Keepers in a steady run](keepers-in-a-steady-run.md) has a fill on real processes.
+[Waiting commands](bugs/replies-wait-in-turn-for-a-stalled-shard.md) also asked that leader again 20 times a second each. [On real processes](keepers-in-a-steady-run.md), a fill ran at 104 MB/s against 65 on a slow disk, and at its limit either way on a quick one.
 
 **Not built:** moving copies from a disk that is only low, which would have begun 79 s sooner. Disks usually fill together, so the first would pass its copies to the next, and get them back once it had room.
 

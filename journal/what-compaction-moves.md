@@ -1,7 +1,7 @@
 # What compaction moves, and what a disk holds
 
 **Decision:** while a disk has room, a shard may keep as many dead bytes as its running rollouts have live ones, besides a third of its log.
-**In a steady run that writes a third of the bytes, and the log is about half as large again.** A low disk is compacted as before.
+**In a steady run that writes a third of the bytes, and the log may be up to twice as large.** A low disk is compacted as before.
 
 ## The problem
 
