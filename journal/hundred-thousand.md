@@ -163,7 +163,7 @@ Promises 2, 3, 4 and 6 held over 3,771,365 replies, through a rewind, a restore,
 
 | Violation | What the record shows |
 | --- | --- |
-| Five calls were not in a checkpoint, though the model had finished them 2.1 to 2.5 s before their reopening | All were on one worker, just after a pause that outlasted its limit. Their clients got them only after their own reopening, as calls of the next epoch. We take it that the worker had not read them yet, and did not confirm that |
+| Five calls were not in a checkpoint, though the model had finished them 2.1 to 2.5 s before their reopening | All were on one worker, just after a pause that outlasted its limit. Their clients got them only after their own reopening, as calls of the next epoch. No snapshot had them, so nothing was lost: [the check was wrong](bugs/unread-replies-taken-for-held.md) |
 | Two replies were sent 2.2 and 2.8 s after a retry or a cancel | [Traced later](bugs/replies-after-a-retry.md) |
 | 282 calls waited over 30 s | The five that were listed came in a pause, and were then held up for a shard. One shard had lost a voter to the full disk and another with the rack, and stalled for 50 s. We did not read the rest |
 

@@ -48,8 +48,11 @@ async def test_swaps_and_waits_go_on_when_the_preferred_member_and_leader_is_los
         assert await values(store, "live/") == {"live/a": b"2"}
 
 
-async def test_a_swap_that_went_to_a_lost_leader_is_given_up_once_there_is_another(cluster, monkeypatch):
-    monkeypatch.setattr(etcd, "FRESH_S", 3600)
+@pytest.mark.parametrize("hurried", [False, True])
+async def test_a_swap_that_went_to_a_lost_leader_is_given_up_once_there_is_another(
+    cluster, monkeypatch, hurried
+):
+    monkeypatch.setattr(etcd, "FRESH_S", 0 if hurried else 3600)
     leader = await cluster.leader()
     store = EtcdStore(list(cluster.urls.values()), "x/", initialize=True, limit_s=3600, tls=cluster.tls)
     async with aclosing(store):
@@ -57,7 +60,7 @@ async def test_a_swap_that_went_to_a_lost_leader_is_given_up_once_there_is_anoth
         store._urls.sort(key=lambda url: url != cluster.urls[leader])
         await asyncio.to_thread(cluster.halt, leader, signal.SIGSTOP)
         with pytest.raises(ControlUnavailable):
-            await asyncio.wait_for(store.swap({}, {"a": b"1"}), PATIENCE_S)
+            await asyncio.wait_for(store.swap({}, {"a": b"1"}, hurried=hurried), PATIENCE_S)
         assert await store.swap({}, {"b": b"2"})
 
 

@@ -15,6 +15,7 @@ from rollbook.protocol.messages import NotLeader
 from rollbook.protocol.ports import Snapshot
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
+from rollbook.protocol.workers.readiness import Readiness
 from rollbook.sim.control import Client
 from rollbook.sim.disk import Mount
 from rollbook.sim.plants import Plant
@@ -110,7 +111,9 @@ def test_keepers_that_ran_on_while_the_control_store_went_back_do_not_vouch_for_
 async def a_store_loses_a_decision_that_one_shard_never_heard_of(stage):
     cluster, store, worker = stage.cluster, stage.cluster.store, stage.program(stage.workers[0])
     await stage.call(stage.workers[0])
-    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    # A look ahead would tell the new keeper of the decision, and it would then refuse the store outright.
+    with patch.object(Readiness, "keep_up"):
+        prepared = await stage.requests.prepare("c", 0, 28, "refuse")
     items, old = dict(store._items), store.run
     late = cluster.replica(store.placements[0].leader, 0).leader
     late.observe = lambda: None

@@ -79,9 +79,9 @@ async def a_commit_is_slow_to_write_its_record(stage):
     view = stage.program(stage.workers[0]).process.view
     epoch, write = await prepare(stage, "c"), view._write
 
-    async def slowly(*arguments):
+    async def slowly(*arguments, **options):
         await asyncio.sleep(3)
-        return await write(*arguments)
+        return await write(*arguments, **options)
 
     view._write = slowly
     await commit(stage, "c", epoch, "c")

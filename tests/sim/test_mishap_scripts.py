@@ -229,6 +229,7 @@ async def grown_and_lost(stage, before_the_loss=None):
     await stage.until(lambda: all((locator := disk_index.locator(id)) and locator.places for id in ids))
     pauses.append(await checkpoint(stage, "ended"))
     pauses += [await before_the_loss(stage, ids)] if before_the_loss else []
+    await stage.until(lambda: all(map(disk_index.locator, ids)))
     records = [disk_index.locator(id).record for id in ids]
     await rot(stage, max(records))
     for drive in stage.cluster.drives.values():

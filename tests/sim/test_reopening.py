@@ -8,7 +8,7 @@ from rollbook.core.shard import rewinding
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control import going_on
 from rollbook.protocol.control.coordinator import Coordinator
-from rollbook.protocol.rounds import recording
+from rollbook.protocol.messages import Reopen
 from rollbook.protocol.workers.session import Session
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
@@ -32,6 +32,23 @@ async def only_the_named_rollouts_go_on(stage):
     assert max(ready.exchange.taken_at, late.exchange.taken_at) < NEVER, "A reply waited for the commit."
     await commit(stage, prepared)
     await paused.over
+
+
+@script(Plant(Session.reopen_for, "len(going) > MOST_PER_TURN", "True"), "A request stood aside")
+async def other_calls_do_not_stand_aside_for_one_rollouts_reply(stage):
+    rollout = (await generating(stage, 1)).exchange.prompt.rollout
+    prepared, worker = await stage.requests.prepare("c", 0, 28, "refuse"), stage.program(stage.workers[0])
+    await asyncio.sleep(2)
+    stage.world.history.pauses[prepared.epoch].reopened_at[rollout] = stage.world.now
+
+    async def wait_for_a_turn():
+        worker.session.reopen_for(Reopen(worker.process.view.run, [rollout], True))
+        began = stage.world.now
+        await worker.scheduler.for_request(retry=False)
+        return stage.world.now - began
+
+    assert await stage.start(stage.workers[0], wait_for_a_turn()) == 0, "A request stood aside."
+    await commit(stage, prepared)
 
 
 async def with_a_silent_client(stage):
@@ -127,48 +144,6 @@ async def a_rollout_is_rewound_while_a_commit_waits_for_another(stage):
     [rewound] = await rewind(stage.world, stage.requests, base, {rollout: 1})
     assert rewound.acted and stage.cluster.store.run.pause, "The rewind waited."
     await committing
-
-
-@script(Plant(Coordinator._objection, "self._naming and", "False and"), "There was a roll call")
-@script(Plant(Coordinator._objection, "self._session.untroubled", "True"), "A gate was closed")
-async def a_prepare_that_names_looks_ahead_only_after_trouble(stage):
-    async def prepare(name):
-        worker = stage.program(stage.workers[0])
-        coordinator = Coordinator(worker.process, worker.session)
-        with recording() as rounds:
-            found = await stage.start(
-                stage.workers[0], coordinator.prepare(name, 0, 28, "refuse", naming=True)
-            )
-        return found, {each.name for each in rounds}
-
-    await commit(stage, await stage.requests.prepare("first", 0, 28, "refuse"))
-    await asyncio.sleep(1)
-    prepared, rounds = await prepare("second")
-    assert "close" in rounds and "roll-call" not in rounds, "There was a roll call."
-    await stage.requests.abort("second", prepared.epoch)
-    stage.cluster.kill(stage.workers[1])
-    refused, rounds = await prepare("third")
-    assert (refused.reason, "close" in rounds) == ("worker_unreachable", False), "A gate was closed."
-    stage.cluster.start(stage.workers[1])
-    await stage.health()
-
-
-@script(Plant(Coordinator._objection, "[] if untroubled else ", ""), "The shards were asked twice")
-async def a_plain_prepare_asks_the_shards_beforehand_only_after_trouble(stage):
-    asked = []
-    for name, end in (
-        ("first", stage.requests.commit),
-        ("second", stage.requests.abort),
-        ("third", stage.requests.abort),
-    ):
-        with recording() as rounds:
-            prepared = await stage.prepare(stage.workers[0], name)
-        stage.world.history.pauses[prepared.epoch].prepared_at = stage.world.now
-        asked.append(sum(each.name == "doubts" for each in rounds))
-        await end(name, prepared.epoch)
-        await asyncio.sleep(1)
-    assert asked[1] == 1, "The shards were asked twice."
-    assert asked == [2, 1, 2]
 
 
 @script.each()

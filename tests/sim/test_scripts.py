@@ -219,7 +219,7 @@ async def a_rival_under_the_same_name_is_busy(stage):
     assert (await stage.requests.commit("c", winners[0].epoch)).state == "committed"
 
 
-@script(Plant(Coordinator._objection, "self._roll_call(run), ", ""), "gate was closed")
+@script(Plant(Coordinator._objection, "await self._roll_call(run)", "pass"), "gate was closed")
 async def the_roll_call_refuses_with_the_gate_open(stage):
     stage.faults.freeze(stage.workers[2])
     refused = await stage.prepare(stage.workers[0], "c")
@@ -280,8 +280,23 @@ async def a_commit_does_not_doubt_an_outcome_that_is_late(stage):
     assert (committed.counts.held, committed.doubted) == (1, ()), "Its rollout was cancelled."
 
 
-@script(Plant(Leader._carry_out, "self.confirmed >= self._fenced_at", "True"), "only in memory", workers=2)
+@script(Plant(Leader._fences_hold.fget, "self.confirmed >= self._fenced_at", "True"), "in memory", workers=2)
 async def a_prepare_waits_until_a_fence_is_on_disk(stage):
+    await prepare_beside_a_slow_fence(stage, lambda: stage.prepare(stage.workers[0], "c"))
+
+
+@script(Plant(Leader._carry_out, " and self._fences_hold:", ":"), "in memory", workers=2)
+async def so_does_one_that_would_go_by_a_look_ahead(stage):
+    async def prepare():
+        await asyncio.sleep(0.5)
+        return await stage.requests.prepare("c", 0, 28, "refuse", naming=True)
+
+    stage.cluster.pick_worker = lambda: stage.workers[0]
+    await stage.requests.commit("b", (await stage.requests.prepare("b", 0, 28, "refuse")).epoch)
+    await prepare_beside_a_slow_fence(stage, prepare)
+
+
+async def prepare_beside_a_slow_fence(stage, prepare):
     async def slowly(write, *args, **options):
         await asyncio.sleep(5)
         await write(*args, **options)
@@ -293,7 +308,7 @@ async def a_prepare_waits_until_a_fence_is_on_disk(stage):
     replica, serial = stage.program(keeper_name(stage.leader)).replicas[0], stage.cluster.store.run.serial
     await stage.until(lambda: replica.log.book.summary.serial >= serial)
     fence = replica.log.end
-    assert (await stage.prepare(stage.workers[0], "c")).state == "prepared"
+    assert (await prepare()).state == "prepared"
     assert replica.leader.confirmed >= fence, "The fence was only in memory."
 
 
@@ -379,14 +394,14 @@ async def a_send_that_a_restore_gave_up_is_waited_out(stage):
 
 async def restore_without(stage, worker):
     """Returns how to tell that worker of the restore, and not of its eviction."""
+    stage.cluster.pick_worker = lambda: stage.workers[0]  # A coordinator goes on reading the control store.
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
-    witness, view = stage.workers[0], stage.program(worker).process.view
+    view = stage.program(worker).process.view
     # A request may get through a cut after all.
     view.refresh = stage.cluster.lives[worker].endpoint.handle = lambda *_: asyncio.sleep(LONGEST_S)
     stage.program(worker).process.reach._decide = lambda *_: None  # Nor does it notice the cut.
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
-    stage.cluster.pick_worker = lambda: witness
     restore = stage.world.spawn(stage.requests.restore("c"))
     await stage.until(lambda: stage.cluster.store.run.timeline == 2)
     between = stage.cluster.store.run
@@ -419,13 +434,13 @@ async def a_fenced_worker_hears_of_a_restore_while_it_reads_a_history(stage):
 
 @script(Plant(Worker._look_for_restore, "self._next_look or ", ""), "reads", generate_s=100)
 async def the_calls_that_a_restore_ends_share_one_read(stage):
+    stage.cluster.pick_worker = lambda: stage.workers[0]
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
     view, reads = stage.program(stage.workers[2]).process.view, []
     read = view.read
     view.read = lambda: reads.append(1) or read()
     exchanges = [stage.send(stage.workers[2]).exchange for _ in range(20)]
     await stage.until(lambda: all(each.call for each in exchanges))
-    stage.cluster.pick_worker = lambda: stage.workers[0]
     await stage.requests.restore("c")
     await stage.until(lambda: all(each.error or each.read for each in exchanges))
     assert {each.error for each in exchanges} - {None} == {"timeline_ended"}

@@ -1,6 +1,7 @@
 """Asking every worker the same thing, with one message for each host.
 
 A host's keeper is already connected to the asker and to its own workers, so nobody waits for a handshake.
+But it has to run twice for each question, so an asker that has its own connections uses those.
 """
 
 import asyncio
@@ -50,8 +51,16 @@ def completed(view: View, request: Told) -> Told | None:
 
 
 class Fanout:
-    def __init__(self, process: Process, workers: Iterable[str], request: Broadcast, seconds: float) -> None:
-        self._routes = process.routes
+    def __init__(
+        self,
+        process: Process,
+        workers: Iterable[str],
+        request: Broadcast,
+        seconds: float,
+        *,
+        direct: bool = False,
+    ) -> None:
+        self._process, self._routes, self._direct = process, process.routes, direct
         self._request, self._abridged = request, abridged(process.view, request)
         self._seconds = seconds
         self._by_host: dict[str, list[str]] = {}
@@ -86,7 +95,7 @@ class Fanout:
         return {worker: results[worker] for workers in self._by_host.values() for worker in workers}
 
     async def ask(self, worker: str) -> Reply | None:
-        """It goes through the worker's keeper until that once gets no answer, and then to the worker."""
+        """It goes the same way until that once gets no answer, and then to the worker by any route."""
         gathering: Awaitable[dict[str, Reply]] | None = self._first.pop(worker, None)
         if worker in self._reached:
             self._reached.remove(worker)
@@ -98,6 +107,9 @@ class Fanout:
         return await self._routes.ask(worker, self._request, self._seconds)
 
     async def _gather(self, host: str, workers: list[str]) -> dict[str, Reply]:
+        if self._direct:
+            reply = await _ask_all(self._process, workers, self._request, self._abridged, self._seconds)
+            return dict(zip(workers, reply.replies, strict=True))
         if host in self._leads:
             return await self._through_keeper(host, workers)
         # A keeper that leads no shard may be dead or frozen, and nothing else would wait for it.
@@ -114,9 +126,8 @@ class Fanout:
         return dict(zip(workers, reply.replies, strict=True)) if isinstance(reply, Gathered) else {}
 
 
-def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[Reply]:
-    """It needs no task. Each would add a turn of a busy keeper's loop to every round of a checkpoint."""
-    network, view, whole = process.network, process.view, request.request
+def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[Gathered]:
+    view, whole = process.view, request.request
     if not isinstance(whole, Ping):
         if not (found := completed(view, whole)):
             return Outdated()
@@ -124,29 +135,36 @@ def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[
         _tell_other_keepers(process, whole, share)
     elif whole.closing:
         process.rush.note(whole.closing, Step.CALLED)
-    gathered: Deferred[Reply] = Deferred()
+    return _ask_all(process, request.workers, whole, abridged(view, whole), request.seconds)
+
+
+def _ask_all(
+    process: Process, workers: list[str], whole: Broadcast, short: Broadcast, seconds: float
+) -> Deferred[Gathered]:
+    """It needs no task. Each would add a turn of a busy keeper's loop to every round of a checkpoint."""
+    gathered: Deferred[Gathered] = Deferred()
     replies: dict[str, Any] = {}
     expected: dict[str, Expected] = {}
 
     def post(worker: str, message: Broadcast) -> None:
         expected[worker] = Expected(process.crew, partial(hear, worker))
-        network.post(worker, message, expected[worker])
+        process.network.post(worker, message, expected[worker])
 
     def hear(worker: str, reply: object) -> None:
         if type(reply) is Outdated:
             post(worker, whole)
             return
         replies[worker] = reply or Unanswered()
-        if len(replies) == len(request.workers):
+        if len(replies) == len(workers):
             timer.cancel()
-            gathered.give(Gathered([replies[each] for each in request.workers]))
+            gathered.give(Gathered([replies[each] for each in workers]))
 
     def give_up() -> None:
         for each in expected.values():
             each.set_exception(Unreachable("no answer in time"))
 
-    timer, short = running_loop().call_later(request.seconds, give_up), abridged(view, whole)
-    for worker in request.workers:
+    timer = running_loop().call_later(seconds, give_up)
+    for worker in workers:
         post(worker, short)
     return gathered
 

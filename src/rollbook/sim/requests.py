@@ -65,6 +65,8 @@ class Requests:
         """By timeline and rollout, once it has been rewound."""
         self._metadata: dict[int, list[bytes]] = {}
         self._promised: set[int] = set()
+        self._coordinator = ""
+        """The worker that last began a prepare."""
 
     @property
     def rolling(self) -> bool:
@@ -77,7 +79,7 @@ class Requests:
         """
         world = self._world
         while True:
-            name, answer = self._cluster.pick_worker(), world.loop.create_future()
+            name, answer = self._pick(what), world.loop.create_future()
             asked_at = world.now
             world.note("trainer", "asks %s: %s", name, what)
             patient = world.shape.weather == "calm" or self._cluster.written_off  # Or it would be timed too.
@@ -103,6 +105,15 @@ class Requests:
                 return result  # type: ignore[no-any-return]
             else:
                 await asyncio.sleep(world.about(0.03))
+
+    def _pick(self, what: str) -> str:
+        """A client mostly keeps to one worker, whose look ahead then serves a prepare that names."""
+        if not what.startswith("prepare"):
+            return self._cluster.pick_worker()
+        known = self._coordinator in self._cluster.store.run.roster
+        if not (known and what.endswith(", naming") and self._world.chance(0.8)):
+            self._coordinator = self._cluster.pick_worker()
+        return self._coordinator
 
     def send_late(self, work: Work[Any], delay_s: float) -> None:
         """Once, and nobody waits for the answer."""

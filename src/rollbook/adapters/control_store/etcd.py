@@ -93,7 +93,6 @@ class EtcdStore:
         self._news = asyncio.Event()
         self._attempts: set[asyncio.Future[Json]] = set()
         self._latencies = deque([0.0], maxlen=3)
-        self._readying: asyncio.Task[None] | None = None
         self._swaps = 0
         self._unsound: set[str] = set()
         """The members that have shown damage or lost a write. None of them is preferred for leading."""
@@ -116,8 +115,6 @@ class EtcdStore:
             watch.task.cancel()
         for attempt in self._attempts:
             attempt.cancel()
-        if self._readying:
-            self._readying.cancel()
         await self._gateway.aclose()
 
     async def prefer_leader(self) -> None:
@@ -132,15 +129,6 @@ class EtcdStore:
                     self._urls.sort(key=url.__ne__)
                     self._answered_at = -math.inf
                 return
-
-    def get_ready(self) -> None:
-        async def probe() -> None:
-            with suppress(ControlUnavailable):
-                await self._ask_any(self._gateway.probe)
-            self._readying = None
-
-        if not self._readying and time.monotonic() > self._answered_at + FRESH_S / 2:
-            self._readying = asyncio.create_task(probe())
 
     async def read(self, *prefixes: str) -> Snapshot:
         return await self._read([key_range(self._data + prefix) for prefix in prefixes])
@@ -178,7 +166,9 @@ class EtcdStore:
         self._unsound.add(self._urls[0])
         self._urls.append(self._urls.pop(0))
 
-    async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+    async def swap(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes | None], *, hurried: bool = False
+    ) -> int | None:
         await self._check_format()
         compare = [_has_version(encode(self._data + key), version) for key, version in expect.items()]
         writes = [
@@ -186,15 +176,15 @@ class EtcdStore:
             for key, data in put.items()
         ]
         # A swap can be sent only once, so first find a member that works at this moment.
-        if self._readying and time.monotonic() > self._answered_at + FRESH_S:
-            await asyncio.wait([self._readying], timeout=FIRST_HEDGE_S)
-        if time.monotonic() > self._answered_at + FRESH_S:
+        unproven = time.monotonic() > self._answered_at + FRESH_S
+        if unproven and not hurried:
             await self._ask_any(self._gateway.probe)
         url, began = self._urls[0], time.monotonic()
+        patience_s = FIRST_HEDGE_S if unproven and hurried else SLOW_WRITE_S
         self._swaps += 1
         try:
             async with asyncio.timeout(self._limit_s) as limit:
-                with beside(self._cut_short(url, self._term, limit)):
+                with beside(self._cut_short(url, self._term, limit, patience_s)):
                     answer = await self._transact(url, compare, writes)
         except TimeoutError as error:
             self._urls.sort(key=lambda each: each == url)  # It may answer every request that is smaller.
@@ -212,12 +202,12 @@ class EtcdStore:
         writes = [_write(encode(self._data + key), checksums.wrap(key, data)) for key, data in put.items()]
         await self._ask_any(lambda url: self._transact(url, [], writes))
 
-    async def _cut_short(self, url: str, term: str | None, limit: asyncio.Timeout) -> None:
+    async def _cut_short(self, url: str, term: str | None, limit: asyncio.Timeout, after_s: float) -> None:
         """Ends the wait for a write once etcd has gone on without its member, or under another leader.
 
         etcd drops such a write without a word, and whoever waits for it is probably handling that failure.
         """
-        await asyncio.sleep(SLOW_WRITE_S)
+        await asyncio.sleep(after_s)
         while (self._urls[0], self._term) == (url, term):
             await self._ask_any(self._gateway.probe)
             await asyncio.sleep(RETRY_PAUSE_S)

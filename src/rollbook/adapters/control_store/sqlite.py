@@ -78,16 +78,15 @@ class SqliteStore:
         assert snapshot is not None
         return _unwrapped(snapshot)
 
-    async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+    async def swap(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes | None], *, hurried: bool = False
+    ) -> int | None:
         wrapped = {
             key: None if data is None else checksums.wrap(key, data, COPIES) for key, data in put.items()
         }
         return (await self._ask(broker.Swap(dict(expect), wrapped))).revision
 
     def shun(self) -> None:
-        pass
-
-    def get_ready(self) -> None:
         pass
 
     async def wait(self, prefix: str, after: int) -> Snapshot | None:

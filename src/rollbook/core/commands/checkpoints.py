@@ -18,6 +18,8 @@ class ListDoubts(Message):
 
     closing: int = 0
     """As in `Ping`."""
+    glance: bool = False
+    """It comes every second, so a leader that hears its followers adds nothing to the log for it."""
 
 
 class Seal(Message):

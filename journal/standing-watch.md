@@ -1,0 +1,3 @@
+# Looking ahead all the time
+
+## Standing aside for a trickle
