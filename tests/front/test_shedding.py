@@ -5,26 +5,18 @@ import math
 from random import Random
 from types import SimpleNamespace
 
-import pytest
 from msgspec.structs import replace
 
 from rollbook.config import Config, Host
 from rollbook.core.cluster.run import Quarantine, Run
 from rollbook.protocol.messages import Effort
 from rollbook.protocol.waiting import Crew, now
-from rollbook.protocol.workers import shedding
 from rollbook.protocol.workers.shedding import Shedding
 from rollbook.server.calls.signpost import Redirect, Signpost
 from tests.sim.lookouts import in_virtual_time
 
-BY_DEFAULT = shedding.SHEDS_UNASKED
 ROLLOUTS = [f"r{number}" for number in range(200)]
 SOUND = Run("c", ("h0", "h1", "h2"), 1, roster={"h0/w0": 1, "h1/w0": 2, "h2/w0": 3})
-
-
-@pytest.fixture(autouse=True)
-def sheds_unasked(monkeypatch):
-    monkeypatch.setattr(shedding, "SHEDS_UNASKED", True)
 
 
 def worker_beside(*with_room, waits_s=0.005, longest_wait_s=float):
@@ -79,7 +71,7 @@ async def test_beside_busy_workers_it_sheds_only_if_it_is_far_later_than_they_ar
     waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 115, 20)
     assert kept == 1 and max(waits) > 0.1
     waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 50, 20)
-    assert kept < 0.55 and max(waits) < 1.5
+    assert kept < 0.55 and max(waits) < 1.6
 
 
 @in_virtual_time
@@ -92,13 +84,22 @@ async def test_one_so_slow_that_it_starts_no_request_sheds_within_two_seconds():
 
 
 @in_virtual_time
-async def test_one_that_sheds_offers_no_room_and_takes_its_load_back_quickly_from_late_takers():
-    worker = worker_beside("h1/w0", waits_s=0.1)
-    await serve(worker, 10, 3)
-    assert worker.shedding.waits_s == math.inf
-    await asyncio.sleep(40)  # Its queue drains.
-    await serve(worker, 1000, 4)
-    assert worker.shedding.share == 1
+async def test_one_that_sheds_offers_no_room_and_takes_its_load_back_as_soon_as_its_queue_has_gone():
+    worker = worker_beside("h1/w0")
+    waits, _ = await serve(worker, 50, 10)
+    assert worker.shedding.waits_s > 0.02
+    await asyncio.sleep(waits[-1] + 0.5)
+    assert (await serve(worker, 1000, 1))[1] == 1
+
+
+@in_virtual_time
+async def test_a_moment_s_delay_moves_no_call():
+    shedding = (worker := worker_beside("h1/w0")).shedding
+    await serve(worker, 1000, 3)
+    await asyncio.sleep(0.3)
+    for waited_ms in range(300, 0, -10):
+        shedding.note(waited_ms / 1000)
+    assert (await serve(worker, 1000, 3))[1] == 1
 
 
 @in_virtual_time
@@ -132,15 +133,9 @@ async def test_only_first_tries_are_sent_on_and_only_to_workers_with_room():
     tell(worker, SOUND)
     assert sent_on("0") == 0
     await serve(worker, 20, 6)
-    assert sent_on("1") == 0 and not worker.shedding.is_catching_up
-    assert 150 < sent_on("0") < len(ROLLOUTS) and worker.shedding.is_catching_up
+    assert sent_on("1") == 0 and not worker.shedding.is_coping
+    assert 150 < sent_on("0") < len(ROLLOUTS) and worker.shedding.is_coping
     for _ in range(3):  # If it stays late, it is quarantined after all.
         await serve(worker, 2, 5)
         assert sent_on("0")
-    assert not worker.shedding.is_catching_up
-
-
-@in_virtual_time
-async def test_by_default_a_sound_worker_keeps_its_rollouts_however_late_it_is():
-    shedding.SHEDS_UNASKED = BY_DEFAULT
-    assert (await serve(worker_beside("h1/w0"), 60, 20))[1] == 1
+    assert not worker.shedding.is_coping

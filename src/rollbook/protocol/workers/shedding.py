@@ -1,16 +1,17 @@
-"""A worker that falls behind the others keeps only a share of its rollouts.
+"""A worker that is far later than the others sends them the calls that it has no room for.
 
-An agent's URL names one worker, so load does not leave a slow host by itself. While its requests wait to
-start for several times as long as most workers' do, the share falls quickly, and the other rollouts' calls
-are sent to the workers that wait least. Otherwise it grows slowly. If all are as late, all calls stay, since
-sending them on would only add uploads. journal/load-goes-where-there-is-room.md has the measurements.
+An agent's URL names one worker, so load does not leave a slow host by itself. The share of its rollouts that
+a worker keeps follows from how long its requests wait now, beside the others'. Nothing adds up over time, so
+no series of slow spells can wear that share down, and it is whole again as soon as the queue has gone. Only
+those that are several times as late as the middle worker shed, which is never half of them, and none in a
+wave that all share. journal/load-goes-where-there-is-room.md has the measurements.
 """
 
 import asyncio
 import math
 from collections.abc import Callable
 from hashlib import blake2b
-from statistics import median_low
+from statistics import median_high
 
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
@@ -19,23 +20,25 @@ from rollbook.protocol.messages import Effort, Feel
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every, now
 
-SHEDS_UNASKED = False
-"""Whether a sound worker starts to shed once it is late. Otherwise only one back from quarantine does.
-
-On one machine that cut a slow host's 503s from about 330 to 49. It is off because, on 16 busy machines that
-were each slow in turn, every worker came to shed, and two calls in five were uploaded twice. Turn it on once
-a share recovers faster than that, and in pauses too: journal/load-goes-where-there-is-room.md.
-"""
-_LEAST, _GROWTH_PER_S, _HURRY, _FALL = 0.05, 0.05, 5, 0.7
-_STEP_S, _STEP_REQUESTS, _LONGEST_STEP_S = 0.2, 4, 2.0
-"""A step has at least the first two. If that takes longer than the third, its calls are not the trouble."""
 _LATE_S, _TIMES_USUAL = 0.05, 4
-"""A step is late if its requests' mean wait is over the first, and so many times the other workers'."""
-_AFTER_PAUSE_S = 2.0
-"""Every worker is late for a moment when a pause ends."""
-_HALF_LIFE_S = 0.5
-_GRACE_S = 12.0
-_ASKED, _ASK_EVERY_S = 8, 0.5
+"""It is late if its requests wait for longer than the first, and so many times as long as the others'."""
+_RECENT_S, _FEWEST = 0.3, 2
+"""About how far back waits count. So many that did not wait are counted too, so one alone says little."""
+_FALLS_S, _RISES_S = 4.0, 1.0
+"""About how long its lasting share takes to follow the present one."""
+_AT_ONCE, _JAM_S = 0.5, 0.5
+"""The present one is at most the first lower, or a short spell would swamp the takers. That grows with waits
+beyond the second."""
+_LEAST = 0.05
+_ASKED, _ASK_EVERY_S = 8, 0.4
+_WATCH_S = 10.0
+"""How long it goes on asking the others after it was last late."""
+_WAVE_S = 2.5
+"""Every worker is late for a moment when a pause begins or ends."""
+_RETURN_PER_S = 0.05
+"""How fast its share may grow after a quarantine."""
+_COPING, _GRACE_S = 0.15, 12.0
+"""A quarantine would cut its open calls. It is spared while it keeps such a share, and at first."""
 
 
 def _draw(name: str) -> float:
@@ -47,33 +50,51 @@ class Shedding:
     def __init__(self, process: Process, longest_wait_s: Callable[[], float] = float) -> None:
         """Replies go first, so a very slow worker starts no request. Only `longest_wait_s` shows that."""
         self._process, self._longest_wait_s = process, longest_wait_s
-        self.share = 1.0
-        """Of its rollouts, how many it keeps."""
-        self.takers: list[str] | None = None
-        """The workers that have most room, or None if none has been asked."""
-        self._began, self._total_s, self._count = -math.inf, 0.0, 0
-        self._late_s = self._lately_s = self._usual_s = 0.0
-        """The mean wait in the last step, the longest of late, and that of the middle one of the others."""
-        self._epoch, self._calm_from = 0, -math.inf
-        self._asking = False
+        self.takers: list[str] = []
+        """The workers that have room."""
+        self._noted_at, self._total_s, self._count = now(), 0.0, 0.0
+        self._bar_s = math.inf
+        self._lasting = 1.0
+        """Its share of late, outside pauses. It is for the choices that cannot be taken back at once."""
+        self._phase, self._calm_from = (0, False), -math.inf
+        self._returned_at = -math.inf
+        self._watching = False
         self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
 
     @property
     def waits_s(self) -> float:
-        """What it tells the others. One that is prompt because it sheds has no room either."""
-        self._step()
-        return self._lately_s if self.share > _FALL else math.inf
+        """How long its requests wait to start."""
+        weight = math.exp((self._noted_at - now()) / _RECENT_S)
+        return max(weight * self._total_s / (weight * self._count + _FEWEST), self._longest_wait_s() / 2)
+
+    @property
+    def share(self) -> float:
+        """Of its rollouts, how many it keeps. A pause hides that it is slow, so the earlier share lasts."""
+        if now() < self._calm_from:
+            return min(self._lasting, self._ceiling)
+        present = (self._bar_s / waits_s) ** 2 if (waits_s := self.waits_s) > self._bar_s else 1
+        least = max(_LEAST, self._lasting - _AT_ONCE * max(1, waits_s / _JAM_S))
+        return min(max(present, least), self._lasting if self._phase[1] else 1, self._ceiling)
+
+    @property
+    def _ceiling(self) -> float:
+        """With no calls a slow host is prompt, so its quarantine ends. Its load must come back in steps."""
+        return min(1, max(_LEAST, _RETURN_PER_S * (now() - self._returned_at)))
 
     @property
     def under_way(self) -> bool:
-        if self.share < 1 or self._longest_wait_s() > _LATE_S:
-            self._step()
-        return self.share < 1 and self.takers != []
+        if not self._watching and self._longest_wait_s() > 2 * _LATE_S:
+            self._watch()
+        return bool(self.takers) and self.share < 1
 
     def keeps(self, rollout: str) -> bool:
-        """A rollout that it has taken back stays until the share falls."""
+        """For one call. The same rollouts always go first, so most keep to one worker."""
         return not self.under_way or _draw(rollout) < self.share
+
+    def keeps_for_long(self, rollout: str) -> bool:
+        """For a client that would stay away for minutes."""
+        return self.keeps(rollout) or _draw(rollout) < min(self._lasting, self._ceiling)
 
     def note_redirect(self) -> None:
         if now() > self._redirected_at + _GRACE_S:
@@ -81,54 +102,48 @@ class Shedding:
         self._redirected_at = now()
 
     @property
-    def is_catching_up(self) -> bool:
-        """It has just begun to redirect, and must first end its open calls. A quarantine would cut them."""
-        return now() < self._grace_until
+    def is_coping(self) -> bool:
+        redirects = now() < self._redirected_at + _GRACE_S and self._ceiling == 1
+        return now() < self._grace_until or (redirects and self._lasting > _COPING)
 
     def note(self, waited_s: float) -> None:
         """A request waited this long between reaching the host and starting."""
-        self._total_s += waited_s
-        self._count += 1
-        if self._count >= _STEP_REQUESTS:
-            self._step()
+        weight, self._noted_at = math.exp((self._noted_at - (moment := now())) / _RECENT_S), moment
+        self._total_s, self._count = weight * self._total_s + waited_s, weight * self._count + 1
+        if not self._watching and self._total_s > _LATE_S * (self._count + _FEWEST):
+            self._watch()
 
     def _observe(self) -> None:
-        """With no calls a slow host is prompt, so its quarantine ends. Its load must come back in steps."""
         run = self._process.view.run
         if run.quarantined and (case := run.keeps_out(self._process.name)) and case.reason == "slow":
-            self.share, self._calm_from = _LEAST, math.inf
-        elif run.pause:
-            self._calm_from = math.inf
-        elif run.epoch != self._epoch or self._calm_from == math.inf:
-            self._calm_from = now() + _AFTER_PAUSE_S
-        self._epoch = run.epoch
+            self._returned_at = math.inf
+            self._watch()
+        elif self._returned_at == math.inf:
+            self._returned_at = now()
+        if self._phase != (phase := (run.epoch, bool(run.pause))):
+            self._phase, self._calm_from = phase, now() + _WAVE_S
 
-    def _step(self) -> None:
-        took_s = now() - self._began
-        if took_s < _STEP_S:
-            return
-        queued_s = self._longest_wait_s() / 2  # About the mean of those that wait.
-        if self._count < _STEP_REQUESTS and queued_s < _LATE_S and took_s < _LONGEST_STEP_S:
-            return
-        judged, before_s = self._began >= self._calm_from, self._late_s
-        counts = self._count >= _STEP_REQUESTS and took_s < _LONGEST_STEP_S
-        self._late_s = max(queued_s, self._total_s / self._count if counts else 0) * judged
-        self._lately_s = max(self._late_s, self._lately_s * math.exp2(-took_s / _HALF_LIFE_S))
-        self._began, self._total_s, self._count = now(), 0.0, 0
-        may_fall = SHEDS_UNASKED or self.share < 1
-        if self._late_s < (most_s := max(_LATE_S, _TIMES_USUAL * self._usual_s)):
-            # If the takers are now late, and later than it is, it has shed too much.
-            growth = _GROWTH_PER_S * (_HURRY if self._usual_s > max(_LATE_S, self._late_s) else 1)
-            self.share = min(1, self.share + growth * min(took_s, _LONGEST_STEP_S) * judged)
-        elif may_fall and self.takers and before_s >= most_s and self._late_s > _FALL * before_s:
-            # A queue that is already draining quickly needs no further fall.
-            self.share = max(_LEAST, self.share * _FALL ** (1 + (self._late_s > 4 * most_s)))
-        wants_room = self.share < 1 or (may_fall and self._late_s >= _LATE_S)
-        if not self._asking and self._process.quarantine_s and wants_room:
-            self._asking = True
-            self._process.crew.spawn(self._ask_for_room())
+    def _watch(self) -> None:
+        if self._process.quarantine_s and not self._watching:
+            self._watching = True
+            self._process.crew.spawn(self._compare_while_late())
 
-    async def _ask_for_room(self) -> None:
+    async def _compare_while_late(self) -> None:
+        """It sheds nothing before the first comparison, so a moment's delay moves no call."""
+        until = -math.inf
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            if now() >= self._calm_from and not self._phase[1]:
+                change = self.share - self._lasting
+                self._lasting += change * _ASK_EVERY_S / (_FALLS_S if change < 0 else _RISES_S)
+            if self.waits_s > _LATE_S or self._ceiling < 1 or self._lasting < 1 - _COPING:
+                until = now() + _WATCH_S
+            if now() > until:
+                break
+            await self._compare()
+        self._watching, self.takers, self._bar_s, self._lasting = False, [], math.inf, 1.0
+
+    async def _compare(self) -> None:
         """It always asks the same few workers, so that a rollout keeps to one of them."""
         process = self._process
         others = [each for each in quarantine.serving(process.view.run) if host_of(each) != process.host]
@@ -137,10 +152,6 @@ class Shedding:
         answers = zip(others, replies, strict=True)
         waits = {each: reply.waits_s for each, reply in answers if isinstance(reply, Effort)}
         waits = {each: waits_s for each, waits_s in waits.items() if waits_s < math.inf}
-        self._usual_s = median_low(waits.values()) if waits else 0
-        most_s = max(_LATE_S / 2, 1.5 * self._usual_s)
-        self.takers = [each for each, waits_s in waits.items() if waits_s <= most_s]
-        await asyncio.sleep(_ASK_EVERY_S)
-        self._asking = False
-        if self.share == 1 and self._late_s < _LATE_S:
-            self.takers = None
+        usual_s = median_high(waits.values()) if waits else math.inf
+        self._bar_s = max(_LATE_S, _TIMES_USUAL * usual_s)
+        self.takers = [each for each, waits_s in waits.items() if waits_s <= self._bar_s / 3]

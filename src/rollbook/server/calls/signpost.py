@@ -8,6 +8,7 @@ import math
 import re
 import zlib
 from collections.abc import Mapping
+from functools import partial
 
 from rollbook.config import Config
 from rollbook.core.cluster import quarantine
@@ -68,20 +69,22 @@ class Signpost:
         if not self._own_url.endswith(f"//{headers.get('host', '').lower()}"):
             return None
         retry = headers.get("x-stainless-retry-count", "")
-        redirects = _needs_redirect(headers) and bool(self.sound_workers())
+        among = None if case or draining else self._worker.shedding.takers
+        hosts = self.sound_workers(among) if _needs_redirect(headers) else []
+        redirect = partial(self._redirect, hosts, headers, target, rollout)
         if case:
             refusal: ApiError = Quarantined(case)
-            if redirects:
-                return self._redirect(refusal, headers, target, rollout)
+            if hosts:
+                return redirect(refusal)
             if retry and case.steady_s:  # Two retries then span a first quarantine.
                 refusal.retry_after_s = min(math.ceil(2 * case.steady_s), _LONGEST_RETRY_AFTER_S)
             return refusal
         if not draining:  # It can serve, so only a first try that no other worker sent here goes away.
-            stays = not redirects or retry not in ("", "0") or auth.has_pass(target)
+            stays = not hosts or retry not in ("", "0") or auth.has_pass(target)
             if stays or self._worker.shedding.keeps(rollout):
                 return None
             self._worker.shedding.note_redirect()
-            return self._redirect(WorkerBehind(), headers, target, rollout)
+            return redirect(WorkerBehind())
         if receipts.HEADER in headers:  # It knows the other workers.
             return stopping()
         # An SDK that is back may follow no redirect. It is served if that can be, and else told to wait.
@@ -92,11 +95,13 @@ class Signpost:
             refusal.retry_after_s = min(math.ceil(self._config.drain_s) + _START_S, _LONGEST_RETRY_AFTER_S)
         # Nobody knows that another worker drains, so two would send a call back and forth.
         sent_here = auth.has_pass(target)
-        return self._redirect(refusal, headers, target, rollout) if redirects and not sent_here else None
+        return redirect(refusal) if hosts and not sent_here else None
 
-    def _redirect(self, refusal: ApiError, headers: Mapping[str, str], target: str, rollout: str) -> Redirect:
+    def _redirect(
+        self, hosts: list[list[str]], headers: Mapping[str, str], target: str, rollout: str, refusal: ApiError
+    ) -> Redirect:
         """A rollout keeps to one worker, but a retry goes to the next host, as that one may have died."""
-        hosts, retry = self.sound_workers(), headers.get("x-stainless-retry-count", "")[-1:]
+        retry = headers.get("x-stainless-retry-count", "")[-1:]
         lap, first = divmod(zlib.crc32(rollout.encode()), len(hosts))
         urls = hosts[(first + (int(retry) if retry.isdecimal() else 0)) % len(hosts)]
         url = urls[lap % len(urls)]
@@ -112,18 +117,15 @@ class Signpost:
             return True
         return headers.get("x-stainless-retry-count", "0") != "0" and _may_be_proxied(headers)
 
-    def sound_workers(self) -> list[list[str]]:
-        """Their URLs, by host. A host's workers drain together. A slow worker names only those with room."""
-        run, worker = self._process.view.run, self._worker
-        sheds = worker.shedding.under_way and not worker.draining and not run.keeps_out(self._process.name)
-        takers = worker.shedding.takers if sheds else None
-        if run is not self._listed[0] or takers is not self._listed[1]:
-            self._listed, self._sound, serving = (run, takers), {}, set(quarantine.serving(run))
-            serving.intersection_update(takers or serving.copy())
+    def sound_workers(self, among: list[str] | None = None) -> list[list[str]]:
+        """Their URLs, by host. A host's workers drain together."""
+        run = self._process.view.run
+        if run is not self._listed[0] or among is not self._listed[1]:
+            self._listed, self._sound, serving = (run, among), {}, set(quarantine.serving(run))
             for name, url in worker_urls(self._config, run).items():
-                if name in serving:
+                if name in serving and (among is None or name in among):
                     self._sound.setdefault(host_of(name), []).append(url)
-        left_out = self._process.host if worker.draining or sheds else None
+        left_out = self._process.host if self._worker.draining else None
         return [urls for host, urls in self._sound.items() if host != left_out]
 
 

@@ -1,0 +1,132 @@
+"""A fleet in virtual time whose workers have only a CPU, two queues and the real rule for shedding.
+
+A call costs half as it comes and half as its reply leaves, and replies go first. One that is sent on costs
+both workers something more. Each agent has one URL, and calls again some time after its reply.
+"""
+
+import asyncio
+from collections import deque
+from random import Random
+from types import SimpleNamespace
+from zlib import crc32
+
+from msgspec.structs import replace
+
+from rollbook.core.cluster.run import Run
+from rollbook.protocol.messages import Effort
+from rollbook.protocol.waiting import Crew, now
+from rollbook.protocol.workers.shedding import Shedding
+
+CALL_S, REDIRECT, AWAY = 0.012, 0.1, 1.25
+"""A call's CPU at full speed, a redirect's share of that, and what a call costs at another worker."""
+GENERATION_S, THINK_S = 3.6, 2.8
+CYCLE_S = 1.5 * GENERATION_S + THINK_S
+
+
+class Worker:
+    def __init__(self, fleet, host, rule):
+        self.speed, self.name, self._busy, self._fleet = 1.0, f"{host}/w0", False, fleet
+        self.replies, self.requests, self._owed_s = deque(), deque(), 0
+        view, network = fleet.view, SimpleNamespace(call=fleet.feel)
+        process = SimpleNamespace(
+            name=self.name, host=host, view=view, network=network, crew=Crew(), quarantine_s=30
+        )
+        self.shedding = rule(process, self._longest_wait_s)
+
+    def _longest_wait_s(self):
+        return max((now() - queue[0][0] for queue in (self.replies, self.requests) if queue), default=0)
+
+    def redirect(self):
+        self._owed_s += REDIRECT * CALL_S
+
+    def work(self, queue, cost):
+        queue.append((now(), cost * CALL_S / 2, done := asyncio.get_running_loop().create_future()))
+        if not self._busy:
+            self._next()
+        return done
+
+    def _next(self, done=None):
+        if done:
+            done.set_result(None)
+        self._busy = bool(queue := self.replies or self.requests)
+        if queue:
+            _, cpu_s, done = queue.popleft()
+            asyncio.get_running_loop().call_later((cpu_s + self._owed_s) / self.speed, self._next, done)
+            self._owed_s = 0
+
+
+class Fleet:
+    def __init__(self, hosts, load, *, seed=0, uneven=0, rule=Shedding):
+        """`load` is the share of a worker at full speed that its agents take, give or take `uneven` of it."""
+        names, self.random = [f"h{at}" for at in range(hosts)], Random(seed)
+        run = Run("c", tuple(names), 1, roster={f"{name}/w0": at for at, name in enumerate(names)})
+        self.view = SimpleNamespace(run=run, listeners=[])
+        self._named = {f"{name}/w0": Worker(self, name, rule) for name in names}
+        self.workers, self._open, self._calls = list(self._named.values()), asyncio.Event(), []
+        self._open.set()
+        self._seed = seed
+        self._agents = [
+            asyncio.create_task(self._play(worker, f"{worker.name} {number}"))
+            for worker in self.workers
+            for number in range(int(load * (1 + self.random.uniform(-uneven, uneven)) * CYCLE_S / CALL_S))
+        ]
+
+    def feel(self, peer, request):
+        answer = (loop := asyncio.get_running_loop()).create_future()
+        effort = Effort(0, 0, 0, waits_s=self._named[peer].shedding.waits_s)
+        loop.call_later(0.01, answer.set_result, effort)
+        return answer
+
+    async def _play(self, home, rollout):
+        await asyncio.sleep(self.random.expovariate(1 / CYCLE_S))
+        while True:
+            worker, sent = home, now()
+            if not home.shedding.keeps(rollout) and (takers := home.shedding.takers):
+                home.redirect()
+                worker = self._named[takers[crc32(rollout.encode()) % len(takers)]]
+            await worker.work(worker.requests, cost := 1 if worker is home else AWAY)
+            worker.shedding.note(there_s := now() - sent)
+            await self._open.wait()
+            await asyncio.sleep(GENERATION_S * self.random.lognormvariate(0, 0.9))
+            await self._open.wait()
+            made = now()
+            await worker.work(worker.replies, cost)
+            self._calls.append((now(), max(there_s, now() - made), worker is not home))
+            await asyncio.sleep(self.random.expovariate(1 / THINK_S))
+
+    async def pause(self, seconds):
+        self._open.clear()
+        self._tell(pause=True)
+        await asyncio.sleep(seconds)
+        self._tell(pause=None, epoch=self.view.run.epoch + 1)
+        self._open.set()
+
+    def _tell(self, **changes):
+        self.view.run = replace(self.view.run, **changes)
+        for listener in self.view.listeners:
+            listener()
+
+    async def slow_in_turn(self, least, most):
+        """For ever, each host is at some speed between those for one to four seconds in every ten."""
+
+        async def suffer(worker, usual):
+            random = Random(f"{self._seed} {worker.name}")  # The same spells under any rule.
+            while True:
+                await asyncio.sleep(random.expovariate(1 / 7.5))
+                worker.speed = usual * random.uniform(least, most)
+                await asyncio.sleep(random.uniform(1, 4))
+                worker.speed = usual
+
+        await asyncio.gather(*(suffer(worker, worker.speed) for worker in self.workers))
+
+    async def watch(self, seconds):
+        """Of the calls that end in that time: their rate, the waits of their slower leg, and those moved."""
+        self._calls = []
+        await asyncio.sleep(seconds)
+        waits = sorted(wait_s for _, wait_s, _ in self._calls)
+        return SimpleNamespace(
+            per_s=len(waits) / seconds,
+            p50=waits[len(waits) // 2],
+            p99=waits[int(0.99 * len(waits))],
+            moved=sum(moved for *_, moved in self._calls) / len(waits),
+        )
