@@ -7,6 +7,7 @@ A wait is one leg of a call, to the model or back, in seconds.
 """
 
 import argparse
+import random
 import signal
 import sys
 import time
@@ -103,6 +104,33 @@ def slow_host(open_fleet, scale):
         spans = {"calm": span(fleet, 5)}
         fleet.hosts[3].limit(fleet.cores / 3)
         report(fleet, spans | {"the first 25 s": span(fleet, 25), "later": span(fleet, 45)})
+
+
+@strain
+def slow_spells(open_fleet, scale):
+    """Six hosts are 70% busy. One has a third of its speed for a minute, and then each is slow in turn."""
+    with open_fleet(hosts=6, racks=3, cores=0.8, kb=250) as fleet:
+        fleet.play(int(2400 * scale), ramp_s=12)
+        fleet.cores = sum(fleet.busy(fleet.now() - 4, fleet.now() - 1)) / 6 / 0.7
+        for host in fleet.hosts:
+            host.limit(fleet.cores)
+        spans, rng = {"calm": span(fleet, 6)}, random.Random(0)
+        fleet.hosts[3].limit(fleet.cores / 3)
+        spans |= {"one is slow": span(fleet, 25), "later": span(fleet, 10)}
+        fleet.checkpoint(hold_s=6, after_s=0)
+        spans["after a pause"], began = span(fleet, 12), fleet.now()
+
+        def take_turns():
+            for _ in range(16):
+                for host in fleet.hosts:
+                    host.limit(fleet.cores * (rng.uniform(0.4, 0.8) if rng.random() < 0.25 else 1))
+                time.sleep(2.5)
+
+        turns = fleet.beside(take_turns)
+        time.sleep(18)
+        fleet.checkpoint(hold_s=6, after_s=0)
+        turns.join()
+        report(fleet, spans | {"all in turn": (began, fleet.now())})
 
 
 @strain
