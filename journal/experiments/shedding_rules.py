@@ -22,7 +22,7 @@ class Never(Shedding):
         return True
 
 
-RULES = {"none": Never, "earlier": earlier["Shedding"], "today": Shedding}
+RULES = {"none": Never, "earlier": lambda *given: earlier["Shedding"](*given[:2]), "today": Shedding}
 CASES = {
     "calm, 75%": {"load": 0.75},
     "one host at a third, 75%": {"load": 0.75, "speeds": [1 / 3]},

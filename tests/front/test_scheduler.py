@@ -88,6 +88,19 @@ async def test_the_wait_before_a_request_was_read_counts_too(full):
     assert in_time == [None, None] and late.code == "worker_busy"
 
 
+async def test_requests_that_have_waited_long_take_their_way_out_and_the_rest_keep_their_order():
+    shared, away = Scheduler(lambda: 0), ApiError(307, "worker_busy", "Go there.")
+    shared.hush(1)
+    ways = (2, lambda: away), (2, lambda: None), (0, lambda: away)
+    waits = asyncio.gather(
+        *(shared.for_request(retry=False, waited_s=s, way_out=way) for s, way in ways), return_exceptions=True
+    )
+    await pass_turns(2)
+    shared.send_away(1)
+    shared.hush(0)
+    assert await waits == [away, None, None]
+
+
 async def overload(shared, clock):
     """Each second 200 requests come and 20 replies. Returns the requests' waits once one is refused."""
     waiting = []

@@ -31,16 +31,28 @@ class Worker:
         process = SimpleNamespace(
             name=self.name, host=host, view=view, network=network, crew=Crew(), quarantine_s=30
         )
-        self.shedding = rule(process, self._longest_wait_s)
+        self.shedding = rule(process, self._longest_wait_s, self._send_away)
 
     def _longest_wait_s(self):
         return max((now() - queue[0][0] for queue in (self.replies, self.requests) if queue), default=0)
 
-    def redirect(self):
-        self._owed_s += REDIRECT * CALL_S
+    def taker_of(self, rollout):
+        if not self.shedding.keeps(rollout) and (takers := self.shedding.takers):
+            self._owed_s += REDIRECT * CALL_S
+            return takers[crc32(rollout.encode()) % len(takers)]
+        return None
 
-    def work(self, queue, cost):
-        queue.append((now(), cost * CALL_S / 2, done := asyncio.get_running_loop().create_future()))
+    def _send_away(self, waited_s):
+        for each in list(self.requests):
+            since, _, done, rollout = each
+            if rollout and since < now() - waited_s and (taker := self.taker_of(rollout)):
+                self.requests.remove(each)
+                done.set_result(taker)
+
+    def work(self, queue, cost, rollout=None):
+        """A request that names its rollout may get another worker's name instead."""
+        done = asyncio.get_running_loop().create_future()
+        queue.append((now(), cost * CALL_S / 2, done, rollout))
         if not self._busy:
             self._next()
         return done
@@ -50,7 +62,7 @@ class Worker:
             done.set_result(None)
         self._busy = bool(queue := self.replies or self.requests)
         if queue:
-            _, cpu_s, done = queue.popleft()
+            _, cpu_s, done, _ = queue.popleft()
             asyncio.get_running_loop().call_later((cpu_s + self._owed_s) / self.speed, self._next, done)
             self._owed_s = 0
 
@@ -80,12 +92,12 @@ class Fleet:
     async def _play(self, home, rollout):
         await asyncio.sleep(self.random.expovariate(1 / CYCLE_S))
         while True:
-            worker, sent = home, now()
-            if not home.shedding.keeps(rollout) and (takers := home.shedding.takers):
-                home.redirect()
-                worker = self._named[takers[crc32(rollout.encode()) % len(takers)]]
-            await worker.work(worker.requests, cost := 1 if worker is home else AWAY)
-            worker.shedding.note(there_s := now() - sent)
+            worker, cost, sent, came = home, 1, now(), now()
+            if taker := home.taker_of(rollout) or await home.work(home.requests, cost, rollout):
+                worker, cost, came = self._named[taker], AWAY, now()
+                await worker.work(worker.requests, cost)
+            worker.shedding.note(now() - came)
+            there_s = now() - sent
             await self._open.wait()
             await asyncio.sleep(GENERATION_S * self.random.lognormvariate(0, 0.9))
             await self._open.wait()

@@ -47,9 +47,15 @@ def _draw(name: str) -> float:
 
 
 class Shedding:
-    def __init__(self, process: Process, longest_wait_s: Callable[[], float] = float) -> None:
-        """Replies go first, so a very slow worker starts no request. Only `longest_wait_s` shows that."""
-        self._process, self._longest_wait_s = process, longest_wait_s
+    def __init__(
+        self,
+        process: Process,
+        longest_wait_s: Callable[[], float] = float,
+        send_away: Callable[[float], None] = lambda waited_s: None,
+    ) -> None:
+        """Replies go first, so a very slow worker starts no request. Only `longest_wait_s` shows that, and
+        the requests that it took before it knew would wait for seconds but for `send_away`."""
+        self._process, self._longest_wait_s, self._send_away = process, longest_wait_s, send_away
         self.takers: list[str] = []
         """The workers that have room."""
         self._noted_at, self._total_s, self._count = now(), 0.0, 0.0
@@ -141,6 +147,8 @@ class Shedding:
             if now() > until:
                 break
             await self._compare()
+            if self.under_way:
+                self._send_away(max(_JAM_S, self._bar_s))
         self._watching, self.takers, self._bar_s, self._lasting = False, [], math.inf, 1.0
 
     async def _compare(self) -> None:
