@@ -15,6 +15,7 @@ from tests.sim.slow_hosts import Fleet
 earlier = {}
 exec(subprocess.check_output(["git", "show", "21e999ba:src/rollbook/protocol/workers/shedding.py"]), earlier)
 earlier["SHEDS_UNASKED"] = True
+earlier["Shedding"].run = lambda _: asyncio.sleep(0)
 
 
 class Never(Shedding):

@@ -32,6 +32,7 @@ class Worker:
             name=self.name, host=host, view=view, network=network, crew=Crew(), quarantine_s=30
         )
         self.shedding = rule(process, self._longest_wait_s, self._send_away)
+        process.crew.spawn(self.shedding.run())
 
     def _longest_wait_s(self):
         return max((now() - queue[0][0] for queue in (self.replies, self.requests) if queue), default=0)

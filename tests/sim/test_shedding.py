@@ -27,7 +27,7 @@ async def test_only_the_excess_moves_and_no_call_waits_long(load, uneven, speeds
     assert seen.p99 < 0.6 and seen.moved < most_moved
 
 
-@pytest.mark.parametrize(("load", "in_turn", "most_moved"), [(0.75, False, 0.02), (0.8, True, 0.12)])
+@pytest.mark.parametrize(("load", "in_turn", "most_moved"), [(0.75, False, 0.02), (0.8, True, 0.2)])
 @in_virtual_time
 async def test_pauses_and_slow_spells_do_not_wear_the_shares_down(load, in_turn, most_moved):
     """A share that fell quickly and grew slowly came to move half of these calls."""

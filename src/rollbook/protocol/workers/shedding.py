@@ -1,10 +1,10 @@
 """A worker that is far later than the others sends them the calls that it has no room for.
 
 An agent's URL names one worker, so load does not leave a slow host by itself. The share of its rollouts that
-a worker keeps follows from how long its requests wait now, beside the others'. Nothing adds up over time, so
-no series of slow spells can wear that share down, and it is whole again as soon as the queue has gone. Only
-those that are several times as late as the middle worker shed, which is never half of them, and none in a
-wave that all share. journal/load-goes-where-there-is-room.md has the measurements.
+a worker keeps follows from how long its requests wait now, beside the others'. It remembers only seconds, so
+no series of slow spells can wear that share down. Only those that are several times as late as the middle
+worker shed, which is never half of them, and none in a wave that all share.
+journal/load-goes-where-there-is-room.md has the measurements.
 """
 
 import asyncio
@@ -12,27 +12,29 @@ import math
 from collections.abc import Callable
 from hashlib import blake2b
 from statistics import median_high
+from typing import NoReturn
 
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Effort, Feel
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import ask, every, now
+from rollbook.protocol.waiting import ask, every, now, until_tick
 
 _LATE_S, _TIMES_USUAL = 0.05, 4
 """It is late if its requests wait for longer than the first, and so many times as long as the others'."""
 _RECENT_S, _FEWEST = 0.3, 2
 """About how far back waits count. So many that did not wait are counted too, so one alone says little."""
+_STEP_S, _SPELL_S, _WATCH_S = 0.25, 0.4, 10.0
+"""How often it looks, how long it must be late before it sheds, and how long it then stays ready to."""
 _FALLS_S, _RISES_S = 4.0, 1.0
 """About how long its lasting share takes to follow the present one."""
-_AT_ONCE, _JAM_S = 0.5, 0.5
-"""The present one is at most the first lower, or a short spell would swamp the takers. That grows with waits
-beyond the second."""
-_LEAST = 0.05
-_ASKED, _ASK_EVERY_S = 8, 0.4
-_WATCH_S = 10.0
-"""How long it goes on asking the others after it was last late."""
+_BELOW, _ABOVE, _LEAST = 0.5, 0.25, 0.05
+"""The present share is within the first two of the lasting one, or the takers' load would swing."""
+_JAM_S = 0.5
+"""With longer waits the share may fall further, and requests that are waiting already are sent on too."""
+_ASKED, _ASK_LATE_S, _ASK_PROMPT_S = 8, 0.4, 5.0
+"""It asks so many others, so often. A worker that has slowed down would need seconds for a first answer."""
 _WAVE_S = 2.5
 """Every worker is late for a moment when a pause begins or ends."""
 _RETURN_PER_S = 0.05
@@ -58,15 +60,19 @@ class Shedding:
         self._process, self._longest_wait_s, self._send_away = process, longest_wait_s, send_away
         self.takers: list[str] = []
         """The workers that have room."""
-        self._noted_at, self._total_s, self._count = now(), 0.0, 0.0
+        self._noted_at, self._total_s, self._count = -math.inf, 0.0, 0.0
         self._bar_s = math.inf
         self._lasting = 1.0
         """Its share of late, outside pauses. It is for the choices that cannot be taken back at once."""
-        self._phase, self._calm_from = (0, False), -math.inf
-        self._returned_at = -math.inf
-        self._watching = False
-        self._redirected_at = self._grace_until = -math.inf
+        self._epoch, self._paused, self._calm_from = 0, False, -math.inf
+        self._ready = self._asking = False
+        self._asked_at = self._returned_at = self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
+
+    def note(self, waited_s: float) -> None:
+        """A request waited this long between reaching the host and starting."""
+        weight, self._noted_at = math.exp((self._noted_at - (moment := now())) / _RECENT_S), moment
+        self._total_s, self._count = weight * self._total_s + waited_s, weight * self._count + 1
 
     @property
     def waits_s(self) -> float:
@@ -77,11 +83,11 @@ class Shedding:
     @property
     def share(self) -> float:
         """Of its rollouts, how many it keeps. A pause hides that it is slow, so the earlier share lasts."""
+        most = min(self._ceiling, self._lasting + _ABOVE * (not self._paused))
         if now() < self._calm_from:
-            return min(self._lasting, self._ceiling)
+            return min(most, self._lasting)
         present = (self._bar_s / waits_s) ** 2 if (waits_s := self.waits_s) > self._bar_s else 1
-        least = max(_LEAST, self._lasting - _AT_ONCE * max(1, waits_s / _JAM_S))
-        return min(max(present, least), self._lasting if self._phase[1] else 1, self._ceiling)
+        return min(most, max(present, _LEAST, self._lasting - _BELOW * max(1, waits_s / _JAM_S)))
 
     @property
     def _ceiling(self) -> float:
@@ -90,9 +96,7 @@ class Shedding:
 
     @property
     def under_way(self) -> bool:
-        if not self._watching and self._longest_wait_s() > 2 * _LATE_S:
-            self._watch()
-        return bool(self.takers) and self.share < 1
+        return self._ready and bool(self.takers) and self.share < 1
 
     def keeps(self, rollout: str) -> bool:
         """For one call. The same rollouts always go first, so most keep to one worker."""
@@ -112,44 +116,40 @@ class Shedding:
         redirects = now() < self._redirected_at + _GRACE_S and self._ceiling == 1
         return now() < self._grace_until or (redirects and self._lasting > _COPING)
 
-    def note(self, waited_s: float) -> None:
-        """A request waited this long between reaching the host and starting."""
-        weight, self._noted_at = math.exp((self._noted_at - (moment := now())) / _RECENT_S), moment
-        self._total_s, self._count = weight * self._total_s + waited_s, weight * self._count + 1
-        if not self._watching and self._total_s > _LATE_S * (self._count + _FEWEST):
-            self._watch()
-
     def _observe(self) -> None:
         run = self._process.view.run
         if run.quarantined and (case := run.keeps_out(self._process.name)) and case.reason == "slow":
-            self._returned_at = math.inf
-            self._watch()
+            self._returned_at, self._ready = math.inf, True
         elif self._returned_at == math.inf:
-            self._returned_at = now()
-        if self._phase != (phase := (run.epoch, bool(run.pause))):
-            self._phase, self._calm_from = phase, now() + _WAVE_S
+            self._returned_at = now() + _WAVE_S
+        if (run.epoch, bool(run.pause)) != (self._epoch, self._paused):
+            self._epoch, self._paused, self._calm_from = run.epoch, bool(run.pause), now() + _WAVE_S
 
-    def _watch(self) -> None:
-        if self._process.quarantine_s and not self._watching:
-            self._watching = True
-            self._process.crew.spawn(self._compare_while_late())
-
-    async def _compare_while_late(self) -> None:
-        """It sheds nothing before the first comparison, so a moment's delay moves no call."""
-        until = -math.inf
+    async def run(self) -> NoReturn:
+        late_since, ready_until = math.inf, -math.inf
         while True:
-            await asyncio.sleep(_ASK_EVERY_S)
-            if now() >= self._calm_from and not self._phase[1]:
-                change = self.share - self._lasting
-                self._lasting += change * _ASK_EVERY_S / (_FALLS_S if change < 0 else _RISES_S)
-            if self.waits_s > _LATE_S or self._ceiling < 1 or self._lasting < 1 - _COPING:
-                until = now() + _WATCH_S
-            if now() > until:
-                break
-            await self._compare()
-            if self.under_way:
+            began = now()
+            await asyncio.sleep(until_tick(_STEP_S))
+            moment, is_late = now(), self.waits_s > _LATE_S
+            late_since = min(late_since, moment - self._longest_wait_s()) if is_late else math.inf
+            if self._ready and moment >= self._calm_from and not self._paused:
+                change = (self.share if self.takers else 1) - self._lasting
+                self._lasting += change * min(1, (moment - began) / (_FALLS_S if change < 0 else _RISES_S))
+            if moment > late_since + _SPELL_S or self._ceiling < 1 or self._lasting < 1 - _COPING:
+                ready_until = moment + _WATCH_S
+            self._ready = moment < ready_until
+            if not self._ready:
+                self._lasting = 1.0
+            elif self.under_way:
                 self._send_away(max(_JAM_S, self._bar_s))
-        self._watching, self.takers, self._bar_s, self._lasting = False, [], math.inf, 1.0
+            if self._should_ask(_ASK_LATE_S if is_late or self._ready else _ASK_PROMPT_S):
+                self._asking, self._asked_at = True, moment
+                self._process.crew.spawn(self._compare())
+
+    def _should_ask(self, every_s: float) -> bool:
+        has_calls = self._ready or self._noted_at > self._asked_at
+        due = now() > self._asked_at + every_s and not self._asking
+        return due and has_calls and bool(self._process.quarantine_s)
 
     async def _compare(self) -> None:
         """It always asks the same few workers, so that a rollout keeps to one of them."""
@@ -160,6 +160,6 @@ class Shedding:
         answers = zip(others, replies, strict=True)
         waits = {each: reply.waits_s for each, reply in answers if isinstance(reply, Effort)}
         waits = {each: waits_s for each, waits_s in waits.items() if waits_s < math.inf}
-        usual_s = median_high(waits.values()) if waits else math.inf
-        self._bar_s = max(_LATE_S, _TIMES_USUAL * usual_s)
+        self._bar_s = max(_LATE_S, _TIMES_USUAL * median_high(waits.values())) if waits else math.inf
         self.takers = [each for each, waits_s in waits.items() if waits_s <= self._bar_s / 3]
+        self._asking = False
