@@ -15,7 +15,7 @@ Rollouts and leads were shared out by count, and background work ran as fast as 
 
 Three rules, each decided by the process that feels the load. None adds to the control store's records.
 
-**A worker that is behind sheds rollouts** (`workers/shedding.py`). Every 0.2 s it judges how long its requests have waited to start, and how long its queues are. Above 50 ms it asks eight workers of other hosts how long theirs wait.
+**A worker that is behind sheds rollouts** (`workers/shedding.py`). This rule [ran away](#on-sixteen-machines-shedding-ran-away), and was [replaced](shedding.md). Every 0.2 s it judges how long its requests have waited to start, and how long its queues are. Above 50 ms it asks eight workers of other hosts how long theirs wait.
 While it is four times as late as the middle one, the share of rollouts that it keeps falls by 30 to 50% a step. Otherwise that grows by 5% a second. The other rollouts get the redirect that a quarantined worker gives, to one of the prompter workers, or `Rollbook-Behind`.
 For the first 12 s of redirects it is not quarantined, which would cut its open calls. The end of a quarantine is now the same rule, started at 5%.
 
@@ -114,4 +114,4 @@ The drill at 40,000 ran on `71272905`, on VMs that each lost 12 to 35% of their 
 In a sample of the agents, the share of requests that were away from their rollout's first worker was 14% in the second half minute, and 44 to 47% by the end. Each is uploaded twice, and then uses another host's shard.
 
 Every VM is late now and then. A share falls within a second but grows by 5% a second, and not at all in a pause or just after one, which was three quarters of its timed part. We take that to be the cause.
-The rig's agents follow no redirect, so none of its runs could show it. A sound worker now sheds only if `SHEDS_UNASKED` is on. One that comes back from quarantine still takes its load in steps.
+The rig's agents follow no redirect, so none of its runs could show it. It was turned off, until [a rule that cannot run away](shedding.md) took its place.

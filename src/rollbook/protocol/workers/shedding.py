@@ -4,7 +4,7 @@ An agent's URL names one worker, so load does not leave a slow host by itself. T
 a worker keeps follows from how long its requests wait now, beside the others'. It remembers only seconds, so
 no series of slow spells can wear that share down. Only those that are several times as late as the middle
 worker shed, which is never half of them, and none in a wave that all share.
-journal/load-goes-where-there-is-room.md has the measurements.
+journal/shedding.md has the measurements.
 """
 
 import asyncio

@@ -1,0 +1,70 @@
+# Shedding that cannot run away
+
+## The problem
+
+An agent's URL names one worker. At 100,000 rollouts every long stall, of 9 to 30 s, ended with the same one or two slow hosts, while the median queued call took 0.1 to 1 s.
+The [first rule](load-goes-where-there-is-room.md) that moved load away was off, since on 16 busy machines it had come to redirect 44 to 47% of all calls.
+
+## The runaway, in a model
+
+[`shedding_rules.py`](experiments/shedding_rules.py) runs the real rules on 16 modelled workers in virtual time. A redirect costs a tenth of a call, and a call costs a quarter more away from its worker.
+The table has seconds 44 to 132 of one seed: the p99 of a call's slower leg, and the share that was redirected. "In turn" is 40 to 80% of its speed for a quarter of each host's time. Pauses are 10 s in every 22.
+
+| Load | No shedding | The first rule | Today's |
+| --- | --- | --- | --- |
+| 75%, calm | 0.09 s | 0.09 s, 1% | 0.09 s, 0% |
+| 75%, one host at a third | 10.3 | 0.21, 12% | 0.29, 4% |
+| The same, with pauses | 6.7 | 11.4, 48% | 2.0, 4% |
+| 75%, pauses alone | 1.7 | 13.6, 46% | 1.7, 0% |
+| 70%, half of the hosts at half speed | 0.92 | 6.7, 51% | 0.37, 8% |
+| 70%, traffic uneven by 60% | 0.67 | 5.5, 33% | 0.19, 3% |
+| 70%, all slow in turn | 1.9 | 10.8, 50% | 1.1, 12% |
+| 85%, all slow in turn | 2.9 | 15.2, 52% | 2.7, 11% |
+| 70%, in turn, with pauses | 2.6 | 13.6, 51% | 2.7, 9% |
+| 85%, in turn, with pauses | 3.4 | 15.2, 55% | 3.4, 5% |
+
+So the first rule needed no slow host to run away: pauses alone did it. Its share was a sum that fell quickly and grew slowly, and each fall made the takers late in their turn.
+Where all hosts are slow in turn at 85%, there is no room, and today's rule gains nothing. It then doubles the median wait, from 0.07 to 0.18 s.
+
+## The choice
+
+The share is a function of the present, and not a sum. With a bar of 50 ms, or four times the middle one of eight other workers' waits if that is more, it is (bar / own wait)².
+
+| Rule | Why |
+| --- | --- |
+| The bar follows the middle worker | Under half of the workers can shed at once, and in a wave none does |
+| It must have been late for 0.4 s | A collection of garbage moves nothing |
+| It stays within 0.5 below and 0.25 above its mean of the last seconds, unless waits pass 0.5 s | A short spell does not swamp the takers |
+| That mean holds through a pause, and for 2.5 s after | In a pause a slow worker has no replies to send. It would seem prompt, take all of its agents' calls, and end the stall |
+| Requests that have waited for 0.5 s are redirected from the queue | Replies go first, so those that came before it knew waited for 9 s |
+| It asks the others every 5 s even while prompt | On real processes the first comparison took 4 s, with new connections to make on a loop that hardly ran |
+| Our own clients are asked to move only by the mean | They stay away for two minutes |
+| It is not quarantined while it keeps 15% | That would cut its open calls |
+
+| Tried in the model, with all hosts slow in turn | p99 at 70%, and at 85% |
+| --- | --- |
+| No shedding | 1.9, 2.9 |
+| Three times the middle wait, with no bound below | 1.5, 3.2 |
+| At most 0.3 below the mean | 1.7, 2.9. A lastingly slow host then had 0.46 at first, against 0.19 |
+| Five times the middle wait, and 0.5 below | 1.9, 3.0 |
+| Four times, 0.5 below, and redirects from the queue | 0.95, 2.5 |
+| The same with the bound above, which is today's | 1.1, 2.7 |
+
+**Not built.** A share by measured speed: a loop that is 80% busy may have no queue at all, since its batches grow. And a redirect that an SDK remembers: none does.
+
+## On real processes
+
+`benchmarks/strains.py slow-spells --scale 0.6` has six hosts under CPU quotas, 65% busy, on three cores of a busy machine. Its agents follow redirects, as a stock SDK does. These are single runs.
+
+| p99 in s, and 503s | No shedding | Today's |
+| --- | --- | --- |
+| One host at a third of its quota: the first 25 s | 9.0, and 191 | 1.4, and none |
+| Later | 0.09, once it was quarantined | 0.41 |
+
+The slow host needs three quarters of what it has left with no calls at all, so its worker has about a twenty-fifth of a core.
+
+## What stands in the way
+
+- A reply must leave on its call's connection. In the first seconds of a slow spell, the replies of the calls that are open are more than the worker can do. On six hosts those are over 1% of the calls of the first 25 s, so no rule meets a p99 of 0.5 s there.
+- A bare SDK uploads a redirected call twice, every time.
+- Agents behind a balancer or a name, and those that follow no redirect, are not moved.
