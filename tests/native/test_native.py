@@ -4,6 +4,7 @@ import gc
 import random
 import shutil
 import socket
+import struct
 import sys
 from contextlib import suppress
 from itertools import pairwise, product
@@ -43,6 +44,13 @@ def test_a_column_has_each_objects_value_as_it_was_written():
     ):
         with pytest.raises(ValueError, match="not a list of objects"):
             native.column(broken, 0, 1, b"a")
+
+
+def test_scores_are_ranked_and_are_the_floats_that_were_written():
+    first = b'{"i":7,"s":-2.0,"r":2,"l":[{"i":7,"s":-2.0,"r":2}'
+    text = first + b',{"i":8,"s":-1.1920928955078125e-07,"r":1},{"i":9,"s":-9999.0,"r":3}]}]'
+    arrays = struct.pack("I", 2), struct.pack("2I", 8, 7), struct.pack("2f", -(2**-23), -2)
+    assert native.ranked(text, 0, reference.ENTRY, 5, -9999) == (*arrays, first + b"]}", len(text))
 
 
 def test_integers_of_every_length_come_back_as_they_were():

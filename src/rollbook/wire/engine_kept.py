@@ -29,6 +29,8 @@ _FLAT_MASKS = (
 )
 """The fields of `Candidates`, in SGLang 1.0.1 and in 1.0.2."""
 _VLLMS_KEY = b'"sampling_mask":['
+_VLLMS_ENTRIES = b'"logprobs":{"content":['
+_VLLMS_ENTRY = b'{"token_id":', b',"logprob":', b',"rank":', b',"top_logprobs":['
 _LOGPROB, _ID = itemgetter(0), itemgetter(1)
 _MALFORMED = ValueError, TypeError, LookupError, OverflowError
 _IMPOSSIBLE = -9999.0
@@ -48,6 +50,16 @@ def cut_from_vllms(answer: bytes) -> tuple[bytes, Candidates | None]:
         with suppress(ValueError):
             counts, ids, end = native.lists(answer, (start := start + len(_VLLMS_KEY)))
             return answer[:start] + answer[end - 1 :], Candidates(counts, ids)
+    return answer, None
+
+
+def cut_top_from_vllms(answer: bytes, most: int) -> tuple[bytes, Candidates | None]:
+    """The same for top logprobs, as `likeliest` gives them. Each token's list keeps only that token."""
+    if (start := answer.find(_VLLMS_ENTRIES)) >= 0:
+        with suppress(ValueError):
+            start += len(_VLLMS_ENTRIES)
+            *top, short, end = native.ranked(answer, start, _VLLMS_ENTRY, most, _IMPOSSIBLE)
+            return b"".join((answer[:start], short, answer[end - 1 :])), Candidates(*top)
     return answer, None
 
 

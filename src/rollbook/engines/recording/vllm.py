@@ -137,6 +137,8 @@ class VllmDetour:
         if self._unechoed:
             prompt, spaced = native.listed(*self._unechoed)
             prompt, self._unechoed = prompt.translate(None, b" \n\r\t") if spaced else prompt, None
+        if self._top and not self._sampling.get("logprobs"):
+            answer, self._likeliest = engine_kept.cut_top_from_vllms(answer, self._top)
         answer, self._masks = engine_kept.cut_from_vllms(answer)
         try:
             given = fields_of(answer)
@@ -159,7 +161,9 @@ class VllmDetour:
         choice = fields_of(dumps(choices)[1:-1], unparsed=("logprobs",))
         choice = {key: value for key, value in choice.items() if key not in _NOT_OF_A_COMPLETION}
         choice["token_ids"] = tokens = loads(dumps(choice["token_ids"]))
-        if self._top:
+        if self._likeliest:
+            self._likeliest = self._likeliest if len(self._likeliest.lengths) == len(tokens) else None
+        elif self._top:
             listed = msgspec.json.decode(dumps(choice["logprobs"]), type=_Listed | None)
             entries = (listed and listed.content) or []
             rows = (map(_AS_PAIR, each.top_logprobs) for each in entries)
