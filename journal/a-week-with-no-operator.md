@@ -65,7 +65,7 @@ The machine was busy, and each run ended at a time limit, short of the week's 1,
 | 576 | | | 3.3 | 5 | 63 | 13 | 0.51 |
 | 864 | | | 5.6 | 5 | 92 | 12 | 0.64 |
 
-That was with 6 shards and 16 rollouts a step. It showed two things that grew. Saves slowed, which led to [the deleted ids](graves.md#what-each-save-spent-on-them). And the archive had bumps, since a prune left its files while any save was under way, and here one nearly always was. It now frees those of the checkpoints that it has dropped.
+That was with 6 shards and 16 rollouts a step. It showed two things that grew. Saves slowed, which led to [the deleted ids](tombstones.md#what-each-save-spent-on-them). And the archive had bumps, since a prune left its files while any save was under way, and here one nearly always was. It now frees those of the checkpoints that it has dropped.
 
 After both changes, with 12 rollouts a step and the 24 shards that had become the default:
 

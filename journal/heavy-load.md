@@ -38,7 +38,19 @@ In one more run, a call of the same size with no masks and 300 tokens took 12.1 
 - **Masks as bytes, in Python,** were a second wrong guess. We reckoned on 0.2 ms a call, and the profile showed 0.7.
 - **A render without the prompt** is used only if the prompt and the request's limit fit the context. Otherwise the server's own refusal would be lost, since its generator does not check that.
 - **With no echo,** nothing compares the engine's prompt with ours but its count of tokens. That route takes the ids as they are. With media it does not, so the echo stays there, and in streams.
-- **Top logprobs on vLLM** still take about 35 µs a token for 20, down from 45. The largest part is decoding its kilobyte of JSON for each token.
+- **Top logprobs on vLLM** took about 35 µs a token for 20, down from 45, and [now take a quarter of that](#top-logprobs).
+
+## Top logprobs
+
+vLLM writes 1.25 KB of JSON for each token's 20. A worker passed over that three times, made 21 objects, and sorted them. `native.ranked` now cuts the lists out in one pass, as is done for masks.
+
+| A reply of 4,000 tokens from the stub, on one core | µs a token beyond masks |
+| --- | --- |
+| Objects | 23.1 |
+| One native pass | 5.4 |
+
+Each is the median of five calls of `benchmarks/recording.py`'s `measure`. The pass is 1.6 µs, receiving the bytes about as much, and most of the rest is the answer of `derender`.
+Stripping the keys with `translate` and decoding bare numbers took 3.1 µs before any sorting, so it was not built. A request that asks for top logprobs of its own, or an answer in another spelling, is read as before.
 
 ## One host's share
 

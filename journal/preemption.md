@@ -36,12 +36,36 @@ Only etcd was started again. In a new cluster, all 500 went on exactly.
 
 Two runs of a loop on `groups` had 48 tasks twice each in `Processes` sandboxes, whose commands exit with 0 at SIGTERM. A sandbox was killed every 2 s, and the job was ended 31 times in all:
 8 by SIGKILL, 6 by SIGTERM, 8 with its sandboxes, and 9 with its cluster too. Each task was trained on once, and all 192 rollouts were whole and exact.
-From signal to exit took 0.5 to 19 s. The slow ones were not traced; a killed sandbox's receipt is awaited for 10 s. One run first met its time limit, since the kills starved its last sandbox.
+From signal to exit took 0.5 to 19 s. [The slow ones](#why-a-last-save-was-slow) were traced later. One run first met its time limit, since the kills starved its last sandbox.
 
 Saving in time made a new fault under Slurm 22.05. A job that exits within its grace has failed, and is not requeued. So the example's script requeues a job that has a `PreemptTime`.
 
 A keeper at first gave its workers 3 s to note the signal. etcd once took that long to stop, and the keeper's one read waited it out and succeeded just before their writes. It now counts reads.
 
+## Why a last save was slow
+
+We had blamed the wait for a killed sandbox's receipt. `benchmarks/notice.py` showed three other causes, and two of them left no save at all.
+
+| 16 sandboxes, one core, one run each | Before: s, tasks kept, replies kept | After |
+| --- | --- | --- |
+| SIGTERM to the job | 2.2, 16, all | 2.5, 16, all |
+| And to its sandboxes | Killed at 30 with no save | 3.3, 16, those of the save before, since all had died |
+| A quarter are in tools of 100 s | 23.1, 12, and the other four lost whole | 11.2, 16, 100 for the 108 at the signal |
+| The same, with a save under way | Killed at 30 with no save | 10.9, 16, 72 for 87 |
+
+- **Python never ran the handler.** While sandboxes die, other threads start processes, and one of those took the signal. The main thread slept on. A thread now reads the signal from `set_wakeup_fd`, begins the save, and wakes the main one.
+- **Each try waited a third of the notice** for a sandbox that was in a tool or dead, and its request could not be told that it had died. A request now waits a second.
+- **A save under way waited two minutes,** with the lock.
+
+Every roll now stops waiting a third of the way into the notice. It then rewinds the tasks that it lacks, and has them with their last snapshots. An ordinary roll does that for a sandbox that has died.
+
+| Other ways to keep those tasks | Against |
+| --- | --- |
+| Leave them out, or keep the save before | One or the other loses progress, as in the table |
+| Rewind them at the resume, so that no healthy sandbox is stopped | A rewind reaches only the restored checkpoint, and a new cluster would have to load several |
+| Abort the roll that is under way | A large fleet's roll is longer than any notice, so nothing would be saved |
+
 ## What is left
 
-A save that is already waiting for safe points keeps the last one waiting. SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.
+A snapshot that has begun may take its whole limit. 
+SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.

@@ -40,7 +40,8 @@ def _trace(book: Book, rollout: Rollout, query: commands.TraceCall) -> commands.
 def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
     branch = book.branch(query.rollout)
     if branch.deleted_in:
-        return Refused(404, "unknown_rollout", f"Rollout {query.rollout} was deleted.")
+        message = f"Rollout {query.rollout} was deleted. If it was released, its transcript may be left."
+        return Refused(404, "unknown_rollout", message)
     if not branch.live and not branch.ended:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} has no call in this timeline.")
     if query.life not in (0, branch.life):

@@ -83,3 +83,24 @@ Using the last save's parts and adding the ids deleted since would need no diges
 
 What is left is one pass, at about 15 µs of a core for each id: 135 s over all keepers for a week's 9 million. Ending that needs digests in the shard's summary and an order by epoch in the index.
 A resume on a new cluster still takes them all in. It took 7 to 13 s here, which is up to 200 µs of a core for each id over three copies.
+
+## Retired ranges
+
+Tombstones were the one thing on disk that grew for good: by the figures above, 23 GB over three copies for a week's 9 million, and a pass over all of them in each save.
+
+| Option | Against |
+| --- | --- |
+| Forget them after a time | The first problem again. A late agent or a repeated `start` revives the id |
+| Date each key, and refuse an old one for an unknown id | The token and bare keys have no date, nor has `start`. A rollout that waits a day for its first call is refused |
+| Date the ids, and have each shard's clock say which are too old | One wrong clock closes every id for good |
+| Serve only ids that were started | A request for each rollout, and a late `start` still revives one |
+| **The trainer retires a range** | Chosen, and the only one built. It is the trainer's word, so nothing is guessed. A trainer that gives none keeps its tombstones |
+
+A range is two ids in each shard's summary and in each manifest. It refuses only what would *begin* a rollout, so those that the ledger has go on, and a restore brings back those that its checkpoint has.
+A rollout under it gets no tombstone, saves pass over older ones, and compaction drops them.
+
+- **No restore undoes it,** unlike a deletion. Otherwise tombstones would have to stay while any older checkpoint did, and a trainer that keeps every hundredth step would never lose one. `Runner` gives a new id to a restored task that had yet to call.
+- **It has only ids of one length.** An agent names its forks after its own rollout, and must be able to fork after a job has gone back to an old folder. Those forks keep their tombstones.
+- **`Runner`'s ids begin with the time,** and it retires all below its oldest running task after each save. A job reads the range before its first id, so a clock that is behind only delays the next.
+
+[The soak](a-week-with-no-operator.md#the-soak) has the figures.
