@@ -146,6 +146,7 @@ def line_by_line(options, folder):
         "going_on",
         "histories",
         "jobs",
+        "retiring",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):

@@ -28,6 +28,7 @@ PROBES = [
     ("sqlite", 2, "retention|hosts|disks"),
     ("etcd", 2, "overtaking|batches|barrier"),
     ("etcd", 2, "going on|histories|jobs"),
+    ("etcd", 1, "retiring"),
 ]
 NAMED = "|".join(["crowds", *(names for _, _, names in PROBES)])
 PARTS = [
