@@ -77,7 +77,9 @@ def ranges(b):
     told = b.post(f"rollouts/{live[0]}/fork", timeline=now, at=said[live[0]][0], into=[never[0]]).json
     b.equal([each["state"] for each in told["rollouts"]], ["taken"], "a fork into the range")
     body = {"timeline": now, "epoch": b.get(f"checkpoints/{empty}").json["epoch"], "request_id": b.fresh()}
-    told = b.post(f"checkpoints/{empty}/rewind", rollouts=[{"rollout": r, "life": 1} for r in rewound], **body)
+    told = b.post(
+        f"checkpoints/{empty}/rewind", rollouts=[{"rollout": r, "life": 1} for r in rewound], **body
+    )
     for each in told.json["rollouts"]:
         b.equal(each["state"], "restarted", "a rewind to before its first call")
     restarted = b.checkpoint()
