@@ -131,7 +131,7 @@ def yet_to_call(b):
 
         episode.snapshot = snapshot
         began.append(bool(episode.restored))
-        while not ready:  # noqa: ASYNC110
+        while not ready:
             await asyncio.sleep(0.02)
         return await job.agent(episode)
 
