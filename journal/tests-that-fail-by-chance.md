@@ -44,6 +44,14 @@ The search ends after 500 seeds, so a hidden plant fails in minutes.
 Now agents freeze after a reset until the cluster has eight. My first version waited for them among the calls in doubt, and timed out: they are `abandoned`.
 Only one reset in five overtakes (24 of 117), so an agent whose reset did not is thawed again.
 
+I counted the other cases that the live drills must provoke, on two cores. None needs a scripted agent of its own.
+
+| Test | Runs | Its rarest cases, of which it needs one |
+| --- | --- | --- |
+| `test_agents` | 4 | Failed snapshots, always 5, and the frozen agents' calls, 8 to 11. Every other came at least 72 times |
+| `test_faulty_proxy` | 4 | Broken links, 4 to 9. The proxy answers every tenth call, so about 4 of the 40 last calls are its own. Every other came at least 25 times, or is a share |
+| `test_runs` | 10 | 15, besides the 6 stale clients that each run sends |
+
 Earlier, runs at loads of 30 to 260 gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
 [a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).
 
@@ -84,4 +92,4 @@ Two tests in `host/test_etcd_member` still sleep 0.5 s for etcd's own commit, wh
 
 CI runs three of them, and the rest had fallen behind the product in three ways: workers that die twice are quarantined, a change must name its timeline after a restore, and a quote of a discarded equal reply is ambiguous.
 `--probes` now runs all, in 945 s on three busy cores and 635 s of CPU. One still failed there: in "a ledger that is too slow", some clients that stayed got no reply.
-They may have used up their 20 tries. It is not traced.
+I guessed that they had used up their 20 tries. They had waited the probe's 90 s, which began before the probe let the model answer, and a reply may wait 75 s to be stored. The 90 s now begin once the model may answer.

@@ -24,6 +24,7 @@ class Crowd:
     def __init__(self, b):
         self.b, self.tries, self.threads = b, collections.defaultdict(list), []
         self.leave, self.left, self.names = threading.Event(), set(), []
+        self.released_at = {}
 
     def add(self, count, options=""):
         names = [self.b.fresh() for _ in range(count)]
@@ -41,7 +42,12 @@ class Crowd:
 
     def release(self, names):
         for name in names:
+            self.released_at[name] = time.time()
             self.b.model.released[name].set()
+
+    def due(self, name, options, exchange):
+        """From when the model may answer, since a finished reply may wait 75 s to be stored."""
+        return 90 + max(exchange.sent, self.released_at.get(name, time.time()) if "hold" in options else 0)
 
     def ask(self, name, options, impatient):
         for count in range(20):
@@ -50,7 +56,7 @@ class Crowd:
             )
             exchange.unsent = b""
             self.tries[name].append(exchange)
-            while not exchange.wait(0.2) and time.time() < exchange.sent + 90:
+            while not exchange.wait(0.2) and time.time() < self.due(name, options, exchange):
                 if impatient and self.leave.is_set() and exchange.go_silent():
                     exchange.close(reset=True)
                     self.left.add(name)
