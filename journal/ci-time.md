@@ -10,6 +10,9 @@ A runner and its clusters use about 0.75 of a core, so most cores were idle. The
 | **All parts at once, 20 runners, and work with no clock in Linux's idle class** | Chosen. A cluster gets a core the moment that it wants one, and the simulator and valgrind take every other moment |
 | Long cluster tests first | Not built. While the last ones wait, the simulator has the cores |
 
+Clusters need no cores of their own under that. Through 300 s of a run on 16 cores, with other work on the other 16, [a script](experiments/run_queues.py) read each worker's and keeper's time in the kernel's run queue.
+Of 21,435 spans of about a second, the median spent 3% there, the 99th percentile 27% and the worst 80%. In no span was the mean wait for a turn over 7 ms, and a cluster takes a process as failed after 3 s.
+
 The cost: beside other work that fills the machine, the idle class gets almost nothing. At a load of 120 to 220 it ran 4% of its tests in 22 minutes. So its tests are limited by their CPU time.
 
 ## Where the CPU went

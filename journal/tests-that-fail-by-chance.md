@@ -21,6 +21,8 @@ Any change of timing deals every seed afresh. So I counted how many seeds reach 
 
 An event must now be in 20 of the sweep's 3,150 seeds, which is the old rate. The smaller sweeps accept a rate about 2.5 times lower than before.
 
+Counted again from one run of CI, the rarest ordinary event was in 77 seeds, where 20 are needed. The rarest in stories that go back, `rewind.no_snapshot`, was in 3 of 180, and up to 900 may run to find 3.
+
 ### Plants that no seed catches
 
 Two plants made CI search for over 17 minutes. A new guard had hidden each: a second refusal of old keys, and a rule that a refused commit stays refused.
