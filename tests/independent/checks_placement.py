@@ -11,8 +11,8 @@ from tests.independent.habits import RANKS
 
 PLACEMENT = Checklist("placement", History)
 check, forgery = PLACEMENT.check, PLACEMENT.forgery
-LEARNING_S = 8
-"""For a host to start, and its workers to hear from the one that watches the servers."""
+LEARNING_S = 5
+"""For workers that serve calls to hear from the one that watches the servers."""
 
 
 def may_be_retried(h, a):
@@ -76,12 +76,20 @@ for each in product(("server", "rank"), CHANGES):
     add_change(*each)
 
 
+def serving_again(calls, fault):
+    """A fault counts as mended once its processes are started, and a busy machine takes long over that."""
+    firsts = {a["url"]: made["start"] for a, made in reversed(calls) if a["began"] > fault["mended"]}
+    return max((firsts[url] for url in fault["urls"] if url in firsts), default=0)
+
+
 def settled(h):
     """The generations of workers that have had time to learn of the ranks."""
     starts = [min(a["began"] for a in h.attempts), *(t["ended"] for t in h.timelines[1:] if t["preempted"])]
     spans = [(start, start) for start in starts]
     spans += [(f["began"], f.get("mended", NEVER)) for f in h.faults if f["urls"] or f.get("draining")]
-    for a, made in placed(h):
+    calls = placed(h)
+    spans += [(f["began"], serving_again(calls, f)) for f in h.faults if f["urls"] and "mended" in f]
+    for a, made in calls:
         if not any(began <= made["start"] < ended + LEARNING_S for began, ended in spans):
             yield a, made
 
