@@ -36,4 +36,6 @@
 | Just after a start, a host's released rollouts "cannot be read" | The product's. The reader's worker had yet to hear that the host had joined. It now reads the run's record first |
 | A late request: "1 of its 1 replies" | The test's. Its agent exited, and the relay ended with the sandbox before it had given the last receipt. So that reply was in doubt, in 6 runs of 12 on one core. The agent now waits |
 | An unsaved checkpoint was never counted as just one | The test's. Its second cluster came to the archive last, and so took the run, and every later save failed. It had passed only by reading the count too early |
+| The outside `forks` run, seed 61001: generations named no rank | The check's, 4 times in 4 on half a core. Its 8 s began when a power cut's processes were started, and they took up to 14 s to serve. Workers then named ranks within 2.3 s. They now get 5 s from when they serve |
+| A calm story that resizes: a save got 503 | A second host had been added and had yet to join, so none could show that the archive is shared. The oracle allows that answer just then |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |

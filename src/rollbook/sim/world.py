@@ -40,6 +40,8 @@ class World:
         """Another cluster's checkpoint, from which this run starts."""
         self.racks_apart = False
         """The cluster has promised to keep each shard's voters in different racks."""
+        self.alone_until = 0.0
+        """When the run last had several hosts, and workers on only one."""
         self.quorums: dict[int, int] = {}
         """How many copies each shard's record demands."""
         self.tracing = tracing
