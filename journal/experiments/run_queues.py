@@ -1,6 +1,6 @@
 """python run_queues.py CHECKOUT SECONDS: how long the workers and keepers of that checkout wait for a core.
 
-It reads each one's /proc/PID/schedstat about once a second, and prints the share of those spans spent in line.
+It reads each one's /proc/PID/schedstat about once a second.
 """
 
 import sys
@@ -21,5 +21,6 @@ while time.monotonic() < end:
                     spans.append((wait_s / (now[0] - before[0]), wait_s / (turns - before[2])))
                 last[process] = now
     time.sleep(1)
-for name, values in zip(("share of a span in line", "mean wait for a turn, s"), map(sorted, zip(*spans))):
-    print(name, {at: round(values[int(at * (len(values) - 1))], 3) for at in (0.5, 0.99, 0.999, 1)}, len(values))
+for column, name in enumerate(("share of a span in line", "mean wait for a turn, s")):
+    values = sorted(span[column] for span in spans)
+    print(name, len(values), [values[int(at * (len(values) - 1))] for at in (0.5, 0.99, 0.999, 1)])
