@@ -100,6 +100,7 @@ A range is two ids in each shard's summary and in each manifest. It refuses only
 A rollout under it gets no tombstone, saves pass over older ones, and compaction drops them.
 
 - **No restore undoes it,** unlike a deletion. Otherwise tombstones would have to stay while any older checkpoint did, and a trainer that keeps every hundredth step would never lose one. `Runner` gives a new id to a restored task that had yet to call.
+- **A load's ranges wait for its restore.** At first they counted at once, so looking at another run's checkpoint could close this run's ids.
 - **It has only ids of one length.** An agent names its forks after its own rollout, and must be able to fork after a job has gone back to an old folder. Those forks keep their tombstones.
 - **`Runner`'s ids begin with the time,** and it retires all below its oldest running task after each save. A job reads the range before its first id, so a clock that is behind only delays the next.
 

@@ -97,7 +97,9 @@ class Loader:
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
         await self._import(begun, location, manifest.parts)
         if manifest.retired:
-            await retiring.spread((await self._worker.enrolled()).ledger, manifest.retired)
+            await retiring.spread(
+                (await self._worker.enrolled()).ledger, manifest.retired, begun.scope.timeline
+            )
         if lost:
             await self._write_off(begun)
         return Moved(loaded=await self._seal(manifest, begun, location, lost))

@@ -12,15 +12,12 @@ _TIME_DIGITS, _RANDOM_DIGITS = 11, 12
 class RolloutIds:
     def __init__(self, book: AsyncRollbook, prefix: str, suffix: str) -> None:
         self._book, self._prefix, self._suffix = book, prefix, suffix
-        self._first = self._retired_before = self._lowest_at(0)
+        self._first = self._lowest_at(0)
         self._ms = 0
         """The time in the next id. It never goes back, whatever this machine's clock or another's does."""
 
     def new(self) -> str:
         return f"{self._prefix}{self._now():0{_TIME_DIGITS}x}{uuid4().hex[:_RANDOM_DIGITS]}{self._suffix}"
-
-    def is_retired(self, id: str) -> bool:
-        return self._is_own(id) and id < self._retired_before
 
     async def learn(self) -> None:
         """What earlier jobs have retired."""
@@ -31,9 +28,9 @@ class RolloutIds:
         await self._retire(min([self._lowest_at(self._now()), *filter(self._is_own, in_use)]))
 
     async def _retire(self, before: str) -> None:
-        self._retired_before = await self._book.retire(self._first, before)
+        before = await self._book.retire(self._first, before)
         start = len(self._prefix)
-        self._ms = max(self._ms, int(self._retired_before[start : start + _TIME_DIGITS], 16) + 1)
+        self._ms = max(self._ms, int(before[start : start + _TIME_DIGITS], 16) + 1)
 
     def _now(self) -> int:
         self._ms = max(self._ms, time.time_ns() // 10**6)

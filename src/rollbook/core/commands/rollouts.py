@@ -84,6 +84,8 @@ class Retire(Message):
 
     ranges: dict[str, str]
     """As in `Summary.retired`."""
+    frozen: int = 0
+    """A loaded checkpoint's timeline. Its ranges count only once it is restored, but the answer has them."""
 
 
 class RetiredRanges(Message):

@@ -7,16 +7,19 @@ rollouts that the ledger has under it go on, and so do those that a restore brin
 from rollbook.core import commands, facts
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
+from rollbook.core.shard.state.summary import joined
 
 REFUSED = commands.Refused(410, "rollout_ended", "This id was retired, and the ledger has no such rollout.")
 
 
 def retire(entry: Entry, command: commands.Retire) -> commands.RetiredRanges:
-    known = entry.book.summary.retired
+    shard = entry.book.summary
+    loaded = shard.timelines.get(command.frozen)
+    known = joined(shard.retired, loaded.retired if loaded else {})
     for first, before in command.ranges.items():
         if before > known.get(first, first):
-            entry.add(facts.Retired(first, before))
-    return commands.RetiredRanges(dict(known))
+            entry.add(facts.Retired(first, before, command.frozen))
+    return commands.RetiredRanges(joined(known, command.ranges))
 
 
 def is_closed(book: Book, id: str) -> bool:

@@ -2,18 +2,17 @@
 
 from rollbook.core import commands, limits
 from rollbook.core.errors import ApiError
+from rollbook.core.shard.state.summary import joined
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.shard_client import ShardClient
 
 
-async def spread(ledger: ShardClient, ranges: dict[str, str]) -> dict[str, str]:
-    """Returns all that any shard has. With no `ranges` it only reads."""
-    merged: dict[str, str] = {}
-    for answer in await every(ledger.ask(shard, commands.Retire(ranges), 0) for shard in ledger.shards):
-        assert isinstance(answer, commands.RetiredRanges)
-        merged |= {first: max(before, merged.get(first, first)) for first, before in answer.ranges.items()}
-    return merged
+async def spread(ledger: ShardClient, ranges: dict[str, str], timeline: int = 0) -> dict[str, str]:
+    """Returns all that any shard has. With no `ranges` it only reads. `timeline` is that of a checkpoint."""
+    command = commands.Retire(ranges, frozen=min(timeline, 0))
+    answers = await every(ledger.ask(shard, command, 0) for shard in ledger.shards)
+    return joined(*(each.ranges for each in answers if isinstance(each, commands.RetiredRanges)))
 
 
 async def retire(shards: Shards, first: str, before: str) -> str:

@@ -174,7 +174,7 @@ class Book(Lookup):
                 self.disk_index.rebury(fact.tombstones, position)
                 shard.tombstones_from = fact.since or shard.tombstones_from
             case facts.Retired():
-                shard.retired[fact.first] = fact.before
+                (self._frozen(fact.frozen) if fact.frozen else shard).retired[fact.first] = fact.before
             case facts.Forgotten():
                 self._forget(fact, position)
             case facts.Exhumed():
@@ -213,7 +213,7 @@ class Book(Lookup):
         shard = self.summary
         # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
         base = shard.timelines.setdefault(fact.base_timeline, Timeline())
-        base.dormant = False
+        base.dormant, shard.retired = False, summary.joined(shard.retired, base.retired)
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
         if base.expected is not None and base.foreseen is not None:

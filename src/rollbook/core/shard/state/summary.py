@@ -32,6 +32,11 @@ def _unpack_numbers(packed: bytes) -> list[int]:
     return list(accumulate(msgpack.decode(zlib.decompress(packed), type=list[int])))
 
 
+def joined(*ranges: dict[str, str]) -> dict[str, str]:
+    """Of retired ids."""
+    return dict(sorted(each for some in ranges for each in some.items()))
+
+
 class Loss(Struct, frozen=True, array_like=True, gc=False):
     locator: facts.Locator
     until: int = NEVER
@@ -68,6 +73,8 @@ class Timeline(Struct, array_like=True):
     """The rollouts that it may have had, and whose records were given up."""
     foreseen: Tally | None = None
     """From `Expected`. A timeline that is restored meanwhile counts the calls to come from its start."""
+    retired: dict[str, str] = {}
+    """The ranges that a loaded checkpoint brings to `Summary.retired`, when it is restored."""
 
     @property
     def loading(self) -> bool:
