@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
+from rollbook.common.polling import endings_period_s
 from rollbook.core import commands, limits
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Ended
@@ -129,7 +130,8 @@ class _Reading:
                 self._changed.fire()
             if not self._wait_s or (isinstance(page, commands.EndingPage) and page.more):
                 return
-            period_s = max(timing.FOLLOW, len(self._shards.session.followed) / _QUESTIONS_PER_S)
+            crowded_s = len(self._shards.session.followed) / _QUESTIONS_PER_S
+            period_s = max(endings_period_s(cursor.part.world), crowded_s)
             await asyncio.sleep(period_s - (now() - began) % period_s)
 
     def _answer(self) -> Endings:
