@@ -35,6 +35,12 @@ On four cores of a busy machine with a slow disk, calls share their rounds, as t
 | On each disk, MB | 1,344, 1,366, 1,288 | 1,351, 1,598, 1,834 |
 | [Filling an empty host](filling-a-copy.md) under that load | 1,323 MB in 20.2 s | 1,881 MB in 18.0 s |
 
+## Readers
+
+Each of eight ranks asked each shard for endings ten times a second. Under the heavy load, a shard had 65 calls a second, and those questions were about a seventh of its keeper's time in Python.
+A rank that has caught up now asks every 0.04 s for each rank, within 0.1 and 0.5 s. So with eight, an ending is read 0.1 s later on average. A rank that is behind does not wait.
+[On an idle cluster](experiments/waiting_ranks.py) of 24 shards, eight waiting ranks added 0.10 of a core to the keepers and 0.12 to the workers, and now add 0.04 and 0.05. That is one run, with both at once.
+
 ## What stands in the way
 
 A call that shares nothing takes 26,900 bytecodes in the three keepers, and no function has 5% of them. The followers' folds are about a sixth.
@@ -43,4 +49,4 @@ A call that shares nothing takes 26,900 bytecodes in the three keepers, and no f
 | --- | --- |
 | One write and sync for all of a keeper's shards | At scale a keeper has two copies, with different leaders, so there is nothing to share. For a small cluster it [was built, and lost](keeper-cost.md#one-log-for-each-shard-or-one-for-each-keeper) |
 | One message for a barrier's step to each keeper | What one turn has for a keeper is already one write. Each shard's seal would still need its own sync |
-| Readers that wait at the leader, in place of polling | Eight ranks ask a shard at most 80 times a second. Its six endings a second would wake them 48 times, and each new request asks every shard anyway |
+| Readers that wait at the leader, in place of polling | A shard's six endings a second would wake eight ranks 48 times, and each new request asks every shard anyway |

@@ -21,9 +21,8 @@ async def cores(cluster, seconds=8):
 
 
 async def follow(cluster, rank):
-    async with AsyncRollbook.from_dir(cluster.directory) as book:
-        async for _ in book.follow(part=(rank, 8)):
-            pass
+    async for _ in AsyncRollbook.from_dir(cluster.directory).follow(part=(rank, 8)):
+        pass
 
 
 async def main(folder):
