@@ -6,7 +6,7 @@ import dataclasses
 import pytest
 
 from rollbook.core.cluster.placement import keeper_name
-from rollbook.protocol.keepers import log, membership, reading
+from rollbook.protocol.keepers import log, membership, quorum, reading
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.read_ahead import ReadAhead
 from rollbook.sim.disk import OpenFile
@@ -87,3 +87,21 @@ def test_a_copy_that_is_always_a_little_behind_the_others_becomes_a_voter():
     abreast = Plant(membership._is_near, "if leader.has_calls", "if False")
     took_s, without_s = (refill_s(plant, slow_disk, calls_per_s=50) for plant in (None, abreast))
     assert took_s < 15 and without_s >= 30
+
+
+def test_a_slow_voter_that_is_fed_from_the_disk_keeps_up_with_a_cold_start(monkeypatch):
+    async def script(stage):
+        worker = f"{stage.leader}/w0"
+        slow = next(host for host in reversed(placement(stage).voters) if host != stage.leader)
+        stage.cluster.drives[slow].slowness_s, stage.world.about = 0.05, lambda mean: mean
+        mend = stage.faults.slow_link(keeper_name(slow), 0.04)
+        for _ in range(14):
+            await offer(stage, 30, 1, lambda: worker)
+            assert slow in placement(stage).voters, "It was dropped."
+        mend()
+        await asyncio.sleep(3)
+
+    monkeypatch.setattr(quorum, "LAG_BYTES", 4 * PIECE)
+    assert perform_with_rows(script, 5000) is None
+    one_piece = Plant(Feed._read, "int(self._times * logs.SENT_BYTES / 2)", "0", EACH_SYNCED)
+    assert "dropped" in str(perform_with_rows(script, 5000, plant=one_piece))
