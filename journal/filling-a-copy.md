@@ -35,3 +35,20 @@ A call's worker, its leader and the quicker follower must each run once for each
 A second leader for the same round would need another protocol. With `base_url` the worker is on the leader's host anyway, and is robbed with it.
 
 A leader that was really silent for a moment, and has entries that nobody got, still folds its book afresh. That takes seconds at this size.
+
+## The strains afterwards
+
+`benchmarks/strains.py` on a quiet machine, three runs each in turn, before and after these changes and [the keepers' others](keepers-in-a-steady-run.md). The machine itself was slowed in the first run before. All are in seconds.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| `uneven`: steady p99 | 0.10, 0.12, 0.15 | 0.11, 0.13, 0.12 | 0.25 |
+| Its p99 during a first save | 0.09, 6.7, 0.54 | 4.1, 0.48, 0.47 | |
+| `lost-rack`: other racks' p99 in the minute after, with a save | 1.87, 1.07, 1.10 | 1.07, 0.94, 1.86 | 1 |
+| The stall without that rack, and the calm one | 0.85 and 2.09, 0.66 and 0.49, 3.06 and 0.76 | 0.51 and 0.72, 0.65 and 0.66, 0.91 and 0.75 | Twice the calm one |
+
+**The minute after a rack's loss did not improve, and misses its target.** In a run that we read, new leaders had taken over after 0.85 to 1.1 s, which touches about 0.5% of that minute's calls.
+The p99 came from the five seconds in which the lost rack's 755 agents returned at once, and the save began. No other five seconds had a p99 over 0.4 s. So that is the workers' wave, and not the keepers.
+
+In the two slow saves, a worker whose host was 90% busy beforehand was quarantined. We have no logs of those.
+The cold start of 40,000 was not run again. `sim/test_filling.py` has its cliff: a slow voter that had fallen out of the leader's memory got 1 MiB a round, however slow the rounds were, and was dropped. Those pieces now grow like any others.
