@@ -3,5 +3,5 @@
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import janitor
 
-janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS = 2048, 3
+janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS, janitor.WASTE_OF_RUNNING = 2048, 3, 0
 timing.OFFLOAD_IDLE = timing.OFFLOAD_ENDED = 0.6
