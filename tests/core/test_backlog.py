@@ -100,3 +100,11 @@ def test_the_agents_that_a_pause_held_are_a_burst_however_slowly_they_come_back(
             backlog.served += 1
             backlog.replied += 1
     assert bool(refused) == refuses
+
+
+def test_a_standing_queue_that_drains_in_large_batches_has_not_calmed_down():
+    backlog, calls = Backlog(1, 2), 0
+    for second, served in enumerate([30] * 10 + [120] * 3):
+        refusals = [backlog.refusal_s(second, calls, 5, 1) for _ in range(110)]
+        calls, backlog.served = calls + refusals.count(0) - served, backlog.served + served
+    assert backlog.stands

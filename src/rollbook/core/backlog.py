@@ -88,7 +88,9 @@ class Backlog:
         if max(done, self._new) < _SAMPLE_CALLS and span_s < _STALL * self._lull_s:
             return
         new = max(min(self._new, done), self._new - self._expected)
-        self._calm_s = 0 if new > _OUTRUN * done else self._calm_s + span_s
+        # A long queue is served in large batches, which for a moment are quicker than any flood.
+        usual = min(done, self._per_s * span_s) if self.stands else done
+        self._calm_s = 0 if new > _OUTRUN * usual else self._calm_s + span_s
         if self._calm_s >= CALM_S:
             self._ease()
         self._idle_s = 0 if done else self._idle_s + span_s
