@@ -42,7 +42,7 @@ def calls_for(stage, seconds):
 
 async def a_slow_keeper_is_one_of_two(stage):
     await asyncio.sleep(8)
-    slow_down(stage, h1=4)
+    slow_down(stage, h1=5)
     mend = stage.faults.crash("h2/k")
     await p99_s(await calls_for(stage, 8))
     assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
