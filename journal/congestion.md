@@ -59,6 +59,8 @@ Each part alone: without the rounds in the target, or with appends sized by thei
 - That a window in bytes could be rounded down to rows. With 64 senders and rounds of 0.3 s, each learnt of 1.2 rows, sent one, and so never learnt of more. The shard stored 64% of what it could, and 95% once small rows were rounded up.
 - That the target could be 0.6 s and three rounds. A narrow link slows heartbeats too, so the queue there grew, and a refusal that was behind it took 2.1 s where 2 are allowed.
 - That the leader's window needed no other change. A late copy of an offer got a grant whose row had already come, which shut a small window for 4 s. The old window had hidden that by its size. The leader now remembers the grants that were used.
+- That a queue had calmed down once it served as many calls as came. A leader that is short of CPU drains a long one in large batches, so for two seconds it outran a flood of three times its usual pace. It then admitted 12 s of work again.
+  In one simulated seed of four, it swung so every 13 s, with waits of up to 18 s. New calls are now compared with its usual pace too, and the waits stay at 3 to 4 s.
 
 ## Not done
 

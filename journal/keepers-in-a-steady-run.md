@@ -35,6 +35,8 @@ On four cores of a busy machine with a slow disk, calls share their rounds, as t
 | On each disk, MB | 1,344, 1,366, 1,288 | 1,351, 1,598, 1,834 |
 | [Filling an empty host](filling-a-copy.md) under that load | 1,323 MB in 20.2 s | 1,881 MB in 18.0 s |
 
+A busy keeper now also keeps its free memory in huge pages, as a worker does, until it has grown by half. Beside the code without that, it spent 1.90, 1.49 and 1.18 ms a call against 1.97, 1.62 and 1.28, in three spans of one run.
+
 ## Readers
 
 Each of eight ranks asked each shard for endings ten times a second. Under the heavy load, a shard had 65 calls a second, and those questions were about a seventh of its keeper's time in Python.

@@ -64,9 +64,13 @@ async def test_a_worker_collects_only_once_its_memory_has_grown(show, monkeypatc
 
 
 @pytest.mark.parametrize(
-    ("is_worker", "busy", "gives_back"), [(True, True, False), (True, False, True), (False, True, True)]
+    ("is_worker", "busy", "growth", "gives_back"),
+    [(True, True, 0, False), (True, False, 0, True), (False, True, 0, False), (False, True, 2**30, True)],
 )
-async def test_only_a_busy_worker_keeps_its_free_memory(show, monkeypatch, is_worker, busy, gives_back):
+async def test_a_busy_process_keeps_its_free_memory_until_it_grows(
+    show, monkeypatch, is_worker, busy, growth, gives_back
+):
+    monkeypatch.setattr(collector, "resident_bytes", count(0, growth).__next__)
     done, loop = asyncio.Queue(), asyncio.get_running_loop()
     monkeypatch.setattr(collector, "GIVE_BACK_S", 0)
     monkeypatch.setattr(collector, "time", SimpleNamespace(thread_time=count(0, busy).__next__))

@@ -70,13 +70,16 @@ class Collector:
                 size = resident_bytes()
 
     async def give_back(self) -> None:
-        """A busy worker would soon need those pages again, and giving any back breaks up its huge ones."""
+        """A busy process would soon need those pages again, and giving any back breaks up its huge ones."""
+        size = resident_bytes()
         while True:
             spent_s = time.thread_time()
             await asyncio.sleep(GIVE_BACK_S)
             if self._in_a_crowd:
                 continue
-            if self._is_weighed and time.thread_time() - spent_s > BUSY * GIVE_BACK_S:
+            may_keep = self._is_weighed or resident_bytes() < size + max(LEAST_GROWTH, size // 2)
+            if may_keep and time.thread_time() - spent_s > BUSY * GIVE_BACK_S:
                 await asyncio.to_thread(into_huge_pages)
             else:
                 give_back_memory()
+                size = resident_bytes()
