@@ -1,4 +1,4 @@
-"""How often a reader of endings that has caught up asks again. Its client and its worker both keep to this."""
+"""How often a reader of endings that has caught up asks again. Its client and its worker both use this."""
 
 _LEAST_S, _MOST_S = 0.1, 0.5
 _FOR_EACH_RANK_S = 0.04
