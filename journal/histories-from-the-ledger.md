@@ -13,7 +13,7 @@ A piece is filed only under the digest that the worker took, and the rebuilt req
 | **Cut the rows that are there** | No new format, and it serves old archives and every dialect. Clients had to cut a long string apart from what surrounds it, since rows keep only the string as it was written |
 | Store each request's new pieces in its row | Not built. It would find short messages too. But every call would pay for it, and each change of worker would store a history again |
 | The client names its parent, and sends only what follows | Not built. The link would rest on its word, and a sandbox from a disk knows no parent |
-| Also work out the hash chain ahead | Not built. Reading a history afresh is a quarter of the wave's CPU. But proving that the request has that history takes a scan and a comparison of each turn, so about half would be saved, in the code that decides links |
+| Also work out the hash chain ahead | Built later, and [it lost](#why-first-calls-still-missed). Reading a history afresh is a quarter of the wave's CPU. But proving that the request has that history takes a scan and a comparison of each turn, so about half would be saved, in the code that decides links |
 
 Strings under 1 KiB are not found, so a history of short messages is still uploaded.
 
@@ -59,7 +59,39 @@ Most shards had moved to other homes, and the rig still sent agents to the first
 That loaded the keepers, which moved 87 more leads during the wave.
 
 **We had taken the link for the limit, and on those hosts it is the CPU.** At 40,000, whole requests took 4.0 s at nine hosts in ten, against 3.0 with pieces in memory. A row read in the wave costs a worker about 1.5 ms, which is more than an upload does.
-So at most 128 requests now wait for rows, and the rest upload meanwhile. That number was not tuned, and **the present code has not run on separate hosts.**
+So at most 128 requests now wait for rows, and the rest upload meanwhile. That number was not tuned.
+
+## Why first calls still missed
+
+On 16 hosts, 22,436 of 40,000 first calls missed, and the last took 6.0 s. The rig and real clients had different causes.
+
+**The rig gave its sandboxes 2 s.** Reading ahead takes about 1.5 ms a rollout here, and longer on a slow host. One worker with 625 rollouts, on three cores of a quiet VM, in six runs:
+
+| Sandboxes take | Misses | The last first call, s: median, and range |
+| --- | --- | --- |
+| 0.3 s | 369 to 564 | 2.9, 2.3 to 3.4 |
+| 2 s, with half of each core stolen | 98 to 382 | 5.1, 3.4 to 6.6 |
+| 6 s | 13 to 19 | 2.2, 1.9 to 2.8 |
+
+Those 13 to 19 had made-up histories, which no ledger has. Real sandboxes take far longer than 6 s to come back by the thousand, so give the rig `--sandboxes 8` as well.
+
+**Real clients missed whatever the time, and the rig could not show it,** since all of its messages are long. [With turns of real sizes](experiments/restored_misses.py), in six kinds of 300 sessions:
+
+| Change | Of 300 first calls, missed |
+| --- | --- |
+| None. A client sent nothing if what the ledger lacks was over an eighth of the request, and each miss had the rows read again | 198 to 276 |
+| It sends that however much it is, but not the tools that follow the messages. A worker also spells replies as Python's `json` does | 7 to 51 |
+| It also sends pieces under 1 KiB. What follows a string counts toward its length, so a row and a request disagreed on those just under | 0 to 5 |
+
+A restored agent then sends 12 to 37% of its history. That is in vain if its worker has not restarted, which is the price. Rows that were read ahead are no longer read again on a miss.
+
+| What lost | |
+| --- | --- |
+| [Working out the hash chain ahead](patches/hash-histories-ahead.patch), and proving that a request has the same turns by one digest | Reading a history fell from 1.0 ms to 0.6, and the last call by 14% at the median, from 16% less to 3% more. It takes 1.8 ms more of the idle time, is in the code that decides links, and gains nothing if a harness changes one reply as it sends it back |
+| Not reading ahead while requests wait | 2.9 s against 2.9, and 5.1 against 5.4 on the slow worker. Within the noise, so it was taken out |
+| Reading ahead as a worker starts | Not built. It suits the rig, which restores a checkpoint of seconds ago. After minutes, most of that checkpoint's rollouts have ended |
+| Keeping each request's own bytes in its row, so that its bookmark can be made ahead | Not built. It could save a third of the wave, but every call would store its parent's reply again |
+| One message for many rollouts' rows | Not built. Decompressing, cutting and hashing are over nine tenths of what a worker spends on reading ahead |
 
 ## The roofline
 
@@ -72,4 +104,4 @@ For a worker's 625 rollouts at 40,000, or 781 at 100,000:
 | The history's bytes: unescaping, SHA-256, two copies and the send, about 0.6 ms a call | 0.04 | 0.4 | 0.5 |
 | A worker's CPU as it is on separate hosts, about 3.5 ms a call with the replies that come meanwhile | 0.2 | 2.2 | 2.7 |
 
-What stands in the way is the last row. By a profile of the wave, a quarter is reading the history afresh, and no other step has a tenth.
+What stands in the way is the last row. By a profile of the wave, a third is reading the history afresh, and the rest is what any call costs.

@@ -28,6 +28,22 @@ A profile of the wave found nothing large in the workers but ordinary calls, and
 **Copying them while the sandboxes start lost** ([patch](patches/branch-before-the-wave.patch)). The last call went from 2.8 to 2.6 s and the median from 1.4 to 1.5, both within the noise, and the request from 93 to 129 ms.
 These rollouts had few stored calls. With hundreds each it may yet win, but so would a branch that points to its base.
 
+## Replies that pass first calls
+
+With whole requests, the last first call took 25 s at 100,000 rollouts, and workers spent twice as long on replies as on requests meanwhile. Replies go first, so a slow worker's last request waited for most of the others' whole calls.
+For 20 s from the first queue after a restore, a worker now takes replies and requests in the order in which they came. That crowd is bounded, so it needs no such brake, and the engines are fed sooner.
+
+One worker with 625 rollouts and whole requests, on three cores of a quiet VM. The last first call, in seconds, in six runs side by side:
+
+| | Replies first | In order |
+| --- | --- | --- |
+| 65% of each core stolen | 6.3, 5.6, 6.9, 5.4, 4.0, 4.3 | 5.5, 4.9, 5.9, 5.1, 3.7, 3.5 |
+| None stolen, so that few replies come in the wave | 2.0, 1.6, 2.1, 1.9, 1.2, 1.3 | 1.9, 1.8, 2.0, 1.9, 1.2, 1.3 |
+
+It gains 13% on the slow worker, and should gain more the longer a wave is. Early replies wait longer by as much. When the run ended, 21 first calls had no reply yet in those six runs, against 6.
+
+The fleet's rate of calls in the wave stays below its steady rate. That is no hidden limit: each agent has one call, so a wait can only lower the rate.
+
 ## Broken connections
 
 Behind the uplink, about nine of 1,875 agents lose a connection in a restore, and none do with the proxy. Of 17 in one run, 12 had just read a reply on it, and all 17 retries were answered.

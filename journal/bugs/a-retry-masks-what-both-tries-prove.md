@@ -10,3 +10,13 @@ That takes an agent which no key singles out, as after a restore with the cluste
 **Fix.** Where the lists differ, the verdict compares all that each leads to.
 
 **Test.** `tests/core/test_replayed_children.py`.
+
+**Sweeps.** 5,000 seeds with equal replies did not show it again, on the commit that first did or on a later one. About 2,000 with [far more forks and lost replies](../experiments/equal_replies.py) did not either, but five failed otherwise:
+
+| Check | Cause |
+| --- | --- |
+| `parent` | An earlier turn's mark lay beyond an ambiguous link, and cost a request its own link. Fixed |
+| `continuous` | An old agent's mark of a reply that was asked for again is served in every later timeline. Known issue |
+| `exact` | A request that a pause had queued dated the discarding of an unconfirmed reply after the checkpoint. Known issue |
+| `main_line` | The oracle's. It forgets a restore after which no call was made, and asks for more than is promised without `one_agent` |
+| `left_out` | The oracle's. It excuses the link of a request with an equal reply's mark, and still asks for that link's proof |

@@ -4,7 +4,8 @@ import pytest
 
 from rollbook.core import commands
 from rollbook.core.call import NO_ROOM, RESET, TAKEN, UNKNOWN, Stamp
-from rollbook.core.request import Receipt, Sender, ToolMark
+from rollbook.core.request import Receipt, Sender, ToolMark, mark_name
+from tests.core.shard import Run
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
 
@@ -70,6 +71,25 @@ def test_a_first_draw_is_refused_once_a_restore_has_gone_back_before_both(run, s
     run.call("again", "q")
     run.restore(scope)
     assert run.arrive("next", **shows).code == "discarded_history"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mark is excused in every life.")
+def test_so_is_its_mark():
+    scope = (run := Run("ledger")).seal()
+    run.call(first := "x-0123456789abcdef-1-1-f", "q", outcome=RESET)
+    run.round_trip()
+    run.call("again", "q")
+    run.restore(scope)
+    assert run.arrive("next", marks=(ToolMark(mark_name(first), True),)) == commands.DISCARDED_HISTORY
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first request dates its discarding.")
+def test_a_checkpoint_with_a_second_draw_lacks_the_first_though_a_queued_request_came_before():
+    (run := Run("ledger")).call("x", "q", outcome=RESET)
+    run.round_trip()
+    run.arrive("queued", "q", epoch=run.epoch + 1)
+    run.call("again", "q", held=True)
+    assert run.unconfirmed(run.seal()) == []
 
 
 def do_a_turn_again(run, outcome, sender, cause="test", **url):

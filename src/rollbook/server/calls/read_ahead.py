@@ -17,7 +17,6 @@ from rollbook.server.calls.recovery import pieces_in
 
 _AT_ONCE = 8
 """Enough to keep an idle worker busy. A busy one takes no more than these in a turn of its loop."""
-_BUSY_S = 0.25
 
 
 def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
@@ -41,8 +40,6 @@ def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
 
     async def read_each(rollouts: Iterator[str]) -> None:
         for rollout in rollouts:
-            while worker.scheduler.longest_wait_s:  # Those requests look for their own, or are sent again.
-                await asyncio.sleep(_BUSY_S)
             if not pieces.are_few:
                 return
             if rollout in pieces:
