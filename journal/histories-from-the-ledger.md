@@ -73,7 +73,7 @@ On 16 hosts, 22,436 of 40,000 first calls missed, and the last took 6.0 s. The r
 | 2 s, with half of each core stolen | 98 to 382 | 5.1, 3.4 to 6.6 |
 | 6 s | 13 to 19 | 2.2, 1.9 to 2.8 |
 
-Those 13 to 19 had made-up histories, which no ledger has. Real sandboxes take far longer than 6 s to come back by the thousand, so give the rig `--sandboxes 8` as well.
+Those 13 to 19 were probably still in their first call at the checkpoint, with a made-up history that no ledger has. Real sandboxes take far longer than 6 s to come back by the thousand, so give the rig `--sandboxes 8` as well.
 
 **Real clients missed whatever the time, and the rig could not show it,** since all of its messages are long. [With turns of real sizes](experiments/restored_misses.py), in six kinds of 300 sessions:
 
@@ -91,7 +91,7 @@ A restored agent then sends 12 to 37% of its history. That is in vain if its wor
 | Not reading ahead while requests wait | 2.9 s against 2.9, and 5.1 against 5.4 on the slow worker. Within the noise, so it was taken out |
 | Reading ahead as a worker starts | Not built. It suits the rig, which restores a checkpoint of seconds ago. After minutes, most of that checkpoint's rollouts have ended |
 | Keeping each request's own bytes in its row, so that its bookmark can be made ahead | Not built. It could save a third of the wave, but every call would store its parent's reply again |
-| One message for many rollouts' rows | Not built. Decompressing, cutting and hashing are over nine tenths of what a worker spends on reading ahead |
+| One message for many rollouts' rows | Not built. Decompressing, cutting and hashing are about three quarters of what a worker spends on reading ahead |
 
 ## The roofline
 

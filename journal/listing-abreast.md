@@ -20,13 +20,13 @@ One page of one shard was under way at a time. A page of 1,000 rows took 126 ms 
 | A save of 346 MB | 3.39 | 3.04 | 36 | 47 | | 1.0 on five cores |
 | A load | 3.19 | 3.42 | 27 | 118 | | 1.8, the same |
 
-The last two did not change, and so show the noise. Building a row's line in one step took the worker from 11 µs to 7, and asking abreast gave the rest.
+The last two did not change, and so show the noise. A row's line is also built in one step now. The worker's CPU fell from 11 µs to 7, and the two changes were not timed apart.
 
 ## What stands in the way
 
 A listing is now bound by one worker's loop: 140,000 rows a second, or 12,000 with samples. `share=` spreads that over more, and the large drills now ask for 16 shares, each of which is repeated alone if it breaks off.
 
-A save already passes stored bytes on as they are, and all workers share it. It takes 83 µs of CPU for a row of 5.6 KB, so four cores fill the 440 MB/s that [the one gateway](what-a-save-reads.md) took at 100,000. **The store was the limit there.**
+A save already passes stored bytes on as they are, and all workers share it. It takes 83 µs of CPU for a row of 5.6 KB, so seven cores fill the 440 MB/s that [the one gateway](what-a-save-reads.md) took at 100,000. **The store was the limit there.**
 A load writes three copies, at 40 µs a row each.
 
 | Not built | Why |

@@ -30,7 +30,7 @@ These rollouts had few stored calls. With hundreds each it may yet win, but so w
 
 ## Replies that pass first calls
 
-With whole requests, the last first call took 25 s at 100,000 rollouts, and workers spent twice as long on replies as on requests meanwhile. Replies go first, so a slow worker's last request waited for most of the others' whole calls.
+With whole requests, the last first call took 25 s at 100,000 rollouts, and workers spent about as long on replies as on requests meanwhile. Replies go first, so a slow worker's last request waited for most of the others' whole calls.
 For 20 s from the first queue after a restore, a worker now takes replies and requests in the order in which they came. That crowd is bounded, so it needs no such brake, and the engines are fed sooner.
 
 One worker with 625 rollouts and whole requests, on three cores of a quiet VM. The last first call, in seconds, in six runs side by side:

@@ -11,7 +11,7 @@ That takes an agent which no key singles out, as after a restore with the cluste
 
 **Test.** `tests/core/test_replayed_children.py`.
 
-**Sweeps.** 5,000 seeds with equal replies did not show it again, on the commit that first did or on a later one. About 2,000 with [far more forks and lost replies](../experiments/equal_replies.py) did not either, but five failed otherwise:
+**Sweeps.** 5,000 seeds with equal replies did not show it again, on the commit that listed it or on a later one. About 2,500 with [far more forks and lost replies](../experiments/equal_replies.py) did not either, but five failed otherwise:
 
 | Check | Cause |
 | --- | --- |
