@@ -21,7 +21,7 @@ from rig.checkouts import usage
 sys.path.append(str(Path(__file__).parent.parent))
 from rollbook import AsyncRollbook
 from rollbook.archive import files
-from rollbook.core.commands import Cut
+from rollbook.core.commands import ShardSeal
 from rollbook.core.tally import Tally
 from tests.support.cluster import running_cluster
 from tests.support.http import bearer
@@ -65,7 +65,7 @@ async def multiply(location, rows):
         tally = Tally.of_all([call for each in rollouts for call in each.calls], held=False)
         parts.append(files.Part(0, len(parts), name, packs | {name: len(index)}, tally))
     name = f"rows-{rows}"
-    checkpoint = replace(first.checkpoint, name=name, id=name, cuts=(Cut(0, files.total(parts)),))
+    checkpoint = replace(first.checkpoint, name=name, id=name, seals=(ShardSeal(0, files.total(parts)),))
     manifest = replace(first, checkpoint=checkpoint, parts=parts)
     await archive.store.write(files.manifest_file(name), files.encode(manifest))
     return name, files.total(parts).rows
