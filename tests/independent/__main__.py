@@ -23,7 +23,7 @@ from tests.independent.checks_rows import FAILURES, ROWS
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
-from tests.independent.early import Early
+from tests.independent.early import Early, Starved
 from tests.independent.engine import Fleet
 from tests.independent.forgeries import try_forgeries
 from tests.independent.forgeries_rolls import try_forgeries_of_rolls
@@ -66,7 +66,7 @@ def running(options, folder, tls=False):
 
 def under_faults(options, folder):
     with running(options, folder / "faults", options.tls) as (cluster, model):
-        kind = {"churn": Churn, "early": Early, "growth": Growth}.get(options.only, Run)
+        kind = {"churn": Churn, "early": Early, "growth": Growth, "starved": Starved}.get(options.only, Run)
         run = kind(cluster, options.seed, options.agents, options.chat_only, options.pace)
         run.play(options.duration, options.faults)
         record = json.dumps(run.record | {"generations": dict(model.generations)})
@@ -247,13 +247,15 @@ def main(arguments=None):
             "forks",
             "early",
             "growth",
+            "starved",
         ],
         help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts; "
         "lives: amid rewinds, old agents and power cuts; long: rolls with safe points, long holds and saved "
         "tokens; mixed: lives with a judge, budgets, ranks, racks and quarantine; "
         "forks: lives on two model servers, with children and deleted parents; "
         "early: faults with a trainer that waits for no client; "
-        "growth: that and churn, from --hosts 1 to three and back",
+        "growth: that and churn, from --hosts 1 to three and back; "
+        "starved: early, with processes and hosts that get little CPU",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
     parser.add_argument("--rounds", type=int, default=9, help="checkpoints that the stories go through")

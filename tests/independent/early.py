@@ -51,3 +51,17 @@ class Early(Run):
             cluster.post("weights", version=version, request_id=version)
             self.record["weights"].append((began, time.time(), version))
         return super().conclude(note, verb, **body)
+
+
+class Starved(Early):
+    kinds = ("starve worker", "starve host", "starve keeper", "starve control")
+
+    def plan(self, seconds, wanted):
+        return super().plan(seconds, wanted or "starve")
+
+    def checkpoint(self, verb):
+        """One follows another for as long as the fault lasts."""
+        committed = super().checkpoint(verb)
+        while self.fault and self.fault.is_alive():
+            committed = super().checkpoint("commit")
+        return committed

@@ -49,6 +49,7 @@ PARTS = [
     [*FORKS, "--control", "etcd", *["--cuts"] * (not why_not())],
     [*FORKS, "--control", "sqlite", "--workers", "1", "--hurried"],
     ["--only", "early", "--duration", "150", "--control", "etcd"],
+    ["--only", "starved", "--duration", "150", "--control", "etcd", "--agents", "48"],
     ["--only", "growth", "--duration", "150", "--control", "etcd", "--hosts", "1", "--workers", "1"],
     *(
         ["--only", "api", "--control", control, "--workers", str(workers), "--probes", f"^({names}):"]

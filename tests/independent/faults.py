@@ -38,6 +38,8 @@ class Fault(threading.Thread):
             "restart",
         ):  # These workers are not lost, so no check makes allowances for them.
             self.note |= {"urls": [], "draining": urls}
+        if self.how == "starve":
+            self.note["urls"], self.turns = [], (draw.choice([0.1, 0.3, 0.8]), draw.choice([0.02, 0.05]))
         self.record = run.record
 
     def choose(self, draw):
@@ -58,7 +60,7 @@ class Fault(threading.Thread):
     def run(self):
         time.sleep(self.delay)
         self.note["began"] = time.time()
-        if self.how in ("restart", "slow"):
+        if self.how in ("restart", "slow", "starve"):
             getattr(self, self.how)()
             return
         for pid in self.pids:
@@ -92,17 +94,21 @@ class Fault(threading.Thread):
         self.note["mending"] = self.note["mended"] = time.time()
 
     def slow(self):
-        """It runs a third of the time for 15 s, so that its leads move by load."""
+        """It runs a third of the time, so that its leads move by load."""
+        self.starve((0.06, 0.03))
+        leads = {host["name"]: host["leads"] for host in self.cluster.get("hosts").json["hosts"]}
+        print(f"{'':9}leads with {self.host['name']} slow: {leads}", flush=True)
+
+    def starve(self, turns=None):
+        """For 15 s it is stopped and runs by turns. It is not lost, so no check makes allowances for it."""
         self.note["struck"] = time.time()
         self.record["faults"].append(self.note)
         self.struck.set()
         while time.time() < self.note["struck"] + 15:
-            for number, seconds in ((SIGSTOP, 0.06), (SIGCONT, 0.03)):
+            for number, seconds in zip((SIGSTOP, SIGCONT), turns or self.turns, strict=True):
                 for pid in self.pids:
                     send_signal(pid, number)
                 time.sleep(seconds)
-        leads = {host["name"]: host["leads"] for host in self.cluster.get("hosts").json["hosts"]}
-        print(f"{'':9}leads with {self.host['name']} slow: {leads}", flush=True)
         self.note["mending"] = self.note["mended"] = time.time()
 
     def await_exit(self):
