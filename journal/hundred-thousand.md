@@ -203,3 +203,8 @@ The second timeline's ledger was never read, so the run says nothing of its dura
 One more reply was sent 3.5 s after its retry, on a slow host. Six calls without the rack seemed to wait for 30 to 38 s. With no rows, the drill could not tell their wait for admission from that of their replies.
 
 The 24 remaining hosts ended with 20 GB each, all of it live: the drill deletes no checkpoint, and so frees no row.
+
+## A seventh run
+
+**The question.** Does [the new shedding](shedding.md) take load from a slow host here, without running away as the last did on real machines? Does every promise hold, with the whole ledger read?
+And on the same machines, in two halves and then whole: what do a prepare of one round, cheaper calls and the changes to a restore gain beside `55e4f30f`?
