@@ -79,3 +79,34 @@ After both changes, with 12 rollouts a step and the 24 shards that had become th
 
 Neither is quite flat. Each shard may keep 16 MiB of waste, so 24 of them filled so small a quota to its low mark before compaction cleared it. The transcripts gave way as they should, and no call was refused.
 The archive gains a file for each shard every 64 epochs, for the deleted ids. At this size each is mostly an empty block, and reading them back is probably why saves still slow down.
+
+## The soak with retired ids
+
+```sh
+python benchmarks/week.py --steps 1008 --day 144 --days-a-cluster 7 --rollouts 32 --shards 3 --keep-released 60
+```
+
+That is a whole week's saves and 32,256 rollouts in one cluster, on three hosts with etcd that shared two cores. Each column is one run. Sizes are in MB, of the fullest host or the largest process.
+
+| | Before [ids were retired](tombstones.md#retired-ranges): step 72, 288, 576 | Now: step 72, 288, 576, 1,008 |
+| --- | --- | --- |
+| Ledger, which compaction takes up and down | 41, 48, 53 | 25, 25, 25, 21 |
+| A shard's index | 0.16, 0.60, 1.22 | 0.00, 0.02, 0.02, 0.02 |
+| Transcripts | 18, 12, 12 | 24, 16, 20, 21 |
+| Archive | 4.6, 3.7, 4.0 | 3.3, 4.5, 4.5, 4.6 |
+| Its files | 95, 113, 155 | 43, 69, 82, 104 |
+| A save, in s | 0.38, 0.54, 0.61 | 0.26, 0.39, 0.34, 0.32 |
+| A keeper's memory | 89, 120, 156 | 86, 88, 90, 96 |
+| A worker's | 85, 97, 107 | 86, 101, 103, 105 |
+| The trainer's | 64, 74, 71 | 65, 74, 81, 73 |
+| etcd's | 77, 112, 118 | 74, 107, 120, 148 |
+| etcd's disk | 133, 150, 160 | 133, 150, 168, 243 |
+
+The keepers' growth was not the ids. It went on once they were retired, and we suspected the decoder, since that had made the objects. They were garbage in cycles: with a pause every second, [the collector's threshold](collector.md) never came down. It now does within a minute.
+
+What still grows:
+
+- etcd's log, by files of 64 MB, until it has the five that etcd keeps. The run reached two and a spare.
+- Each host's `node.log`, by 2.6 MB a week here.
+- The archive's small files: one for each restore, and a few notes.
+- A keeper, by 10 MB in the week. That was not traced. A shard's summary keeps a few numbers for each epoch.

@@ -71,6 +71,8 @@ Once, at `56567152`, on 7 cores with the agents and the stub. Three workers stan
 | Restore, until every first call is admitted | 4.4 s |
 | A worker's memory | 1.2 GB |
 
+A second run, on six cores, had 137 calls a second, stalls of 1.1 to 1.4 s and a restore of 7.6 s. The three copies grew by 20 MB a second, and took 4.7 GB after 200 s.
+
 ## The stall
 
 From `benchmarks/reopening.py here --kind heavy --kb 512 --rollouts 1500 --uplink 0 --routing base-url --warm 45 --hold 20 --play 14 --checkpoints 2 --restore 0`, on 5 cores. Each worker has its load in a full run.

@@ -59,6 +59,8 @@ We had blamed the wait for a killed sandbox's receipt. `benchmarks/notice.py` sh
 
 Every roll now stops waiting a third of the way into the notice. It then rewinds the tasks that it lacks, and has them with their last snapshots. An ordinary roll does that for a sandbox that has died.
 
+With 4,000 agents in the trainer's process, whose snapshots take 1 s, 512 at once, an ordinary save took 27 s on three cores. The last one took 24.7 s, and then 17.8 s once the rewound were held in batches and not looked up one by one. It had all 4,000, a quarter with new snapshots.
+
 | Other ways to keep those tasks | Against |
 | --- | --- |
 | Leave them out, or keep the save before | One or the other loses progress, as in the table |

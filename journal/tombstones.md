@@ -104,4 +104,4 @@ A rollout under it gets no tombstone, saves pass over older ones, and compaction
 - **It has only ids of one length.** An agent names its forks after its own rollout, and must be able to fork after a job has gone back to an old folder. Those forks keep their tombstones.
 - **`Runner`'s ids begin with the time,** and it retires all below its oldest running task after each save. A job reads the range before its first id, so a clock that is behind only delays the next.
 
-[The soak](a-week-with-no-operator.md#the-soak) has the figures.
+[The soak](a-week-with-no-operator.md#the-soak-with-retired-ids) has the figures.
