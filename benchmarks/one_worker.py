@@ -64,7 +64,8 @@ class Run:
 
     def start(self, since, until):
         family = [each for node in self._nodes for each in processes.family(node.pid)]
-        self._pid = [each.pid for each in family if each.kind == "worker"][MEASURED]
+        workers = [each.pid for each in family if each.kind == "worker"]
+        self._pid, self._watcher = workers[MEASURED], workers[0]
         self._keepers = [each.pid for each in family if each.kind == "keeper"]
         self._agents = checkouts.apart(self._play, since, until)
         self._stack.callback(self._agents.kill)
@@ -88,6 +89,7 @@ class Run:
             "faults": faults,
             "switches": switches,
             "keepers": sum(map(_cpu_ms, self._keepers)),
+            "watcher": _cpu_ms(self._watcher),
             "at": time.time(),
         }
 
