@@ -27,7 +27,7 @@ A piece of Python took 161 µs in a loop, 359 after sleeping for 4 ms, and 315 a
 | The sieve by AVX-512, ids and short strings with fewer branches, and CRC-32 by zlib-ng | 7.09, 6.96; 7.30, 7.07 | 2.5% | **Kept** |
 | A head by one pattern, histograms in batches, and [lag sampled less often](patches/lag-sampled-less-often.patch) | 7.26, 7.16; 6.64, 6.64; 6.79, 6.70; 6.64, 6.55 | 1% | **The first two are kept.** The third slows the answer to a burst |
 | [Our own TLS layer between processes](patches/own-tls-between-peers.patch) | 7.52, 7.47; 7.29, 7.27 | None | |
-| [An answer read into place, around the parser](patches/answer-around-the-parser.patch) | 7.06, 7.01; 7.03, 7.06 | None | It saves two copies of 370 KB |
+| An answer read into place, around the parser | 7.06, 7.01; 7.03, 7.06 | None | It saves two copies of 370 KB. [Kept later](one-worker-at-scale.md) |
 | [Prefetching the 1,500 hottest lines of machine code](patches/prefetch-and-remap.patch) at each wake-up | 6.53, 6.61; 6.65, 6.57 | None | |
 | Token-in: showing the renderer 384 bytes of the parent's ids, not 2,048 | 11.17, 10.84; 11.69, 11.55 | None | The keepers fell as much, so it is noise |
 

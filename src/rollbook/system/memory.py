@@ -28,7 +28,7 @@ def into_huge_pages() -> None:
     """A call's code and objects lie all over the heap, and each page's address has to be looked up again.
 
     It takes only ranges that are mostly in use, and may take its time, so it is for a thread. New memory
-    gets small pages, so that no call waits for a large one. See journal/cold-calls.md.
+    gets small pages, so that no call waits for a large one. See journal/one-worker-at-scale.md.
     """
     if not (glibc := _glibc()):
         return
