@@ -52,7 +52,8 @@ Three changes are for what this rig's model and agents lack:
 - **Long histories.** Trials of saving had 14% of a worker's loop on 16 hosts at 128,000 tokens, besides their questions to the server. That was not run again.
 - **HTTPS.** OpenSSL's buffer kept the size of a connection's largest read: 357 KB each, and now 68. Its CPU did not change.
 
-The ruler sees little of this, since it has short generations, no kernel and no caches.
+The ruler sees little of this, since it has short generations, no kernel and no caches. It had been 4.3% over its budget. Chat is now 2% over, and the other two kinds are at it, so the budget stays.
+Its yardstick counted 2.7% more in one run that had `PYTHONPATH` set, which we did not trace.
 
 ## What failed, or was not worth it
 
@@ -78,6 +79,16 @@ Without a collection, no step stopped the loop for over 7.5 ms in three profiles
 At half of a core, p99 was four times the median, and 52 to 62 ms. So the 0.3 to 1.4 s of separate machines are not a worker's own work. We take them to be time that its host loses, and the waits for shards on such hosts.
 
 The first worker also watches the model servers for all. With 256 of them, its pings took 11% of a core. Hearing 128 workers' reports would take 8% more, by a loop. That is left as it is.
+
+## Beside Agent Lightning
+
+**The target of 5 times is missed: it cost 3.9 and 3.4 times as much as rollbook,** where [it had been 5.0](../docs/performance.md#beside-other-gateways).
+`benchmarks/cost.py` ran with 128 KB on Python 3.13, just after each of the runs above. The first of the three ended early, and we had not kept its message. Ms of CPU a call:
+
+| | 4 callers | 256 | Of that, workers | Keepers |
+| --- | --- | --- | --- | --- |
+| Rollbook | 4.41, 5.20 | 2.74, 3.48 | 1.89, 2.37 | 0.85, 1.09 |
+| Agent Lightning | 10.56, 11.86 | 19.62, 24.44 | | |
 
 ## What stands in the way
 
