@@ -165,12 +165,12 @@ Promises 2, 3, 4 and 6 held over 3,771,365 replies, through a rewind, a restore,
 | --- | --- |
 | Five calls were not in a checkpoint, though the model had finished them 2.1 to 2.5 s before their reopening | All were on one worker, just after a pause that outlasted its limit. Their clients got them only after their own reopening, as calls of the next epoch. No snapshot had them, so nothing was lost: [the check was wrong](bugs/unread-replies-taken-for-held.md) |
 | Two replies were sent 2.2 and 2.8 s after a retry or a cancel | [Traced later](bugs/replies-after-a-retry.md) |
-| 282 calls waited over 30 s | The five that were listed came in a pause, and were then held up for a shard. One shard had lost a voter to the full disk and another with the rack, and stalled for 50 s. We did not read the rest |
+| 282 calls waited over 30 s | The five that were listed came in a pause, and were then held up for a shard. One shard had lost a voter to the full disk and another with the rack, and stalled for 50 s. We did not read the rest. [Since traced](bugs/replies-wait-in-turn-for-a-stalled-shard.md) |
 
 | What else it showed | Since |
 | --- | --- |
 | Leads moved 337 times in nine minutes, back and forth among keepers that were all 60 to 70% busy | A lead moves only from a keeper that is late, to one that is far prompter |
-| That stalled shard's new copy had been filling for 105 s, giving way to calls | A shard that lacks a copy refills faster |
+| That stalled shard's new copy had been filling for 105 s, giving way to calls | A shard that lacks a copy [refills faster](filling-a-copy.md) |
 | A sixth of a keeper's loop went to finding new endings among all its rollouts | It looks only at those that have changed |
 | A worker's profile had one very long collection of garbage | [The collector](collector.md) |
 | With no fault, p99 was 2.9 s, the first plain pause stalled for 12.5 s, and the restore's last call took 27 s. The busiest worker ran at 80% and the busiest machine at 83%, of which the VM's own networking took over a core. 443,803 requests got `worker_busy` in all | Open. These hosts have too little slack for a wave at this CPU a call |

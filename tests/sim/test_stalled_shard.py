@@ -23,7 +23,7 @@ def followers(stage):
     return [host for host in stage.cluster.hosts if host != stage.leader]
 
 
-def stall_beside_a_pause(stalls_after_s, plant=None):
+def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
     """The pause takes 25 s, and the stall 60. Returns the longest waits, and the leader's commands a call."""
     ended, asked, answer = [], [], Leader.answer
 
@@ -31,6 +31,7 @@ def stall_beside_a_pause(stalls_after_s, plant=None):
         worker = f"{stage.leader}/w0"
         await stage.call(worker)
         prepared = await stage.prepare(worker, "c")
+        ease = stage.faults.short_cpu(worker, step_s) if step_s else bool
 
         async def commit():
             await asyncio.sleep(25)
@@ -51,6 +52,7 @@ def stall_beside_a_pause(stalls_after_s, plant=None):
         stage.send = lambda to: tasks.append(asyncio.ensure_future(time(send(to))))
         await offer(stage, 1, 20, lambda: worker)
         await asyncio.gather(*tasks)
+        ease()
         await stage.health()
 
     with patch.object(Leader, "answer", lambda *given: asked.append(1) or answer(*given)):
@@ -60,9 +62,11 @@ def stall_beside_a_pause(stalls_after_s, plant=None):
     return before_s, after_s, len(asked) / len(ended)
 
 
-@pytest.mark.parametrize("stalls_after_s", [10, 27])
-def test_no_call_waits_30_s_before_the_model_or_after_it_and_few_tries_reach_the_leader(stalls_after_s):
-    before_s, after_s, tries = stall_beside_a_pause(stalls_after_s)
+@pytest.mark.parametrize(("stalls_after_s", "step_s"), [(10, 0), (27, 0), (27, 0.003)])
+def test_no_call_waits_30_s_before_the_model_or_after_it_and_few_tries_reach_the_leader(
+    stalls_after_s, step_s
+):
+    before_s, after_s, tries = stall_beside_a_pause(stalls_after_s, step_s=step_s)
     assert before_s < LONGEST_S > after_s and tries < 300
 
 
