@@ -73,7 +73,7 @@ It does not suit `test_streams`, which saves every 0.1 ms of working time, nor t
 
 A scan finds about 50 sleeps in tests with a real clock. Most give something time *not* to happen, or are a fault's length, so a slow machine cannot fail them.
 Six tests slept for an event, or raced a timer. They now wait until etcd's threads have stopped, until arrays are freed, or use the clock above.
-Two tests in `host/test_etcd_member` still sleep 0.5 s for etcd's own commit, which shows no event.
+Two tests in `host/test_etcd_member` slept 0.5 s for etcd's own commit, and now wait until its database's file has the key.
 
 ## Traced one by one
 

@@ -241,12 +241,18 @@ async def test_a_learners_disk_is_refused_as_the_survivor_and_left_as_it_was(clu
     assert before and files() == before
 
 
+async def in_the_database(cluster, key):
+    """etcd writes its database in batches, some time after its log."""
+    file = cluster.config.host_dir("h0") / "etcd/member/snap/db"
+    await eventually(lambda: f"/{key}".encode() in file.read_bytes())
+
+
 async def test_members_that_join_a_survivor_have_what_it_has(cluster):
     cluster.leave_etcd_alone()
     async with open_control(cluster.config) as store:
         await put_when_up(store, "first", b"x")
         assert await store.swap({}, {"last": b"x"})
-    await asyncio.sleep(0.5)  # Its database then has the write. Only another would sync the log's word on it.
+    await in_the_database(cluster, "last")  # Only another write would sync the log's word on it.
     await lose_two_disks_and_recover(cluster)
     cluster.start("h0", "h2")
     await eventually(lambda: all(control_copy_ready(cluster.config, host) for host in HOSTS))
@@ -259,7 +265,7 @@ async def test_a_survivor_keeps_the_last_write_that_it_confirmed(cluster):
     cluster.kill("h2")
     async with open_control(cluster.config) as store:
         await put_when_up(store, "first", b"x")
-        await asyncio.sleep(0.5)  # Its database is then written, and gets the next only after 0.1 s.
+        await in_the_database(cluster, "first")  # It gets the next only 0.1 s later.
         while True:
             with suppress(ControlUnavailable):
                 assert await store.swap({}, {"last": b"x"})
