@@ -22,7 +22,7 @@ while not state["last"]:
     said = {"role": "assistant", "content": reply["choices"][0]["message"]["content"]}
     state["messages"] += [said, {"role": "user", "content": "Go on."}]
     state["calls"].append(reply["id"])
-    if is_slow := Path(task["gate"]).with_name(f"slow-{task['prompt']}").exists():
+    if is_slow := (Path(task["gate"]).parent / f"slow-{task['prompt']}").exists():
         state["in_tool"] = True
     Path("new.json").write_text(json.dumps(state))
     Path("new.json").replace(file)
