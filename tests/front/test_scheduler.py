@@ -101,6 +101,21 @@ async def test_requests_that_have_waited_long_take_their_way_out_and_the_rest_ke
     assert await waits == [away, None, None]
 
 
+@pytest.mark.parametrize(
+    ("turns_s", "least_s", "most_s"),
+    [([0.04] * 30, 29.5, 29.5), ([1] * 30, 22, 23), ([60] + [0.001] * 15, 29.5, 29.5)],
+    ids=["busy", "hardly running", "frozen once"],
+)
+async def test_a_call_s_deadline_leaves_time_for_the_turns_that_acting_on_it_takes(turns_s, least_s, most_s):
+    moment = 0
+    shared = Scheduler(lambda: moment)
+    for turn_s in turns_s:
+        await shared.for_reply()
+        moment += turn_s
+        await pass_turns(1)
+    assert least_s <= shared.patience_s() <= most_s
+
+
 async def overload(shared, clock):
     """Each second 200 requests come and 20 replies. Returns the requests' waits once one is refused."""
     waiting = []
