@@ -10,6 +10,7 @@ import uvloop
 from aiohttp import web
 
 from rollbook.adapters.net.client_socket import listen
+from rollbook.server.http import idle_connections
 from rollbook.server.http.port import open_port
 from tests.front.socket_pairs import until
 from tests.support.waiting import PATIENCE_S
@@ -123,3 +124,19 @@ async def test_a_locked_door_closes_each_connection_once_it_is_idle_and_its_answ
             go_on.set()
             assert len((await busy.read()).partition(b"\r\n\r\n")[2]) == len(body)
     await runner.cleanup()
+
+
+async def test_a_connection_whose_calls_are_refused_on_their_heads_is_not_idle(
+    few_descriptors, front, monkeypatch
+):
+    async def is_answered(reader, writer):
+        writer.write(b"POST /r/r/v1/messages HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\nx")
+        return (await reader.read(9999)).startswith(b"HTTP/1.1 401")
+
+    monkeypatch.setattr(idle_connections, "_GRACE_S", 0)
+    ends = []
+    for _ in range(40):
+        ends.append(await asyncio.open_connection("127.0.0.1", front.port))
+        assert await is_answered(*ends[-1]) and await is_answered(*ends[0])
+    for _, writer in ends:
+        writer.close()

@@ -175,10 +175,14 @@ class Timed(asyncio.BufferedProtocol):
         self._above.resume_writing()
 
 
+def timed(transport: asyncio.Transport) -> Timed:
+    tcp = transport.tcp if isinstance(transport, ClientTls) else transport
+    return cast(Timed, tcp.get_protocol())
+
+
 def begin(transport: asyncio.Transport, newcomers: Newcomers) -> Arrival:
     """Dates the request that this task handles. Its connection must be `Timed`."""
-    tcp = transport.tcp if isinstance(transport, ClientTls) else transport
-    _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol()), newcomers))
+    _current.set(arrival := Arrival(timed(transport), newcomers))
     return arrival
 
 

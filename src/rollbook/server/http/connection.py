@@ -77,7 +77,7 @@ class Connection(asyncio.Protocol):
             self._site.connections.add(self)
             self._close_when_due()
             if not isinstance(transport, ClientTls):
-                self._unencrypted = cast(arrival.Timed, transport.get_protocol())
+                self._unencrypted = arrival.timed(self.transport)
                 self._unencrypted.wary = self._wary
         else:
             self._hand_over()
@@ -120,7 +120,9 @@ class Connection(asyncio.Protocol):
     def _refuse_head(self, head: Head, refusal: Refusal, data: memoryview) -> memoryview:
         """Returns what is left of `data`. If all of the body has come, nothing is kept of the request."""
         self._site.wary_heads, missing = _WARY_HEADS, head.length
-        self._refuse(refusal, keep_alive=head.keep_alive)
+        timed = self._unencrypted or arrival.timed(self.transport)
+        with timed.idlers.serving(timed):  # Or it would seem long idle, and be closed while in use.
+            self._refuse(refusal, keep_alive=head.keep_alive)
         if self._unencrypted and missing > len(data):
             missing -= len(data) + self._unencrypted.drop(missing - len(data))
             data = data[:0]
