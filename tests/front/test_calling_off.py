@@ -58,6 +58,15 @@ async def test_it_goes_before_a_crowd_of_replies(monkeypatch):
     assert order.index("retry") < scheduler.MOST_PER_TURN + 2
 
 
+def test_after_a_refusal_only_a_key_shows_that_a_retry_is_of_an_open_call():
+    """Or a rollout with many calls at once would get most of those that were refused in after all."""
+    room = Intake()
+    for each in Try(), Try(key="a"):
+        room.seat_call("r", each)
+    room.note_refusal("r")
+    assert not room.earlier_try("r", Try(1, "b")) and room.earlier_try("r", Try(1, "a"))
+
+
 def test_it_has_room_in_a_full_buffer():
     room = Intake(most_bytes=8000)
     for number in range(8):
