@@ -13,27 +13,27 @@ The table has seconds 44 to 132 of one seed: the p99 of a call's slower leg, and
 | Load | No shedding | The first rule | Today's |
 | --- | --- | --- | --- |
 | 75%, calm | 0.09 s | 0.09 s, 1% | 0.09 s, 0% |
-| 75%, one host at a third | 10.3 | 0.21, 12% | 0.29, 4% |
+| 75%, one host at a third | 10.3 | 0.21, 12% | 0.22, 4% |
 | The same, with pauses | 6.7 | 11.4, 48% | 2.0, 4% |
 | 75%, pauses alone | 1.7 | 13.6, 46% | 1.7, 0% |
-| 70%, half of the hosts at half speed | 0.92 | 6.7, 51% | 0.37, 8% |
-| 70%, traffic uneven by 60% | 0.67 | 5.5, 33% | 0.19, 3% |
-| 70%, all slow in turn | 1.9 | 10.8, 50% | 1.1, 12% |
-| 85%, all slow in turn | 2.9 | 15.2, 52% | 2.7, 11% |
-| 70%, in turn, with pauses | 2.6 | 13.6, 51% | 2.7, 9% |
+| 70%, half of the hosts at half speed | 0.92 | 6.7, 51% | 0.34, 9% |
+| 70%, traffic uneven by 60% | 0.67 | 5.5, 33% | 0.20, 3% |
+| 70%, all slow in turn | 1.9 | 10.8, 50% | 0.99, 13% |
+| 85%, all slow in turn | 2.9 | 15.2, 52% | 2.6, 13% |
+| 70%, in turn, with pauses | 2.6 | 13.6, 51% | 2.7, 10% |
 | 85%, in turn, with pauses | 3.4 | 15.2, 55% | 3.4, 5% |
 
 So the first rule needed no slow host to run away: pauses alone did it. Its share was a sum that fell quickly and grew slowly, and each fall made the takers late in their turn.
-Where all hosts are slow in turn at 85%, there is no room, and today's rule gains nothing. It then doubles the median wait, from 0.07 to 0.18 s.
+Where all hosts are slow in turn at 85%, there is no room, and today's rule gains nothing. It then raises the median wait from 0.07 to 0.20 s.
 
 ## The choice
 
-The share is a function of the present, and not a sum. With a bar of 50 ms, or four times the middle one of eight other workers' waits if that is more, it is (bar / own wait)².
+The share is a function of the present, and not a sum. With a bar of 50 ms, or four times the middle one of eight other workers' waits if that is more, it is (bar / own wait)⁴.
 
 | Rule | Why |
 | --- | --- |
 | The bar follows the middle worker | Under half of the workers can shed at once, and in a wave none does |
-| It must have been late for 0.4 s | A collection of garbage moves nothing |
+| It must have been late for 0.3 s | A collection of garbage moves nothing |
 | It stays within 0.5 below and 0.25 above its mean of the last seconds, unless waits pass 0.5 s | A short spell does not swamp the takers |
 | That mean holds through a pause, and for 2.5 s after | In a pause a slow worker has no replies to send. It would seem prompt, take all of its agents' calls, and end the stall |
 | Requests that have waited for 0.5 s are redirected from the queue | Replies go first, so those that came before it knew waited for 9 s |
@@ -48,7 +48,8 @@ The share is a function of the present, and not a sum. With a bar of 50 ms, or f
 | At most 0.3 below the mean | 1.7, 2.9. A lastingly slow host then had 0.46 at first, against 0.19 |
 | Five times the middle wait, and 0.5 below | 1.9, 3.0 |
 | Four times, 0.5 below, and redirects from the queue | 0.95, 2.5 |
-| The same with the bound above, which is today's | 1.1, 2.7 |
+| The same with the bound above | 1.1, 2.7 |
+| The fourth power and 0.3 s, for the square and 0.4 s. This is today's | 0.99, 2.6 |
 
 **Not built.** A share by measured speed: a loop that is 80% busy may have no queue at all, since its batches grow. And a redirect that an SDK remembers: none does.
 

@@ -66,7 +66,7 @@ async def test_one_that_slows_down_keeps_about_what_it_can_serve_until_it_recove
     worker = worker_beside("h1/w0")
     assert (await serve(worker, 180, 30))[1] == 1
     waits, kept = await serve(worker, 60, 60)
-    assert max(waits) < 0.8 and 0.3 < kept < 0.6
+    assert max(waits) < 0.7 and 0.3 < kept < 0.6
     await serve(worker, 180, 20)
     assert (await serve(worker, 180, 5))[1] == 1 and worker.shedding.waits_s < 0.05
 
@@ -82,7 +82,7 @@ async def test_beside_busy_workers_it_sheds_only_if_it_is_far_later_than_they_ar
     waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 115, 20)
     assert kept == 1 and max(waits) > 0.1
     waits, kept = await serve(worker_beside("h1/w0", "h2/w0", waits_s=0.1), 50, 20)
-    assert kept < 0.55 and max(waits) < 1.6
+    assert kept < 0.55 and max(waits) < 1.5
 
 
 @in_virtual_time

@@ -25,7 +25,7 @@ _LATE_S, _TIMES_USUAL = 0.05, 4
 """It is late if its requests wait for longer than the first, and so many times as long as the others'."""
 _RECENT_S, _FEWEST = 0.3, 2
 """About how far back waits count. So many that did not wait are counted too, so one alone says little."""
-_STEP_S, _SPELL_S, _WATCH_S = 0.25, 0.4, 10.0
+_STEP_S, _SPELL_S, _WATCH_S = 0.25, 0.3, 10.0
 """How often it looks, how long it must be late before it sheds, and how long it then stays ready to."""
 _FALLS_S, _RISES_S = 4.0, 1.0
 """About how long its lasting share takes to follow the present one."""
@@ -86,7 +86,7 @@ class Shedding:
         most = min(self._ceiling, self._lasting + _ABOVE * (not self._paused))
         if now() < self._calm_from:
             return min(most, self._lasting)
-        present = (self._bar_s / waits_s) ** 2 if (waits_s := self.waits_s) > self._bar_s else 1
+        present = (self._bar_s / waits_s) ** 4 if (waits_s := self.waits_s) > self._bar_s else 1
         return min(most, max(present, _LEAST, self._lasting - _BELOW * max(1, waits_s / _JAM_S)))
 
     @property
