@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from rollbook.core import backlog
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, WorkerBehind
 from rollbook.protocol.workers import scheduler
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.server.http.intake import Intake, Try
@@ -58,12 +58,17 @@ async def test_it_goes_before_a_crowd_of_replies(monkeypatch):
     assert order.index("retry") < scheduler.MOST_PER_TURN + 2
 
 
-def test_after_a_refusal_only_a_key_shows_that_a_retry_is_of_an_open_call():
+@pytest.mark.parametrize("from_the_queue", [False, True])
+def test_after_a_refusal_only_a_key_shows_that_a_retry_is_of_an_open_call(from_the_queue):
     """Or a rollout with many calls at once would get most of those that were refused in after all."""
     room = Intake()
     for each in Try(), Try(key="a"):
         room.seat_call("r", each)
-    room.note_refusal("r")
+    if from_the_queue:
+        with pytest.raises(WorkerBehind), room.seat_call("r", Try()):
+            raise WorkerBehind
+    else:
+        room.note_refusal("r")
     assert not room.earlier_try("r", Try(1, "b")) and room.earlier_try("r", Try(1, "a"))
 
 
