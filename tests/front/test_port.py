@@ -140,3 +140,19 @@ async def test_a_connection_whose_calls_are_refused_on_their_heads_is_not_idle(
         assert await is_answered(*ends[-1]) and await is_answered(*ends[0])
     for _, writer in ends:
         writer.close()
+
+
+async def test_a_connection_is_not_closed_between_the_reading_of_its_request_and_its_handler(
+    few_descriptors, front, monkeypatch
+):
+    monkeypatch.setattr(idle_connections, "_GRACE_S", 0.2)
+    body = json.dumps({"model": "m", "messages": [user("Hi")]}).encode()
+    head = f"POST /r/a/v1/chat/completions HTTP/1.1\r\nHost: x\r\nx-api-key: {front.token}\r\n"
+    ends = [await asyncio.open_connection("127.0.0.1", front.port) for _ in range(9)]
+    await asyncio.sleep(2 * idle_connections._GRACE_S)  # They are now idle enough to make way.
+    for _, writer in ends:
+        writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+    with socket.create_connection(("127.0.0.1", front.port)):
+        for reader, writer in ends:
+            assert (await reader.read(99)).startswith(b"HTTP/1.1 200")
+            writer.close()

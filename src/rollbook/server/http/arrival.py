@@ -99,7 +99,7 @@ class Timed(asyncio.BufferedProtocol):
         self.idlers = idlers
         self._now = asyncio.get_running_loop().time
         self._descriptor = -1
-        self._read_at = -math.inf
+        self.read_at = -math.inf
         self._unread_s: float | None = None
         self._kept_back_s, self._dropped = 0.0, False
         self.reached = self._now()
@@ -113,7 +113,7 @@ class Timed(asyncio.BufferedProtocol):
 
     @property
     def flowing(self) -> bool:
-        return self._now() < self._read_at + _REFILL_S or self._has_bytes()
+        return self._now() < self.read_at + _REFILL_S or self._has_bytes()
 
     @property
     def unread(self) -> bool:
@@ -147,11 +147,11 @@ class Timed(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         now = self._now()
-        came = max(now - (self._idle_s() if self._unread_s is None else self._unread_s), self._read_at)
-        if came > self._read_at + _SENDER_IDLE_S:
+        came = max(now - (self._idle_s() if self._unread_s is None else self._unread_s), self.read_at)
+        if came > self.read_at + _SENDER_IDLE_S:
             self._kept_back_s = 0.0
         self._kept_back_s += now - came
-        self._read_at, self.reached = now, now - self._kept_back_s
+        self.read_at, self.reached = now, now - self._kept_back_s
         self._above.data_received(_received[:nbytes])  # type: ignore[arg-type]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

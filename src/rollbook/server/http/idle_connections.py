@@ -14,6 +14,8 @@ _GRACE_S = 1.0
 
 
 class IdleConnection(Protocol):
+    read_at: float
+
     @property
     def unread(self) -> bool: ...
 
@@ -28,6 +30,8 @@ class IdleConnections:
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE
         self._since: OrderedDict[IdleConnection, float] = OrderedDict()
         self._open: set[IdleConnection] = set()
+        self._excused: set[IdleConnection] = set()
+        """Those that have been spared once for a request that had been read, and was yet to be served."""
         self.coming = 0
         """Those that have been accepted, and have yet to be added."""
         self.unwelcome = False
@@ -39,11 +43,13 @@ class IdleConnections:
 
     def remove(self, connection: IdleConnection) -> None:
         self._open.discard(connection)
+        self._excused.discard(connection)
         self._since.pop(connection, None)
 
     @contextmanager
     def serving(self, connection: IdleConnection) -> Iterator[None]:
         self._since.pop(connection, None)
+        self._excused.discard(connection)
         try:
             yield
         finally:
@@ -71,6 +77,10 @@ class IdleConnections:
             if oldest.unread:  # The worker is behind, and not the client.
                 self._since.move_to_end(oldest)
                 spared += 1
+            elif self._now() < oldest.read_at + _GRACE_S and oldest not in self._excused:
+                self._excused.add(oldest)
+                self._since[oldest] = self._now()
+                self._since.move_to_end(oldest)
             else:
                 self.remove(oldest)
                 oldest.close()
