@@ -136,3 +136,19 @@ What it holds is still served. Other calls get a 503 at once, before they genera
 `Retry-After` says when there will be room, from 1 to 18 s, and the official SDKs wait that long. If refusals last, send fewer calls at once, or add what is short.
 
 A crowd of new rollouts does not shut out the running ones. `prepare` does not wait for the replies that are in line, but `commit` does, and is refused after 30 s.
+
+## A wave is no overload
+
+At 100,000 rollouts, 443,803 requests got `worker_busy`, from a few seconds after each pause. A worker has about 780 rollouts, which are 12 s of work for one at half speed.
+Its agents come back over more than five seconds, so their wave passed for a standing queue. It was cut to half a second, and the rest uploaded again and again: the drill's agents retry within 2 s, whatever `Retry-After` says.
+A refusal sheds no load there, since the same agents are still waiting. That this is what those workers did is an inference from the run's chronicle and the rule. The next run, with the same rule, had no such refusal until it lost a rack.
+
+A queue now counts the replies that no new call has followed yet, and calls that only make up for those outrun nothing. `core/test_backlog.py` has a wave of 16 s of work, which is refused without that.
+A crowd that cannot be served within 18 to 20 s still loses its excess. The long stalls themselves ended with [a slow host](shedding.md).
+
+## Seen once, and not again
+
+| Seen | Since |
+| --- | --- |
+| At 40,000 and 100,000 rollouts, four replies that clients had read were no rows. [Lost acknowledgements](lost-packets.md) are the likely cause | Those are now waited for. Five later drills on separate machines found none in 6.9 million replies |
+| On an overloaded machine, `rollbook status` exited with 1 while a lead was handed back | We ran it 122 times, and its request 8,673 times, on one core while leads moved 48 times. It exited only with 0 or 5, and no request failed. We found no cause |
