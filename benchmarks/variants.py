@@ -32,6 +32,8 @@ SHOWN = {
     "queued": "  queued calls: last",
     "p99": "Waits in the next 3 s: p99",
     "own99": "  from a rollout's own reopening: p99",
+    "later50": "  added to its later calls in the pause: p50",
+    "later99": "  added to its later calls in the pause: p99",
     "quiet": "  until the rest are quiet",
     "named": "  number not quiet",
     "cpu": "  CPU a call",
