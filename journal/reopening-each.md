@@ -32,7 +32,8 @@ Each was measured once, on three cores of a busy machine.
 | 17.3 | 8.1 | 1.0 |
 
 What is left is the wait for a turn: a rollout is paused for 11 s on average until its own snapshot is done. Only more snapshots at once, or a roll, shortens that.
-By calculation, that wait is 7.9 of the 8.1 s: the time from the end of the generation that the close met, to the rollout's turn. Taking first those whose replies are ready could not go below 7.5, so it was not built.
+By calculation, that wait is 7.9 of the 8.1 s: the time from the end of the generation that the close met, to the rollout's turn. So the pause costs no more than a roll and that wait, which make 8.9.
+Taking first those whose replies are ready could not go below 7.5, so it was not built.
 
 `generate_ahead` stays. It is all that a trainer has if its sandboxes are snapshotted together, and the only thing that serves a rollout which is born in the pause.
 A silent client's wait has [an entry of its own](going-on.md).

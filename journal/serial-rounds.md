@@ -42,7 +42,7 @@ Figures are medians of the stall, in ms. **Differences under 20% are within the 
 A coordinator that serves no calls was run apart, with 40% of every core stolen and 39 checkpoints each: 623 against 635, and 672 against 774 in the mean. The first worker already gets a quarter of its share, so nothing was changed.
 
 With four hosts, the first round pays for the queues whichever it is, so leaving out the look ahead shows nothing. On 16 it had taken 25 to 90 ms of a prepare's 80 to 195.
-With one starved host there, a plain prepare's first doubts took 371 to 812 ms, beside roll calls of 159 to 213. **What that costs:** the first prepare that meets a stalled shard, or with `name_sending` a frozen worker, closes the gates for up to 8 s before it is refused. The next looks ahead.
+With one starved host there, a plain prepare's first doubts took 371 to 812 ms, beside roll calls of 159 to 213. **What that costs:** the first prepare that meets a stalled shard, or with `name_sending` a frozen worker, closes the gates for up to 8 s before it is refused. [A standing look](standing-watch.md) has since ended that.
 
 ## All together
 

@@ -107,7 +107,7 @@ That is 11 and 4 times the limit. The new code was `71272905`, on other VMs, of 
 | **4,000, `55e4f30f`.** Stall | 385 | 45 | | | | | |
 | **4,000, plain.** Stall | 413 | 45 | | | | | |
 | Prepare | 124 | 18 | 59, 65, 80 | | 6, 2, 1, 92% | 10% | Up to 48% stolen |
-| Commit | 285 | 27 | 156, 163, 187 | 40, 122 | 20, 6, 4, 71% | 10% | 22 to 60% stolen. **The median host took 156 ms, against 59 in the first table.** Not traced |
+| Commit | 285 | 27 | 156, 163, 187 | 40, 122 | 20, 6, 4, 71% | 10% | 22 to 60% stolen. **The median host took 156 ms, against 59 in the first table.** [Its last report came later](standing-watch.md#wrong-guesses) |
 | **4,000, `each`, not waiting.** Stall | 188 | 45 | | | | | The prepare took 113, and the commit was durable after 216 |
 | Commit | 44 | 10 | 40, 51, 82 | 29, 80 | 16, 2, 1, 80% | 15% | One host in four of six, with 32 to 58% stolen |
 | A steady call | | 12 | | 24, 112 | 6, 1, 0, 92% | 7% | |
