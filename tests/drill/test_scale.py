@@ -143,7 +143,8 @@ def test_a_listing_stored_as_changes_is_loaded_whole(later, tmp_path):
         writer.write(Start(record.FORMAT, "test", 0, 1, {}, False))
         for before, now in zip([[], *listed], listed, strict=False):
             writer.write(as_changes(Listing("checkpoint", 1, 0, now), before))
-    loaded = [listing.rows for listing in record.load(tmp_path).listings]
+            writer.write(Listing("audit", 1, 0, [rows["d"]]))  # It is read beside them.
+    loaded = [listing.rows for listing in record.load(tmp_path).listings[::2]]
     assert [sorted(map(repr, each)) for each in loaded] == [sorted(map(repr, each)) for each in listed]
 
 
