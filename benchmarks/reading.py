@@ -78,7 +78,7 @@ def cpu_s():
 
 @contextmanager
 def timed(what, rows):
-    began, before = time.monotonic(), cpu_s()
+    before, began = cpu_s(), time.monotonic()
     yield
     took = time.monotonic() - began
     each = ", ".join(f"{role}s {1e6 * (s - before[role]) / rows:.0f}" for role, s in cpu_s().items())

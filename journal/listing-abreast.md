@@ -22,6 +22,8 @@ One page of one shard was under way at a time. A page of 1,000 rows took 126 ms 
 
 The last two did not change, and so show the noise. A row's line is also built in one step now. The worker's CPU fell from 11 µs to 7, and the two changes were not timed apart.
 
+At 251,069 rows the rates were alike: 87,000 to 100,000 a second in plain listings, 22,000 in a save and 23,000 in a load. At 2,291, each step took at most a third of a second.
+
 ## What stands in the way
 
 A listing is now bound by one worker's loop: 140,000 rows a second, or 12,000 with samples. `share=` spreads that over more, and the large drills now ask for 16 shares, each of which is repeated alone if it breaks off.
@@ -29,8 +31,9 @@ A listing is now bound by one worker's loop: 140,000 rows a second, or 12,000 wi
 A save already passes stored bytes on as they are, and all workers share it. It takes 83 µs of CPU for a row of 5.6 KB, so seven cores fill the 440 MB/s that [the one gateway](what-a-save-reads.md) took at 100,000. **The store was the limit there.**
 A load writes three copies, at 40 µs a row each.
 
-| Not built | Why |
+| Left out | Why |
 | --- | --- |
 | Keepers write the JSON | It would put the API's form in the ledger, and `share=` gives the same spread |
 | A cursor from which a broken listing goes on | A share is the same with no new format. Our client still does not repeat one by itself, since its caller has had part of it |
 | No round of the log for a sealed checkpoint's page | With 16 pages under way, nobody waits for it |
+| Asking for a sample's next rows before the last are used | It was tried. 5.96 and 5.39 s became 4.13 and 5.04, but the CPU a row fell as much, so that was the machine |

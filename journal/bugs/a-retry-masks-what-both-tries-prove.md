@@ -11,7 +11,7 @@ That takes an agent which no key singles out, as after a restore with the cluste
 
 **Test.** `tests/core/test_replayed_children.py`.
 
-**Sweeps.** 5,000 seeds with equal replies did not show it again, on the commit that listed it or on a later one. About 2,500 with [far more forks and lost replies](../experiments/equal_replies.py) did not either, but five failed otherwise:
+**Sweeps.** 5,000 seeds with equal replies did not show it again, on the commit that listed it or on a later one. About 4,500 with [far more forks and lost replies](../experiments/equal_replies.py) did not either, but eight failed otherwise:
 
 | Check | Cause |
 | --- | --- |
@@ -20,3 +20,6 @@ That takes an agent which no key singles out, as after a restore with the cluste
 | `exact` | A request that a pause had queued dated the discarding of an unconfirmed reply after the checkpoint. Known issue |
 | `main_line` | The oracle's. It forgets a restore after which no call was made, and asks for more than is promised without `one_agent` |
 | `left_out` | The oracle's. It excuses the link of a request with an equal reply's mark, and still asks for that link's proof |
+| `owed` | Probably the oracle's. The owed call went on from one of two equal replies, and the request named the other |
+| `sent_twice` | The known issue of a reply that was sent twice |
+| `parent` | The trainer abandoned a reply that its agent had read, and a quote of it was verified to an equal draw. The ledger takes the trainer's word |
