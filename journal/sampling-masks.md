@@ -80,3 +80,10 @@ Recording was not enough. Two adapters passed a top-p on and gave the loss no ma
 
 A list of top logprobs that is shorter than the loss wants would pass for a whole mask. So it is taken only if its probabilities sum to 1.
 verl's score centering needs its own vLLM, and slime a GPU. We ran verl's conversion of our outputs, and stand-ins for slime, but neither loss.
+
+## Checked from outside
+
+`Runner.groups` ran on three hosts with top-k 20, top-p 0.9 and both records, on prompts of 17 and 1,070 tokens. A `publish` aborted replies, a host was killed, and tokens were saved every 2 s. `transformers` then scored the 400 trained tokens again.
+On both engines, each logprob within its mask was within 5e-5, and the top logprobs within 1e-4. On vLLM every mask was also the set that top-k and then top-p leave. A quarter of SGLang's were not that set, so it truncates by another rule.
+
+On SGLang those saves made the run over ten times as long. Its attention for CPUs takes seconds for each resumed prompt, cached or not, as a profile showed. Aborts then wait so long that a worker warns, wrongly, that the server takes none.
