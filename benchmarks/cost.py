@@ -36,6 +36,7 @@ from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import open_fleet
 from rollbook.drill.traffic.generator import Setup
 from rollbook.drill.traffic.profile import Profile
+from rollbook.drill.trainer import Trainer
 from rollbook.host.process import child
 
 LOADS = {
@@ -48,6 +49,8 @@ SATURATED = 0.85
 HOSTS = 3
 SAMPLES = 40
 """Rollouts whose samples are checked, which is slow. Every call's fate and reply is checked."""
+FEW_CALLERS, MORE_CHECKPOINTS = 16, 5
+"""With fewer, a checkpoint often holds no reply, which leaves the first promise untested."""
 WARM_UP_S = 0.5
 """And then until each caller has had a reply. Rollbook gets the drill's."""
 
@@ -76,7 +79,14 @@ def rollbook_cost(load: Profile, callers: int, options: argparse.Namespace) -> b
     base = Settings(hosts=HOSTS, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
     scenario = bench.saturation(base, options.seconds, cost, replace(load, rollouts=callers))
     settings = replace(scenario.settings, most_samples=SAMPLES)
-    report = perform(Scenario(scenario.name, scenario.script, settings))
+
+    async def script(trainer: Trainer) -> None:
+        await scenario.script(trainer)
+        for _ in range(MORE_CHECKPOINTS * (callers < FEW_CALLERS)):
+            await trainer.checkpoint()
+            await trainer.play(0.2)
+
+    report = perform(Scenario(scenario.name, script, settings))
     if not report.passed:
         raise DrillError("\n".join(report.verdict_lines()))
     return cost

@@ -66,6 +66,7 @@ Its yardstick counted 2.7% more in one run that had `PYTHONPATH` set, which we d
 | A sieve in front of the patterns for tags | 308 µs against 340, since code has a `<` in every few lines |
 | Decrypting into a shared buffer | No less CPU than a list and a join |
 | Work on other threads | Not built. Hosts at 100,000 were 54% busy, so it would move the queue, and only a first call's row takes over 1 ms |
+| No short first read of an engine's answer | The same at saturation: 2.52, 2.56, 2.57 ms against 2.45, 2.58, 2.54 |
 | A relay's probes with no task | Not kept. By the profile it saves 1.5%, and it needs a second way to keep a connection's times |
 
 ## The wave
@@ -82,13 +83,28 @@ The first worker also watches the model servers for all. With 256 of them, its p
 
 ## Beside Agent Lightning
 
-**The target of 5 times is missed: it cost 3.9 and 3.4 times as much as rollbook,** where [it had been 5.0](../docs/performance.md#beside-other-gateways).
-`benchmarks/cost.py` ran with 128 KB on Python 3.13, just after each of the runs above. The first of the three ended early, and we had not kept its message. Ms of CPU a call:
+**The target of 5 times is missed: it costs 3.6 times as much as rollbook (3.3 to 3.9),** where it had been 5.0 at `13a646c`, with 2.28 ms against 11.38.
+`benchmarks/cost.py` ran with 128 KB on Python 3.13, on two idle VMs. Ms of CPU a call, in four rounds:
 
 | | 4 callers | 256 | Of that, workers | Keepers |
 | --- | --- | --- | --- | --- |
-| Rollbook | 4.41, 5.20 | 2.74, 3.48 | 1.89, 2.37 | 0.85, 1.09 |
-| Agent Lightning | 10.56, 11.86 | 19.62, 24.44 | | |
+| Rollbook | 4.41, 5.20, 5.24, 5.18 | 2.74, 3.48, 3.38, 2.91 | 1.89, 2.37, 2.21, 2.02 | 0.85, 1.09, 1.16, 0.88 |
+| Agent Lightning | 10.56, 11.86, 11.11, 11.25 | 19.62, 24.44, 21.73, 22.85 | | |
+
+Two more rounds gave no figure. The one whose message we kept had broken no promise: with 4 callers its one checkpoint held no reply, so the first promise was untested. The script now takes several.
+
+Is that a loss since `55e4f30f`? `beside.py saturated --callers 256 --kind tools` ran the checkouts at once, three times. Each pair of rows is from the same runs.
+
+| | In all | Workers | Keepers |
+| --- | --- | --- | --- |
+| `55e4f30f`, which has 6 shards | 3.33, 3.42, 3.67 | 2.49, 2.58, 2.77 | 0.83, 0.82, 0.89 |
+| Now, with 24 | 3.57, 3.73, 3.75 | 2.45, 2.58, 2.54 | 1.12, 1.15, 1.21 |
+| Now, with 6 | 3.32, 3.38, 3.11 | 2.52, 2.56, 2.35 | 0.79, 0.81, 0.76 |
+| Now, with 24 | 3.67, 4.00, 3.55 | 2.51, 2.73, 2.43 | 1.15, 1.27, 1.12 |
+
+**So three saturated hosts take 2 to 9% more than they did, and all of that is the keepers' rounds for [24 shards](many-shards.md).** A cluster of 12 hosts or more has as many as before.
+That explains about 0.35 of the 0.87 ms since `13a646c`, which we did not run again. This entry's changes took 2 to 8% off a saturated worker in the first runs, and at most 6% in the second.
+Sharing one round among a keeper's shards, as [the beat](shared-beat.md) does when cores are short, is the next thing to try.
 
 ## What stands in the way
 
