@@ -22,4 +22,4 @@ That takes an agent which no key singles out, as after a restore with the cluste
 | `left_out` | The oracle's. It excuses the link of a request with an equal reply's mark, and still asks for that link's proof |
 | `owed` | Probably the oracle's. The owed call went on from one of two equal replies, and the request named the other |
 | `sent_twice` | The known issue of a reply that was sent twice |
-| `parent` | The trainer abandoned a reply that its agent had read, and a quote of it was verified to an equal draw. The ledger takes the trainer's word |
+| `parent` | The trainer abandoned a reply that its agent had read, and a quote of it was verified to an equal draw. The ledger takes the trainer's word. Known issue |

@@ -92,6 +92,20 @@ def test_a_checkpoint_with_a_second_draw_lacks_the_first_though_a_queued_request
     assert run.unconfirmed(run.seal()) == []
 
 
+@pytest.mark.parametrize("was_read", [False, pytest.param(True, marks=SAME)])
+def test_a_quote_is_verified_to_an_equal_draw_just_if_the_abandoned_one_was_not_its_agents(was_read):
+    run = Run("ledger")
+    for id in "abandoned", "equal":
+        run.arrive(id, "q", key=id.encode())
+    for id, outcome in ("abandoned", RESET), ("equal", TAKEN):
+        run.record(id, Stamp(run.epoch), reply="same")
+        run.settle(id, outcome)
+    run.declare(abandon=True)
+    run.round_trip()
+    run.call("next", after="same", timeline=run.run.timeline)
+    assert (run.rows()[-1].parent.id == "equal") != was_read
+
+
 def do_a_turn_again(run, outcome, sender, cause="test", **url):
     """A restore discards `x`, and the same request then gets the same reply."""
     run.call("first")
