@@ -152,3 +152,17 @@ A crowd that cannot be served within 18 to 20 s still loses its excess. The long
 | --- | --- |
 | At 40,000 and 100,000 rollouts, four replies that clients had read were no rows. [Lost acknowledgements](lost-packets.md) are the likely cause | Those are now waited for. Five later drills on separate machines found none in 6.9 million replies |
 | On an overloaded machine, `rollbook status` exited with 1 while a lead was handed back | We ran it 122 times, and its request 8,673 times, on one core while leads moved 48 times. It exited only with 0 or 5, and no request failed. We found no cause |
+| With 4,000 rollouts and eight hosts on four cores, a stall took 31.7 s | The same size on four cores, with pauses of 7 s and no rack's loss, stalled for 1.4 to 3.9 s and kept all six promises. The machine was 99% busy, and served 332 of the 500 calls a second. A stall counts until the last queued call's reply, less its generation, so it includes that queue. We did not cut a rack off again |
+
+## What refusals cost
+
+`benchmarks/overload.py --stubs 1`, with everything on three cores of a busy machine. Its clients retry twice after a second, whatever `Retry-After` says, so there were 6 to 13 refusals for each reply.
+
+| Offered | Runs | A refusal, and a call, in ms | Goodput | Back to normal |
+| --- | --- | --- | --- | --- |
+| Three times a capacity of 430 to 550 | 2 | 0.05 to 0.06, 1.8 to 2.3 | 65 to 68% | 3.6, 5.4 s |
+| Twice a capacity of 510 | 1 | 0.12, 2.0 | 60% | 3.8 s |
+| Twice a capacity of 710 to 750 | 2 | 0.17 to 0.18, 1.3 to 1.4 | 31 to 32% | 11.5, 12.3 s |
+
+So retries that come early do feed an overload. In the last row they took more of the worker's CPU than the calls did. What it had admitted at its earlier pace then ran into the limit of 20 s, and the recovery was as slow as had been seen twice before.
+At three times a capacity of 700 the benchmark ran out of its own 20,000 sockets, at 21e999ba too. We did not make a refusal cheaper.

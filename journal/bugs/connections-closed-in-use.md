@@ -6,5 +6,6 @@
 Each is shown by a test. Which of them the first six calls met is not known.
 
 **Fix.** A refusal counts as a use. A connection that was read in the last second is spared, but only once for a request, so that one which trickles still makes way.
+One run in five still had resets after those two. A connection was closed a turn after the choice, so it is now shut down at once. Three runs then had none. A client can always send just as an idle connection is closed, which costs it a retry.
 
 **Tests.** The last two of `front/test_port.py`.

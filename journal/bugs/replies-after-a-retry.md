@@ -9,7 +9,8 @@ In both cases that we reproduced, the retry was then replayed that reply, so the
 **Fix.** A request whose head shows that it may follow a call that is open at this worker, by a higher count or the same key, is never refused for load, and goes before the replies. Each open call lets one such request in.
 The same run then passed the unchanged check. A retry at another worker still counts only once it reaches the ledger: without reading its body, nobody can tell which call it repeats.
 
-**A wrong first version** let in any retry of a rollout that had a call open. With dozens of calls to a rollout, most refused requests then came back in that way, and `benchmarks/overload.py` failed in four runs of four, with two or more out of sockets.
+**A wrong first version** let in any retry of a rollout that had a call open. With dozens of calls to a rollout, refused requests could then come back in that way, ahead of the replies.
+We saw that when `benchmarks/overload.py` ran out of sockets, though 21e999ba turned out to do so too.
 So once a request of a rollout has failed or been refused, only a key shows that its retries are of the calls that were open then.
 
 **The check was wrong too,** in three ways that only an overload shows.

@@ -124,6 +124,7 @@ class Timed(asyncio.BufferedProtocol):
         return self._descriptor >= 0 and any(fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)))
 
     def close(self) -> None:
+        _libc.shutdown(self._descriptor, socket.SHUT_RDWR)  # Or its client would not hear for a whole turn.
         self._transport.abort()
 
     def close_when_written(self) -> None:
