@@ -659,6 +659,18 @@ def test_latest_passes_over_a_late_try_of_a_reply_that_was_sent_back(run, shows)
     assert run.trained() == {"x", "y"}
 
 
+@pytest.mark.parametrize("shows", [{"after": "x"}, *SHOWING_X.values()], ids=["linked", *SHOWING_X])
+def test_latest_is_refused_if_an_earlier_reply_was_replayed_to_an_older_snapshot(run, shows):
+    """An earlier agent had gone on from it, so this one's request looks like a late try but for its key."""
+    run.call("x", "q", key=b"key", sender=key(run, "old"))
+    run.call("y", **shows, sender=key(run, "old"))
+    run.round_trip()
+    assert isinstance(run.call("again", "q", key=b"key", sender=key(run, "new")), commands.Replay)
+    assert run.declare(ending="finished", latest=True).code == "latest_unknown"
+    run.declare(ending="finished", ack="x")
+    assert run.trained() == {"x"}
+
+
 @pytest.mark.parametrize("restores", [0, 2])
 @pytest.mark.parametrize("refused_by", ["the model", "the budget"])
 @pytest.mark.parametrize("after", [None, "a"])
