@@ -38,4 +38,7 @@
 | An unsaved checkpoint was never counted as just one | The test's. Its second cluster came to the archive last, and so took the run, and every later save failed. It had passed only by reading the count too early |
 | The outside `forks` run, seed 61001: generations named no rank | The check's, 4 times in 4 on half a core. Its 8 s began when a power cut's processes were started, and they took up to 14 s to serve. Workers then named ranks within 2.3 s. They now get 5 s from when they serve |
 | A calm story that resizes: a save got 503 | A second host had been added and had yet to join, so none could show that the archive is shared. The oracle allows that answer just then |
+| An outside story, seed 844: an ended rollout trained on a reply that its agent lacked | The product's. An agent from an older snapshot was replayed a reply that an earlier agent had gone on from. `"latest"` took that request for a late try, and so acked the earlier agent's last reply. It is now refused |
+| A second retry was not replayed | The test's. It waited for the fate `delivered`, which a restored call has before its replay is settled |
+| The same run: a link was unresolved | The model of the check. It had answered one prompt with `g2` and `g22`, and a history with the first may be a cut of the second. Its numbers now have six digits |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |

@@ -79,7 +79,9 @@ class Model(ThreadingHTTPServer):
         tag, options = words[0], dict(word.partition("=")[::2] for word in words[1:])
         aborted = "abort-once" in options and tag not in self.requests
         self.requests[tag] = None if "padded" in options else (request, headers)
-        text = f"re {tag} é☃ " + ("same" if "lookalike" in options else f"g{number}")
+        text = f"re {tag} é☃ " + (
+            "same" if "lookalike" in options else f"g{number:06}"
+        )  # None begins another.
         text += " " + "x" * int(options["big"] or 8_000_000) if "big" in options else ""
         prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]
         prompt += tokens_of("<assistant>")

@@ -137,7 +137,7 @@ class Story:
         self.evidence.calls[attempt.call].text = attempt.made["text"]
         link = row["parent"]["id"] or row["parent"]["link"]
         self.note("new call", attempt.call, attempt.tag, *attempt.marks[1:])
-        self.expect("a link", link, link == attempt.marks[1])
+        self.expect("a link", row["parent"], link == attempt.marks[1])
         self.expect(f"a replay of {attempt.allowed}", "a new call", None in attempt.allowed)
         return attempt
 

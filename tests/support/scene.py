@@ -57,6 +57,9 @@ class Agent:
         """Asks, and waits until the ledger knows that the reply arrived."""
         answer = self.ask(headers, **options)
         self.wait_for_fate(answer.id, "delivered")
+        if answer.id in self.scene.replies:  # A replay had that fate already. This waits for its own send.
+            self.cluster.get(f"/v1/rollouts/{self.rollout}/samples")
+        self.scene.replies.add(answer.id)
         return answer
 
     def generating(self, headers=None, **options):
@@ -189,6 +192,7 @@ class Scene:
         self.cluster, self.upstream = cluster, upstream
         self.rollouts = set()
         self.exchanges = []
+        self.replies = set()
 
     def agent(self, **fields):
         rollout = f"task-{next(_serials)}"
