@@ -27,7 +27,7 @@ class LateOutcomes:
         shard, command = question.shard, question.command
         if type(command) is Arrive:
             self._busy_until[shard] = question.began + 2 * timing.OUTCOME_WAIT
-        elif type(command) is Settle and command.event is TAKEN and self._may_wait(shard):
+        elif type(command) is Settle and command.event is TAKEN and self._may_wait(shard, command):
             if shard not in self._kept:
                 self._kept[shard] = running_loop().call_later(timing.OUTCOME_WAIT, self._release, shard), []
             self._kept[shard][1].append(question)
@@ -36,9 +36,10 @@ class LateOutcomes:
             self._release(shard)
         self._send(question)
 
-    def _may_wait(self, shard: int) -> bool:
-        run = self._view.run
-        return now() < self._busy_until[shard] and not (run.pause or run.rolling)
+    def _may_wait(self, shard: int, outcome: Settle) -> bool:
+        """Not a replay's: until the shard has that, it takes an equal request for another client's."""
+        run, is_replay = self._view.run, outcome.draws is None
+        return now() < self._busy_until[shard] and not (is_replay or run.pause or run.rolling)
 
     def _release(self, shard: int) -> None:
         timer, questions = self._kept.pop(shard)
