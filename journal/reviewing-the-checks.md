@@ -41,4 +41,5 @@
 | An outside story, seed 844: an ended rollout trained on a reply that its agent lacked | The product's. An agent from an older snapshot was replayed a reply that an earlier agent had gone on from. `"latest"` took that request for a late try, and so acked the earlier agent's last reply. It is now refused |
 | A second retry was not replayed | The test's. It waited for the fate `delivered`, which a restored call has before its replay is settled |
 | The same run: a link was unresolved | The model of the check. It had answered one prompt with `g2` and `g22`, and a history with the first may be a cut of the second. Its numbers now have six digits |
+| Seed 1394 at `77b93b8e`: a checkpoint held a call that no client took | The product's. A given-up request came late through a tunnel, and `"latest"` acked it though it had no receipt. Beside any call that it does not lead to, that is now refused, unless the relay named it |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |

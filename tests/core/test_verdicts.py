@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import RESET, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import NO_RECEIPT, RESET, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Stamp
 from rollbook.core.models import Settings
 from rollbook.core.request import Sender, ToolMark
 from rollbook.core.worker.samples import LeftOut, sift
@@ -709,6 +709,17 @@ def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after)
     run.call("second", after=after)
     run.declare(ending="finished", latest=True)
     assert run.trained() - {"a"} == {read}
+
+
+@pytest.mark.parametrize(("after", "named"), [(None, None), (None, "b"), ("a", None)])
+def test_latest_makes_no_row_of_a_reply_with_no_receipt_beside_an_unrelated_one(run, after, named):
+    run.call("a")
+    run.call("b", after=after, outcome=UNKNOWN, cause=NO_RECEIPT)
+    answer = run.declare(ending="finished", latest=True, ack=named)
+    if after or named:
+        assert "b" in run.trained()
+    else:
+        assert answer.code == "latest_unknown" and run.fates()["b"] == "in_doubt"
 
 
 def test_latest_is_the_one_answer_of_an_agent_that_first_waited_for_a_title(run):
