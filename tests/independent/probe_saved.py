@@ -4,6 +4,9 @@ import contextlib
 import time
 from itertools import groupby
 
+import aiohttp
+
+from rollbook import Outcome, Runner
 from tests.independent.cluster import until
 from tests.independent.engine import Fleet
 from tests.independent.probe import probe
@@ -65,3 +68,37 @@ def through_rewinds(b):
         for exchange in old:
             exchange.close()
         cluster.revive(lost)
+
+
+@probe("saved: a `Runner`'s task that was saved in its first call goes on from its tokens, though ids retire")
+def first_call(b):
+    directory, replies = b.cluster.folder / b.fresh(), []
+
+    async def agent(episode):
+        async def snapshot(_):
+            return "asking"
+
+        episode.snapshot = snapshot
+        url, key = f"{episode.base_url}/chat/completions", {"Authorization": f"Bearer {episode.key}"}
+        async with aiohttp.request("POST", url, json=request_body("chat", ["t 60 14 99"]), headers=key) as r:
+            replies.append((await r.json())["id"])
+        return Outcome(1.0, replies[-1])
+
+    with saving(b) as fleet:
+        with Runner(b.cluster.dir, agent, directory) as runner:
+            task = runner.start("a", 0)
+            until(lambda: any(p["before"] > 16 for p in list(fleet.pieces.values())), "work")
+            for step in (1, 2, 3):
+                runner.save(directory / str(step), step)
+            rollout = task.result().rollout
+            runner.release(["a"])
+            runner.save(directory / "4", 4)
+        for where, step in ((directory, 2), (f"{directory}-branch", 1)):
+            began = time.time()
+            with Runner(b.cluster.dir, agent, where, tries=1) as runner:
+                runner.restore(directory / str(step), step)
+                result = runner.start("a", 0).result()
+            first = min(
+                (p["before"] for p in list(fleet.pieces.values()) if p["start"] > began), default=None
+            )
+            b.equal((result.rollout, bool(first)), (rollout, True), f"its id, and saved tokens, in {where}")
