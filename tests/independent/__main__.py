@@ -159,6 +159,7 @@ def describe(record):
     )
     print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines", "moves")))
     print(f"checkpoints: {dict(outcomes)}")
+    print(f"redirected: {dict(collections.Counter(a['hops'] for a in record['attempts'] if 'hops' in a))}")
     faults = [f for f in record["faults"] if f["phase"] != "copying its disk"]
     transfers = [move[verb] for move in record["moves"] for verb in ("save", "load")]
     struck = sum(t["began"] < f["struck"] < t["ended"] for t in transfers for f in record["faults"])

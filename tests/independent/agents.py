@@ -3,11 +3,36 @@
 import random
 import threading
 import time
+from urllib.parse import urlsplit
 
-from tests.independent.wire import request_body
+from tests.independent.wire import PATHS, Exchange, request_body
 
 CONDUCT = {"stay": 70, "close": 8, "reset": 8, "overtake": 6, "cancel": 2, "vanish": 0.3}
 CONDUCT |= {"stopped": 5, "frozen": 6, "read and reset": 5, "sample": 4}
+
+
+class Following(Exchange):
+    """It passes for an SDK, and so is redirected. Its times and its note are those of its last hop."""
+
+    def __init__(self, cluster, url, target, key, body, headers):
+        self.again, self.leaving = (cluster, body, headers), False
+        sdk = {"Host": urlsplit(url).netloc, "x-stainless-lang": "python"}
+        super().__init__(url, "POST", target, key, body, headers | sdk)
+
+    def wait(self, seconds):
+        if super().wait(seconds) and self.status == 307:
+            self.status, (cluster, body, headers) = None, self.again
+            if not self.leaving:
+                to = urlsplit(self.headers["location"])
+                url = f"{to.scheme}://{to.netloc}"
+                self.note |= {"url": url, "worker": cluster.names[url], "hops": self.note.get("hops", 0) + 1}
+                self.__init__(cluster, url, f"{to.path}?{to.query}", None, body, headers)
+        return self.over
+
+    def go_silent(self):
+        self.leaving = True
+        silent, self.leaving = super().go_silent(), False
+        return silent
 
 
 class Agent(threading.Thread):
@@ -72,7 +97,11 @@ class Agent(threading.Thread):
         url, prefix = self.random.choice(self.cluster.urls), f"/t/{self.world.numbered}"
         turns = self.world.padded(request["turns"])
         body = request_body(request["dialect"], turns, stream=self.random.random() < 0.3)
-        exchange = self.cluster.call(request["rollout"], body, request["dialect"], headers, url, prefix)
+        if self.world.redirects:
+            path = f"{prefix}/r/{request['rollout']}/v1/{PATHS[request['dialect']]}"
+            exchange = Following(self.cluster, url, path, self.cluster.key(request["rollout"]), body, headers)
+        else:
+            exchange = self.cluster.call(request["rollout"], body, request["dialect"], headers, url, prefix)
         exchange.note = {
             "tag": request["tag"],
             "url": url,

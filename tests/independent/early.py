@@ -54,10 +54,13 @@ class Early(Run):
 
 
 class Starved(Early):
-    kinds = ("starve worker", "starve host", "starve keeper", "starve control")
+    """Its agents follow redirects, as from a worker that sheds load or drains."""
+
+    kinds = ("starve worker", "starve host", "starve keeper", "starve control", "restart node", "term host")
+    redirects = True
 
     def plan(self, seconds, wanted):
-        return super().plan(seconds, wanted or "starve")
+        return super().plan(seconds, wanted or ".")
 
     def checkpoint(self, verb):
         """One follows another for as long as the fault lasts."""

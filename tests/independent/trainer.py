@@ -22,6 +22,7 @@ SIZES = [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1)]
 
 class Run:
     kinds = KINDS
+    redirects = False
 
     def __init__(self, cluster, seed, agents, chat_only, pace):
         self.cluster, self.seed, self.random, self.chat_only = cluster, seed, random.Random(seed), chat_only
