@@ -55,17 +55,21 @@ The share is a function of the present, and not a sum. With a bar of 50 ms, or f
 
 ## On real processes
 
-`benchmarks/strains.py slow-spells --scale 0.6` has six hosts under CPU quotas, 65% busy, on three cores of a busy machine. Its agents follow redirects, as a stock SDK does. These are single runs.
+`benchmarks/strains.py slow-spells --scale 0.6` has six hosts under CPU quotas, about 65% busy, on three cores of a busy machine. Its agents follow redirects, as a stock SDK does. Each figure is one run.
 
-| p99 in s, and 503s | No shedding | Today's |
+| p99 in s | No shedding | Today's |
 | --- | --- | --- |
-| One host at a third of its quota: the first 25 s | 9.0, and 191 | 1.4, and none |
+| One host at a third of its quota: the first 25 s | 9.0, with 191 503s | 2.1, with none. Three earlier forms had 1.4 to 2.4 |
 | Later | 0.09, once it was quarantined | 0.41 |
+| All slow in turn for 40 s, with a pause, as a run of its own | 0.58, 0.33 | 0.37, 0.50, with 3% redirected |
 
-The slow host needs three quarters of what it has left with no calls at all, so its worker has about a twenty-fifth of a core.
+So **the target of 0.5 s is met only after the first seconds,** and with all hosts slow in turn it neither gains nor loses. The slow host needs three quarters of what it has left with no calls at all, so its worker has about a twenty-fifth of a core.
+
+`strains.py uneven` had got a worker quarantined during its save in two runs of six. Three runs at `--scale 0.6` now had no quarantine and no 503, and a p99 of 0.22 to 0.79 s in the save. That is with [the rule for saves](bugs/a-worker-is-quarantined-for-a-listing.md) too.
 
 ## What stands in the way
 
 - A reply must leave on its call's connection. In the first seconds of a slow spell, the replies of the calls that are open are more than the worker can do. On six hosts those are over 1% of the calls of the first 25 s, so no rule meets a p99 of 0.5 s there.
+- Our own clients get no redirect, and move only once a reply has asked them to. We did not time them.
 - A bare SDK uploads a redirected call twice, every time.
 - Agents behind a balancer or a name, and those that follow no redirect, are not moved.
