@@ -79,7 +79,8 @@ for each in product(("server", "rank"), CHANGES):
 def serving_again(calls, fault):
     """A fault counts as mended once its processes are started, and a busy machine takes long over that."""
     firsts = {a["url"]: made["start"] for a, made in reversed(calls) if a["began"] > fault["mended"]}
-    return max((firsts[url] for url in fault["urls"] if url in firsts), default=0)
+    urls = fault["urls"] or fault.get("draining") or ()
+    return max((firsts[url] for url in urls if url in firsts), default=-NEVER)
 
 
 def settled(h):
@@ -88,7 +89,7 @@ def settled(h):
     spans = [(start, start) for start in starts]
     spans += [(f["began"], f.get("mended", NEVER)) for f in h.faults if f["urls"] or f.get("draining")]
     calls = placed(h)
-    spans += [(f["began"], serving_again(calls, f)) for f in h.faults if f["urls"] and "mended" in f]
+    spans += [(f["began"], serving_again(calls, f)) for f in h.faults if "mended" in f]
     for a, made in calls:
         if not any(began <= made["start"] < ended + LEARNING_S for began, ended in spans):
             yield a, made
