@@ -208,3 +208,25 @@ The 24 remaining hosts ended with 20 GB each, all of it live: the drill deletes 
 
 **The question.** Does [the new shedding](shedding.md) take load from a slow host here, without running away as the last did on real machines? Does every promise hold, with the whole ledger read?
 And on the same machines, in two halves and then whole: what do a prepare of one round, cheaper calls and the changes to a restore gain beside `55e4f30f`?
+
+**It passed,** at `92b3862b`, with the same command and faults as the sixth. All six promises held over 4,351,097 replies and seven checkpoints, each of them saved.
+The drill at first loaded its own record wrongly, and added the ledger's rows to later checkpoints. We ended that check, mended the loader (`e0a16a2c`) and checked the same record again.
+
+| Seconds | Sixth run | Seventh |
+| --- | --- | --- |
+| A steady call, at p50 and p99 | 0.12, 0.7 | 0.10, 0.6 |
+| Its p99 in the roll, while a save runs | 1.7 to 3.5 | 0.8 to 2.0 |
+| The first pause, a plain one | 1.8 | **3.8.** Its coordinator had no connections yet, and its prepare took 2.6 |
+| Three pauses with `each` | 9.4, 10.8, 2.5 | 2.7, 1.6, 1.7. Two tries before the second were refused, as a host had just lost power |
+| Two without the rack | 30.4, 21.7 | 4.0, 7.9 |
+| The last queued call after those five commits | 2 to 29 | 0.8 to 3.1 |
+| Other racks' p99 in the half minute after the rack's loss | 4.4 to 10.8 | 3.0 to 5.9 |
+| A restore with whole requests, until its last first call | 25 | 25 |
+| Requests that got `worker_busy` or `ledger_busy` | 4,317 | None |
+| Listing the ledger's first 950,000 rows | 48 | 17 |
+
+These are single runs on different VMs, and many changes lie between them. Shedding is the likely cause of the shorter stalls, since the same hosts no longer come last. We did not count its redirects.
+
+**What stands in the way.** Without the rack, 24 hosts serve 11,500 calls a second at 0.6 s each, so they have no slack. A restore's wave is bound by the workers' CPU, a third of it for reading histories that they have not seen.
+The drill's stalls are longer than [the rig's](where-the-time-goes.md#with-a-prepare-of-one-round). Its hosts also save, serve readers and run a dearer stub.
+**And each of its prepares went to another worker,** which had not been [looking ahead](standing-watch.md), and so took 0.4 s or more. The client leaves a worker that says that it is behind, which is the likely cause. The rig keeps to one.

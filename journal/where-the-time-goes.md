@@ -135,3 +135,43 @@ Its stalls were 9 to 30 s, 34,400 requests got `worker_busy`, and a steady call 
 With that turned off and nothing else changed, it **passed** ten minutes later on the same VMs, which lost 6 to 50% of their time. All six promises held over 851,330 replies, and none got `worker_busy`.
 The four stalls were 1,639, 894, 711 and 954 ms. A steady call added 148 ms at the median and 1,469 at p99, and the restore's last first call took 14.9 s. That is no better than the first drill, on other VMs.
 The replies after a retry came only under overload, here and at 100,000. They were [traced later](bugs/replies-after-a-retry.md).
+
+## With a prepare of one round
+
+**The question.** What do [a standing look ahead](standing-watch.md), [shedding](shedding.md) and [cheaper calls](one-worker-at-scale.md) gain together, beside `55e4f30f`?
+
+**The answer.** With `each`, the median stall meets its target at 4,000 and at 40,000, and is under a third of the earlier release's. That is 2 and 5.5 times the limit. A plain pause gained a third at 40,000, and little at 4,000.
+The new code was `77b93b8e`. Each size had 16 VMs of its own, and its runs took turns, with eight pauses each. These VMs lost less time than the last ones: `55e4f30f` took 967 ms at 40,000, against 1,711 there.
+The runs with `each` add `--gap 0.02`, which is the client's pace of reopenings.
+
+| Phase | Took: median, worst | Limit | Hosts done: half, 90%, last | Calls: p50, p99 | Computing, sending, waiting for a core, asleep | The last host |
+| --- | --- | --- | --- | --- | --- | --- |
+| **4,000, `55e4f30f`.** Stall | 295, 508 | 45 | | | | |
+| **4,000, plain.** Stall | 260, 1,169 | 45 | | | | Three workers of one VM were quarantined in this run, for answering in 30 to 60 ms |
+| Prepare | 66, 247 | 18 | 29, 36, 46 | | 6, 2, 1, 91% | |
+| Commit | 199, 1,103 | 27 | 98, 107, 115 | 30, 120 | 18, 4, 2, 76% | No tail. The answer came 84 ms after it |
+| **4,000, `each`, not waiting.** Stall | 91, 148 | 45 | | | | The prepare took 37, and the commit was durable after 111 |
+| Commit | 33, 48 | 10 | 16, 27, 45 | 13, 52 | 23, 2, 1, 73% | Over half stolen, in the three that we read |
+| **40,000, `55e4f30f`.** Stall | 967, 1,064 | 45 | | | | |
+| **40,000, plain.** Stall | 671, 1,465 | 45 | | | | |
+| Prepare | 104, 193 | 18 | 35, 51, 63 | | 24, 5, 8, 63% | 26 to 49% stolen, in four of eight |
+| Commit | 524, 1,368 | 27 | 321, 384, 437 | 106, 380 | 61, 16, 13, 11% | 43% stolen in both of the worst two |
+| **40,000, `each`, not waiting.** Stall | 247, 655 | 45 | | | | The prepare took 48, and the commit was durable after 237 |
+| Commit | 53, 71 | 10 | 55, 89, 174 | 39, 147 | 56, 8, 11, 24% | 52% stolen in the worst, with four times the work |
+| A steady call | | 12 | | 31, 193 | 36, 5, 5, 54% | The earlier release had 46, 344 |
+
+A call took 8.3 to 8.5 ms of CPU at 40,000, against 8.9 for `55e4f30f`. Disks were at most 27% busy.
+
+| A restore into new workers, with pieces | Last first call, ms | First calls that lacked pieces |
+| --- | --- | --- |
+| 40,000, if sandboxes take 8 s to start | 2,808 | 615 |
+| If they take 2 s, as in the earlier tables | 5,140 | 15,739 |
+| 4,000, with 8 s | 2,432, and **16 were never answered** | 65 |
+
+In that last run two workers of the same VM were quarantined again. The rig's agents with pieces get a 503 there, and do not move as our clients do. Its request alone took 1.0 s, which we did not trace.
+
+**A fault of the rig.** From a rollout's own reopening, p99 at 40,000 was 80, 48, 79 and 183 ms in the first four pauses, and 3.3 to 7.6 s in the last four. The rig named only each slot's first three rollouts, so ever more were never reopened.
+That also added to each commit's wave, and probably explains the 5,547 ms of the runs before. It now names more. At 4,000, where it named enough, that p99 was 44 ms.
+
+**What stands in the way.** With `each`, the rounds are down to 100 ms, and the rest is the queue of whichever VM loses half of its time. A plain pause at 40,000 is the workers' wave, in which their loops are asleep for a ninth of the time.
+At 4,000 it is the commit's rounds: permissions, votes, the seal, the decision and its witnesses.
