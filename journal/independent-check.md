@@ -627,3 +627,55 @@ It cost one generation, and no row was wrong. It is a known issue, and the check
 | In `forks` on two cores, 30 of 5,836 generations named no rank | The check's: it counts a worker's first seconds from its host's start. The 23 that we traced came within 2.3 s of their workers' joining |
 
 `older` and `older_kinds --later` opened what `55e4f30f` and `0bd8f45d` wrote. The latter reports four calls as not trained on, and so it does when `55e4f30f` opens its own data.
+
+## Retired ids, replaced jobs, starved hosts and redirects
+
+    python -m tests.independent --only starved --duration 150 --control etcd --agents 48
+
+A model that wrote none of the product listed what the manual had come to promise since `21e999ba`, and checked each from outside.
+
+| Promise | Check |
+| --- | --- |
+| No rollout begins under a retired id, and those that the ledger has go on | `retiring`: calls, starts, forks and rewinds, with a dead host, an empty disk, restores, a full restart and a new cluster |
+| A load changes nothing that agents see until its restore | `retiring`: a checkpoint of another run, which had retired this run's ids |
+| A saved task goes on in any job that restores it | `retiring`, before its first call. `saved`, inside it, from its saved tokens |
+| A replaced job's saves stay behind its successor's, and say so | `retiring`: three clusters share an archive, with prunes that keep one checkpoint |
+| A commit that nobody waits for outlasts an outage of the control store | `going on`. After 8 s it now committed |
+| Shedding, draining and restarting keep all six promises | `starved`, whose agents pass for an SDK and follow redirects. For 15 s a worker, keeper, host or etcd runs 2 to 33% of the time, under one checkpoint after another. No check makes allowances for it |
+| A node refuses to start among hosts of another protocol, and touches nothing | By a script, against `21e999ba` under load |
+
+| Found | Outcome |
+| --- | --- |
+| A load retired the other run's ids in the live run, for good | Fixed in `a8588216`, with a test |
+| In a branch, or with a new `keep_rollouts`, a task that had yet to call got 410, and lost its snapshot and a try | The same |
+| A replaced job that has pinned its prefix is told `saved`, though no resume takes that checkpoint | By design, and the manual now says so |
+| With every worker and keeper running 3% of the time on two cores, a call reached the model after 34.2 s, and 9 of 649 clients that stayed had no answer in 90 s (`8973ec88`) | **This breaks the fifth promise.** It is a known issue. The rows matched the replies |
+
+Fifteen records from `9de8245b` to `7b523329` broke no case, in 117,308 requests and 104 faults. Every probe ran at least once in that span, and only the two bugs and the slow ledger failed any.
+
+`older` met its 210 expectations on what `55e4f30f` and `21e999ba` wrote. `older_kinds --later` met 550 of 554 on each, and fails the same four when `21e999ba` opens its own data:
+they want a last reply to be trained on, which nothing has proved. Both ran at `9de8245b` and at `07dccae7`.
+
+There is no rolling upgrade from `21e999ba`, whose protocol is 12. `node --restart` refused and left the processes running, and a new node refused and changed no file.
+Every host was then killed under load and started as `9de8245b`. One record spans both releases, with 5,306 requests and 7 faults, and broke no case.
+
+### The record at `07dccae7`
+
+Every part of `everything 70900` but `crowds` and its test of kept older files ran once, two records or up to four sets of probes to each pair of cores. **One of the 28 parts exited 1.**
+
+| Part | Runs | Requests | Faults | Cases broken |
+| --- | --- | --- | --- | --- |
+| `faults` with TLS, `early`, `starved` | 3 | 16,120 | 16 | 0 |
+| `churn`, `growth` | 3 | 15,400 | 36 | 0 |
+| `rolls` | 2 | 6,373 | 8 | 0 |
+| `long` | 2 | 5,699 | 11 | 5, of one reply |
+| `lives`, `mixed`, `forks` | 6 | 67,342 | 40 | 0 |
+| All records | 16 | 110,934 | 111 | 5 |
+
+The faults of `churn` and `growth` include the freezes in which a disk is copied. Both runs of `stories` passed, and 102 probes met all 3,502 expectations.
+
+The five cases are the last five tokens of one stream, in seed 70911, on a host that had been slowed. The trainer's change of weights took 6.1 s to be answered, and those tokens were made inside it.
+They have no version, and the new one as their `since`. The check allows the new version itself, or the old one as a bound. So the label claims less than one that is allowed, and is not wrong.
+The likely cause is that the slow worker got no prompt answer when it asked the server for its version. We did not reproduce it, and the check is unchanged.
+
+Not checked from outside: separate machines, S3, real engines, real sandboxes at a notice, and the 1,024 ranges that may be retired.
