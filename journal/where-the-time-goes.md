@@ -175,3 +175,23 @@ That also added to each commit's wave, and probably explains the 5,547 ms of the
 
 **What stands in the way.** With `each`, the rounds are down to 100 ms, and the rest is the queue of whichever VM loses half of its time. A plain pause at 40,000 is the workers' wave, in which their loops are asleep for a ninth of the time.
 At 4,000 it is the commit's rounds: permissions, votes, the seal, the decision and its witnesses.
+
+### At 100,000
+
+The same code on all 32 hosts, with eight pauses each. **`55e4f30f` could not commit there:** one VM was losing two thirds of its time, and its first commit was refused. So there is no ratio. That VM ran at 0.30 of the median in the run with `each`.
+
+| Phase | Took: median, worst | Hosts done: half, 90%, last | Calls: p50, p99 | Computing, sending, waiting for a core, asleep | The last host |
+| --- | --- | --- | --- | --- | --- |
+| **Plain.** Stall | 1,440, 1,839 | | | | |
+| Prepare | 234, 347 | 103, 146, 188 | | 32, 6, 11, 51% | One host in five of eight, which was not slow or busy. Not traced |
+| Commit | 1,184, 1,688 | 462, 548, 1,001 | 138, 459 | 59, 15, 13, 13% | 11 to 37% stolen, and five different hosts |
+| **`each`, not waiting.** Stall | 874, 4,441 | | | | The prepare took 175. The rig's fault above added to these too |
+| Commit | 109, 195 | 159, 368, 717 | 69, 626 | 51, 8, 12, 29% | The slow VM in five of eight, with 59 to 70% stolen |
+| A steady call | | | 45, 491 | 42, 6, 10, 42% | 854 requests got `ledger_busy` in that run's cold start, and none in the plain one's |
+
+A restore into new workers, with 8 s for sandboxes, admitted its last first call in 6.9 s. But **101 rollouts had no answer** when the run ended 16 s later, with no error and no quarantine. We did not trace them.
+Each worker's full collections still stop it for 140 ms, about once in 45 s.
+
+### On the commit that is published
+
+**The question.** Does the drill pass at 40,000 on `07dccae7`, which adds some fixes to that code? And with the rig mended, do the stalls hold over 20 pauses?
