@@ -195,3 +195,21 @@ Each worker's full collections still stop it for 140 ms, about once in 45 s.
 ### On the commit that is published
 
 **The question.** Does the drill pass at 40,000 on `07dccae7`, which adds some fixes to that code? And with the rig mended, do the stalls hold over 20 pauses?
+
+**The answer.** The drill passed. `each` meets its median at both sizes, and its worst at 4,000. **A plain pause at 40,000 was no better than `55e4f30f` had been half an hour before,** on the same VMs, which now lost more time.
+
+| At `07dccae7` | Pauses | Stall: median, worst | Prepare | Hosts done: half, 90%, last | The last host |
+| --- | --- | --- | --- | --- | --- |
+| 4,000, `each` | 20 | 79, 146 | 34 | | Its agents started before the cluster was up, by our mistake |
+| 4,000, plain | 8 | 236, 312 | 76 | | |
+| 40,000, `each` | 20 | 231, 722 | 51 | 67, 111, 170 | 29% stolen or more in ten of 20. We copied files to the VMs during this run |
+| 40,000, plain | 20 | 1,031, 2,329 | 188 | 346, 475, 689 | 28% stolen or more in 19 of 20 |
+| 40,000, a restore with 8 s for sandboxes | 1 | 5,331 | | 3,112, 3,160, 5,009 | 44% stolen |
+
+From a rollout's own reopening, p99 at 40,000 was 72 ms at the median and 345 at worst, so the rig's fault was the cause of those seconds.
+The plain run had 13,603 redirects between its pauses, or 680 for each, against 150 in the run that took 671 ms. We did not find out whether they are a cause of its stall, or only share one with it.
+With pieces, about 8,800 calls lacked some in each cycle of 21 s, against 335 in six steady seconds. That is not traced.
+
+In the drill, with the command of the last one, all six promises held over 919,354 replies. Its four stalls were 403, 280, 429 and 485 ms, against 711 to 1,639. A steady call added 52 ms at the median and 355 at p99.
+Its cold start drew no `ledger_busy`, with a p99 of 352 ms. The restore's last first call, with whole requests, took 10.5 s. Its client kept to one coordinator throughout.
+On one machine, `rollbook drill run full-size` passed at the same commit.
