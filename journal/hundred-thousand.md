@@ -211,6 +211,7 @@ And on the same machines, in two halves and then whole: what do a prepare of one
 
 **It passed,** at `92b3862b`, with the same command and faults as the sixth. All six promises held over 4,351,097 replies and seven checkpoints, each of them saved.
 The drill at first loaded its own record wrongly, and added the ledger's rows to later checkpoints. We ended that check, mended the loader (`e0a16a2c`) and checked the same record again.
+Since the sixth run, [three of the drill's rules](reviewing-the-checks.md#three-looser-rules-of-the-drill) had also been loosened, and the pass may rest on two of them.
 
 | Seconds | Sixth run | Seventh |
 | --- | --- | --- |

@@ -43,3 +43,13 @@
 | The same run: a link was unresolved | The model of the check. It had answered one prompt with `g2` and `g22`, and a history with the first may be a cut of the second. Its numbers now have six digits |
 | Seed 1394 at `77b93b8e`: a checkpoint held a call that no client took | The product's. A given-up request came late through a tunnel, and `"latest"` acked it though it had no receipt. Beside any call that it does not lead to, that is now refused, unless the relay named it |
 | A sandbox that died in a save was in no later save | The product's. A save between the death and the rewind saw no failure, so the next was a whole period away. A rewind now brings it forward |
+
+## Three looser rules of the drill
+
+Each came with the tracing of a violation at 100,000 rollouts. Someone who wrote none of them read them after [the seventh run](hundred-thousand.md#a-seventh-run) had passed. That record was not checked by the old rules, and is gone.
+
+| Rule | How it is looser | Did that pass rest on it? |
+| --- | --- | --- |
+| A call that the model finished before the reopening is held (`bf5daaed`) | It is stricter where a row shows that its worker had the reply in time. But with `--outside-faults`, a reply that its worker left unread is now never judged, even far from any fault. Before, it was if that worker held a later one. **That is wider than it needs to be:** only times near a fault should be excused | It may have. 9,406 calls were "near a fault, not judged" |
+| No reply is sent long after a retry or a cancel (`13077ac7`) | Its allowance grows with the delays inside a pause, and a retry that another worker refused does not count. Such a reply still may not be a second row | Unknown. The product's fix passed the old rule on starved workers |
+| No call waits over 30 s (`540b8eb2`) | A failed call's wait is split at the time that its row gives | No. It excused none |
