@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
@@ -223,6 +224,23 @@ def test_a_file_that_appears_during_an_export_is_not_replaced(tmp_path, monkeypa
         monkeypatch.setattr(files, "write_json_lines", write)
         assert CliRunner().invoke(app, command).exit_code == 2
     assert [(each.name, each.read_text()) for each in tmp_path.iterdir()] == [(file.name, "another's")]
+
+
+def test_an_export_ends_though_another_thread_takes_the_signal(tmp_path):
+    with listing([SAMPLE], end=False, stall=True) as url:
+        command = [ROLLBOOK, "export", tmp_path / "out.parquet", "--url", url]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+            try:
+                assert process.stderr.readline().startswith(b"Exporting")
+                threads = Path(f"/proc/{process.pid}/task")
+                while (threads / f"{process.pid}/stat").read_text().rpartition(") ")[2][0] != "S":
+                    pass
+                # Linux offers a signal first to the thread whose id it is sent to.
+                other = max(int(each.name) for each in threads.iterdir() if int(each.name) != process.pid)
+                os.kill(other, signal.SIGTERM)
+                assert process.wait(PATIENCE_S) == 128 + signal.SIGTERM
+            finally:
+                process.kill()
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])

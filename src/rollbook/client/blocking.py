@@ -3,6 +3,7 @@
 import asyncio
 import functools
 from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import Future, wait
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
@@ -38,6 +39,13 @@ def _blocking(
     return call
 
 
+def _result(future: Future[T]) -> T:
+    """Waits in steps. A signal that comes just before a wait, or to another thread, does not end it."""
+    while not wait([future], timeout=0.2).done:
+        pass
+    return future.result()
+
+
 def _iterating(
     method: Callable[Concatenate[AsyncRollbook, P], Rows[T]],
 ) -> Callable[Concatenate["Rollbook", P], Iterator[T]]:
@@ -50,7 +58,7 @@ def _iterating(
 
         with private_loop() as loop:
             try:
-                while (batch := asyncio.run_coroutine_threadsafe(more(), loop).result()) is not None:
+                while (batch := _result(asyncio.run_coroutine_threadsafe(more(), loop))) is not None:
                     yield from batch
             except GeneratorExit:  # The caller has seen enough. Close the connection before the loop.
                 asyncio.run_coroutine_threadsafe(batches.aclose(), loop)
