@@ -231,3 +231,8 @@ These are single runs on different VMs, and many changes lie between them. Shedd
 **What stands in the way.** Without the rack, 24 hosts serve 11,500 calls a second at 0.6 s each, so they have no slack. A restore's wave is bound by the workers' CPU, a third of it for reading histories that they have not seen.
 The drill's stalls are longer than [the rig's](where-the-time-goes.md#with-a-prepare-of-one-round). Its hosts also save, serve readers and run a dearer stub.
 **And each of its prepares went to another worker,** which had not been [looking ahead](standing-watch.md), and so took 0.4 s or more. The client leaves a worker that says that it is behind, which is the likely cause. The rig keeps to one.
+
+## An eighth run
+
+**The question.** Does the run still pass once the drill's two looser rules are strict again? Why did 101 rollouts get no answer after a restore in the rig, and does a client now keep to one coordinator?
+All three showed only at 100,000 rollouts, which need 32 hosts. The same machines then make 64 idle hosts, whose barrier has not been timed since it lost its rounds.
