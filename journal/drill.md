@@ -176,7 +176,7 @@ them all by what the agents read. To check their tokens, it plays each rollout a
 requests in a timeline it does so for an even share of the rollouts, and past 4 GB of checkpoints it reads only the latest.
 `--all-samples` lifts both limits.
 
-Some cases cannot be judged from what the clients saw. The report counts them under these names:
+Some cases cannot be judged from what the clients saw. The report counts them by reason, most of them on its `not judged` line:
 
 - **`rollouts whose samples cannot be foretold`.** One has a call that is still undecided or that no client's socket got,
   or its agent is not scripted.
@@ -186,12 +186,13 @@ Some cases cannot be judged from what the clients saw. The report counts them un
 - **`late tries replayed what their retry had got`.** Such a try adds no row. The `overtaken` scenario makes some.
 - **`rows that a proxy took for a client that had left`.** The drill allows such a row only behind a proxy, and only if its client left and the worker
   could not have heard of that in time, from a retry, a cancel or a disconnect that the proxy passed on.
-- **`left out on the edge of the pause, not judged`.** A call sent just before the close may have been queued, and one
-  ready just before the reopening may have been carried. "Just before" is one second, plus the worst delay that other calls met around then.
-  A Chat Completions reply says when the stub finished it, so for those only the delay after that counts, and none if its worker held a reply that the same stub finished 0.1 s later.
-- **`left out near a fault, not judged`.** The stub finished the call in time but its worker was frozen, or the call was sent in time but may
-  not have reached the model. With `--outside-faults`, any worker may have been frozen. So a finished call is judged only if its worker held
-  one that finished later, and its own reply came before the commit answered.
+- **`sent just before the close`, `finished just before the reopening`.** The first may have been queued, and the second
+  carried. "Just before" is one second, plus the worst delay that other calls met around then.
+  A Chat Completions reply says when the stub finished it, so for those only the delay after that counts, and none if its row shows that its worker had it.
+- **`near a fault`.** A fault is near from its start until 10 s after its end. One that takes workers away for long is near other workers' calls only in its first 30 s, and within 10 s of its end.
+- **`finished while its worker did not answer`.** It was frozen or cut off until the reopening.
+- **`gave no sign of running`, `maybe kept by lost packets`.** These arise only in `drill run --outside-faults`, which knows of no fault's time. A call that finished in time is judged there if its worker took in a later reply, and its own came before the commit answered.
+- **`while other calls were as slow`.** A reply came over a second after a retry or a cancel, which may have taken that long to reach the ledger. Once the ledger has answered either, no load excuses more than 4 s.
 
 ### The figures
 

@@ -53,3 +53,17 @@ Each came with the tracing of a violation at 100,000 rollouts. Someone who wrote
 | A call that the model finished before the reopening is held (`bf5daaed`) | It is stricter where a row shows that its worker had the reply in time. But with `--outside-faults`, a reply that its worker left unread is now never judged, even far from any fault. Before, it was if that worker held a later one. **That is wider than it needs to be:** only times near a fault should be excused | It may have. 9,406 calls were "near a fault, not judged" |
 | No reply is sent long after a retry or a cancel (`13077ac7`) | Its allowance grows with the delays inside a pause, and a retry that another worker refused does not count. Such a reply still may not be a second row | Unknown. The product's fix passed the old rule on starved workers |
 | No call waits over 30 s (`540b8eb2`) | A failed call's wait is split at the time that its row gives | No. It excused none |
+
+### The first two, made strict
+
+**A wrong guess above.** `drill scale --outside-faults` probes the workers and records each outage, so the blanket excuse never applied to `reach`. Its 9,406 calls were near a recorded fault. But a rack that never returns was a fault until the run's end, and any fault excused every worker. So from the rack's loss on, no rule of timing was applied at all. The count did not tell its three causes apart.
+
+| Rule | It allowed | Now | The forgery that passed |
+| --- | --- | --- | --- |
+| Near a fault | Every call, for as long as any worker was lost | That worker's calls. Others' only in the first 30 s, which is the longest that a call may wait, and around its return | A call is kept from the model for a minute, 100 s after another worker went |
+| Unread, with no times of faults | Everything | Only if its worker took in no later reply, or this one came after the commit had answered, as before `bf5daaed` | A worker holds a later reply, and sends this one with it |
+| Unread by a busy worker | Any delay, if the worker read anything else | A second more than that worker was late with the others | One reply lies for 60 s while others are read at once |
+| After a cancel or a retry | The worst delay of any call, twice over | The same until the ledger has answered it, and then 4 s under any load: a permission's 3.5 s, and the packet's way | A reply comes 7 s after its cancel was answered, while calls take 10 s |
+| After a retry, inside a pause | The worst delay at any worker | That of the try's worker or the retry's | Only a third worker is slow |
+
+One old rule stays out: that a worker which holds a later reply must hold an earlier one, though its row shows that it had not read that. [No such order is promised](bugs/unread-replies-taken-for-held.md). Each verdict now counts what it did not judge, by reason.

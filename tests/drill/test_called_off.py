@@ -4,7 +4,7 @@ import pytest
 
 from rollbook.drill.checks import History, called_off
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import Pause
+from rollbook.drill.record import Fault, Pause
 from tests.drill.story import ROLLOUT, Story
 
 
@@ -55,4 +55,35 @@ def test_a_cancel_is_taken_to_have_waited_for_a_pause_only_if_that_held_its_roll
 @pytest.mark.parametrize(("answered_s", "wrong"), [(0.4, True), (0.6, False)])
 def test_no_reply_is_excused_that_was_made_after_its_cancel_was_answered(answered_s, wrong):
     given_up(story := Story(), "cancel", late_s=0.7, cancel_s=answered_s)
+    assert is_wrong(story) == wrong
+
+
+def slow_call_in_a_pause(story, late, *, late_s, worker="w"):
+    other = story.call("other")
+    other.worker, other.sent = worker, late.sent
+    other.arrived = other.ended = late.sent + 1 + late_s
+    pause_around(story, late, released=50, reopened=3)
+
+
+@pytest.mark.parametrize(("answered_s", "wrong"), [(1, True), (6, False), (None, False)])
+def test_no_load_excuses_a_reply_once_the_ledger_has_its_cancel_and_its_permit_is_old(answered_s, wrong):
+    late = given_up(story := Story(), "cancel", late_s=8, cancel_s=answered_s)
+    slow_call_in_a_pause(story, late, late_s=10)
+    assert is_wrong(story) == wrong
+
+
+@pytest.mark.parametrize(("slow", "wrong"), [("w", False), ("the retry's", False), ("a third", True)])
+def test_only_the_load_of_its_own_workers_excuses_a_reply_after_a_retry_in_a_pause(slow, wrong):
+    late = given_up(story := Story(), "retry", late_s=8)
+    retry = story.ask("late", retry=1, left="close")
+    retry.worker, retry.sent, retry.ended = "the retry's", late.gave_up, late.gave_up + 7
+    slow_call_in_a_pause(story, late, late_s=10, worker=slow)
+    called_off.check(History(story.record), verdict := Verdict("Exact", needs=""))
+    assert (verdict.violations.total(), verdict.unjudged.total()) == (wrong, not wrong)
+
+
+@pytest.mark.parametrize(("lost_at", "wrong"), [(-100, True), (0, False)])
+def test_a_worker_that_was_lost_long_ago_excuses_no_reply_of_another(lost_at, wrong):
+    given_up(story := Story(), "cancel", late_s=8, cancel_s=0.1)
+    story.record.faults.append(Fault("did not answer", lost_at, 1000, frozen=["another"]))
     assert is_wrong(story) == wrong

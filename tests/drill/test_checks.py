@@ -66,11 +66,15 @@ class Run:
         if finished_s is None:
             attempt.stub = None
         else:
-            attempt.generated += released - finished_s - self.history.generated(attempt)
+            self.finish(attempt, before_s=finished_s)
             attempt.arrived = max(attempt.arrived, released - finished_s + 0.1)
         self.drop_from_checkpoint(attempt.call)
         self.pause.counts["carried"] += 1
         return attempt
+
+    def finish(self, attempt, before_s):
+        """Have its reply say that the stub finished it that long before the reopening."""
+        attempt.generated += self.pause.released - before_s - self.history.generated(attempt)
 
     def take_in(self, attempt, before_s):
         """Have its row say that its worker had the reply that long before the reopening."""
@@ -626,13 +630,55 @@ def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_late
 
 
 @pytest.mark.parametrize("outside_faults", [False, True])
-def test_a_reply_that_a_busy_worker_read_only_after_the_reopening_was_never_held(real_run, outside_faults):
+@pytest.mark.parametrize(("others_late_s", "wrong"), [(59.5, False), (30, True), (0, True)])
+def test_a_reply_may_stay_unread_only_as_long_as_its_worker_is_behind_with_others(
+    real_run, outside_faults, others_late_s, wrong
+):
     run = Run(records.load(real_run))
     run.record.start.outside_faults = outside_faults
     run.take_in(unread := run.leave_out(sent_s=61, finished_s=60), before_s=-0.5)
-    run.take_in(later := run.another_held(than=unread), before_s=0.5)
+    run.finish(later := run.another_held(than=unread), before_s=0.5 + others_late_s)
+    run.take_in(later, before_s=0.5)
     later.worker = unread.worker
-    assert "missing" not in run.violations()
+    unread.arrived = min(unread.arrived, run.pause.ended - 0.001)
+    assert ("missing" in run.violations()) == wrong
+
+
+@pytest.mark.parametrize(
+    ("running", "with_the_held", "reason"),
+    [
+        (True, True, None),
+        (True, False, "finished, and maybe kept by lost packets"),
+        (False, True, "finished while its worker gave no sign of running"),
+    ],
+)
+def test_outside_faults_excuse_an_unread_reply_only_by_their_signs(real_run, running, with_the_held, reason):
+    run = Run(records.load(real_run))
+    run.record.start.outside_faults = True
+    unread = run.leave_out(sent_s=61, finished_s=60)
+    run.row(unread).generated_s = None
+    unread.worker, unread.arrived = "alone", run.pause.ended + (-0.001 if with_the_held else 0.001)
+    if running:
+        run.another_held(than=unread).worker = "alone"
+    exact = Report.of(run.record).verdicts[0]
+    assert ("missing" in exact.violations) == (not reason)
+    assert not reason or exact.unjudged[reason] == 1
+
+
+@pytest.mark.parametrize(
+    ("own", "lost_s", "back_s", "wrong"),
+    [(False, 100, 100, True), (True, 100, 100, False), (False, 70, 100, False), (False, 100, 0, False)],
+)
+def test_a_worker_that_stays_lost_excuses_others_only_as_it_goes_and_returns(
+    real_run, own, lost_s, back_s, wrong
+):
+    run = Run(records.load(real_run))
+    late, released = run.leave_out(sent_s=61, finished_s=-1.1), run.pause.released
+    lost = [late.worker if own else "another"]
+    run.record.faults = [Fault("did not answer", released - lost_s, released + back_s, frozen=lost)]
+    exact = Report.of(run.record).verdicts[0]
+    assert ("missing" in exact.violations) == wrong
+    assert exact.unjudged["sent in time, but near a fault"] == (not wrong)
 
 
 @pytest.mark.parametrize(

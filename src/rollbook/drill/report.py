@@ -75,6 +75,8 @@ def verdict_lines(verdicts: list[Verdict], failure: str | None, *, passed: bool)
     for number, verdict in enumerate(verdicts, 1):
         yield f"{number}. {verdict.promise}: {verdict.outcome.upper()}"
         yield f"   {_tally(+verdict.counts)}"
+        if +verdict.unjudged:
+            yield f"   not judged: {_tally(+verdict.unjudged)}"
         if verdict.outcome == "untested":
             yield f"   The run had no {verdict.needs}."
         if verdict.violations:

@@ -11,6 +11,8 @@ from rollbook.drill.record import Attempt
 
 _LONGEST_CANCEL_S = 15
 """With no fault, a cancel that takes longer is no excuse."""
+_PERMIT_S = 4
+"""Nothing is sent under a permission that was asked for 3.5 s ago. The rest is for the packet's way."""
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -19,14 +21,36 @@ def check(history: History, verdict: Verdict) -> None:
             continue
         if not attempt.call:
             verdict.count(f"kept out by a {attempt.left} elsewhere")
-        elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is None:
-            continue
+        elif history.may_have_suffered(_workers(history, attempt), attempt.sent, attempt.arrived):
+            verdict.pass_over("sent after a retry or a cancel, near a fault")
         elif any(
             each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
             verdict.count("late tries replayed what their retry had got")
-        elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
+        elif _beside_its_retry(history, attempt) or _long_after(history, attempt, _slack_s(history, attempt)):
             verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
+        elif _long_after(history, attempt, slack_s=1):
+            verdict.pass_over("sent after a retry or a cancel, while other calls were as slow")
+
+
+def _workers(history: History, attempt: Attempt) -> set[str]:
+    return {each.worker for each in history.tries[attempt.timeline, attempt.request]}
+
+
+def _slack_s(history: History, attempt: Attempt) -> float:
+    """How long its retry or cancel may have taken to reach the ledger. Any worker may have had a cancel."""
+    span, workers = (attempt.sent, attempt.arrived), _workers(history, attempt)
+    in_pauses_s = history.slack_in_pauses_s(*span, workers if attempt.left == "retry" else ())
+    return max(history.usual_slack_s(*span), in_pauses_s)
+
+
+def _known(history: History, attempt: Attempt) -> float:
+    """By when the ledger surely had its cancel, or a retry, since it had answered that."""
+    if attempt.left == "cancel":
+        return attempt.gave_up + (math.inf if attempt.cancel_s is None else attempt.cancel_s)
+    later = (each for each in history.tries[attempt.timeline, attempt.request] if each.sent > attempt.sent)
+    retries = (each for each in later if each.retry > attempt.retry and each.role == attempt.role)
+    return min((each.arrived for each in retries if each.call not in (None, attempt.call)), default=math.inf)
 
 
 def _with_its_calling_off(history: History, attempt: Attempt) -> str:
@@ -68,19 +92,20 @@ def _cancel_s(history: History, attempt: Attempt) -> float:
 
 
 def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
-    slack_s = max(slack_s, history.slack_in_pauses_s(attempt.sent, attempt.arrived))
+    # However slow the ledger is, once it knows it permits no send.
+    if (known := _known(history, attempt)) + _PERMIT_S < attempt.arrived:
+        return True
     if attempt.left == "cancel":
         own = [
             pause if pause.rolling else history.as_seen_by(attempt.rollout, pause)
             for pause in history.pauses_of(attempt.rollout)
         ]
-        answered = attempt.gave_up + (math.inf if attempt.cancel_s is None else attempt.cancel_s)
         due = attempt.gave_up + slack_s
         # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
         if any(due < (pause.released or 0) < attempt.arrived for pause in own):
             return True
         # Nor does any delay excuse a reply that was not even made when the cancel was answered.
-        if answered < attempt.sent + attempt.latency_s and not history.may_be_replay(attempt):
+        if known < attempt.sent + attempt.latency_s and not history.may_be_replay(attempt):
             return True
         return attempt.arrived > due + min(_cancel_s(history, attempt), _LONGEST_CANCEL_S)
     tries = history.tries[attempt.timeline, attempt.request]

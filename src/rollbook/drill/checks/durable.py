@@ -36,7 +36,7 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
         row = rows.get(attempt.call or "")
         if began < attempt.arrived < over:
             # The restore discards it, or it is in a checkpoint and its fate is judged there.
-            verdict.count("replies that raced a restore")
+            verdict.pass_over("replies that raced a restore")
             if not row and (history.generated(attempt) or math.inf) < audited:
                 verdict.violate("lost", history.describe(attempt))
         elif not row:

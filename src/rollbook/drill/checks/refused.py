@@ -36,7 +36,7 @@ def check(history: History) -> Verdict:
         if history.wait_s(attempt) <= LONGEST_WAIT_S:
             verdict.count("waits within 30 s")
         elif _worker_was_cut_off(history, attempt):
-            verdict.count("long waits on a worker that was cut off")
+            verdict.pass_over("long waits on a worker that was cut off")
         else:
             _check_long_wait(history, attempt, verdict)
     return verdict

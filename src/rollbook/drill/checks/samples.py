@@ -37,7 +37,7 @@ def check(history: History, verdict: Verdict) -> None:
         rows: dict[str, list[Row]] = defaultdict(list)
         for row in ledger.values():
             rows[row.rollout].append(row)
-        verdict.count("rollouts whose tokens were not checked", reading.unread)
+        verdict.pass_over("rollouts whose tokens were not checked", reading.unread)
         for rollout, samples in reading.rollouts.items():
             readings[rollout].append((rows[rollout], samples))
     for rollout, found in readings.items():
@@ -45,7 +45,7 @@ def check(history: History, verdict: Verdict) -> None:
         for listed, samples in found:
             delivered = {row.id for row in listed if row.fate == "delivered"}
             if delivered - truth.keys() or any(row.fate in ("open", "in_doubt") for row in listed):
-                verdict.count("rollouts whose samples cannot be foretold")
+                verdict.pass_over("rollouts whose samples cannot be foretold")
             else:
                 _Rollout(rollout, listed, {call: truth[call] for call in delivered}, verdict).check(samples)
 

@@ -35,7 +35,7 @@ def _check_reading(reading: Samples, ledger: dict[str, Row], moment: Moment, ver
     for rollout in sorted({*reading.accounts, *(rows if reading.checkpoint else ())}):
         models.check_rows(moment.history, rollout, rows[rollout], verdict)
         if any(row.fate in ("open", "in_doubt") for row in rows[rollout]):
-            verdict.count("rollouts with a call still undecided, not judged")
+            verdict.pass_over("rollouts with a call still undecided")
         else:
             _Rollout(rollout, rows[rollout], reading.accounts.get(rollout), moment, verdict, where).check()
 

@@ -15,6 +15,8 @@ class Verdict:
     examples: list[str] = field(default_factory=list)
     excused: list[str] = field(default_factory=list)
     """The evidence for each call that would be a violation but for lost packets, or for its row's word."""
+    unjudged: Counter[str] = field(default_factory=Counter)
+    """How many cases the record cannot show to be right or wrong, by reason."""
 
     @property
     def outcome(self) -> str:
@@ -24,6 +26,9 @@ class Verdict:
 
     def count(self, what: str, amount: int = 1) -> None:
         self.counts[what] += amount
+
+    def pass_over(self, why: str, amount: int = 1) -> None:
+        self.unjudged[why] += amount
 
     def excuse(self, what: str, evidence: str) -> None:
         self.count(what)

@@ -44,7 +44,7 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
                 "A checker failed or ran out of memory. `rollbook drill check` uses only one process."
             )
         return [
-            Verdict(**each | {name: Counter(each[name]) for name in ("counts", "violations")})
+            Verdict(**each | {name: Counter(each[name]) for name in ("counts", "unjudged", "violations")})
             for each in msgspec.json.decode(sent)
         ]
 
