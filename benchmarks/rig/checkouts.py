@@ -11,7 +11,6 @@ import random
 import re
 import secrets
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -169,7 +168,7 @@ def home_router(config):
     """As `base_url` would choose now."""
     workers, each = workers_of(config), config["workers"]
     homes = json.loads(ask(random.choice(workers), config["token"], "GET", "/v1/timeline")[1])["homes"]
-    firsts = [(socket.gethostbyname((url := urlsplit(home[0])).hostname), url.port) for home in homes]
+    firsts = [((url := urlsplit(home[0])).hostname, url.port) for home in homes]
 
     def route(name):
         address, port = firsts[shard_of(name, len(firsts))]

@@ -9,7 +9,7 @@ import numpy as np
 
 from rig.agents import Call
 from rig.checkouts import quantile_ms
-from rig.figures import is_replay
+from rig.figures import first_calls, is_replay
 from rig.plan import Plan
 
 
@@ -82,8 +82,7 @@ class Run:
             moved += [(call, call.asked) for call in met if call.asked > began]
             yield "commit", self._phase(began, ended, moved, self._reported(began, ended))
         for _ in self.done["restore"]:
-            began, later = self.times.resume, sorted(self.calls, key=lambda call: -call.sent)
-            firsts = {call.slot: call for call in later if call.sent >= began}.values()
+            firsts = first_calls(self.calls, began := self.times.resume).values()
             moved = [(call, call.came if is_replay(call) else call.asked) for call in firsts]
             yield "restore's first calls", self._phase(began, began, moved)
 
