@@ -10,7 +10,7 @@ worker's samples.
 
 `server/http/plain.py` takes only a POST in HTTP/1.1 with a `Content-Length`, whose head came in one read, is ASCII, and has no
 repeated header, encoding, `Expect` or `Upgrade`. It refuses nothing, so every limit on a head and every message about bad HTTP is
-still aiohttp's. Both ways lead to one `call` in `server/calls/model_api.py`, and one `Upload` counts a body's room and its patience.
+still aiohttp's. Both ways lead to one `call` in `server/calls/serving.py`, and one `Upload` counts a body's room and its patience.
 
 | Option | Verdict |
 | --- | --- |

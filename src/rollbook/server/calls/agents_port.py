@@ -8,7 +8,7 @@ from aiohttp import web
 from rollbook.adapters.net.client_socket import listen
 from rollbook.config import Config, tls
 from rollbook.core import limits
-from rollbook.server.calls.model_api import BASES, rollout_handler
+from rollbook.server.calls.rollout_routes import BASES, rollout_handler
 from rollbook.server.http import intake
 from rollbook.server.http.connection import ROUTE
 from rollbook.server.http.port import open_port

@@ -21,7 +21,8 @@ from rollbook.protocol.workers import lateness
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.calls import receipts
-from rollbook.server.calls.model_api import BASES, refusal_for, rollout_handler
+from rollbook.server.calls.refusals import refusal_for
+from rollbook.server.calls.rollout_routes import BASES, rollout_handler
 from rollbook.server.calls.signpost import worker_urls
 from rollbook.server.http.connection import Handler, Route
 from rollbook.server.http.plain import Head, PlainRequest, Refusal
