@@ -18,10 +18,17 @@ from tests.support.waiting import until
 class Worker:
     def __init__(self, stack):
         self.status, self.asked, self.named = 200, 0, []
-        self.says = {}
+        self.says, self.steps = {}, 0
         app = web.Application()
         app.router.add_get("/{path:.*}", self.handle)
+        app.router.add_post("/v1/checkpoints/{name}/{step}", self.take_step)
         self.url = stack.enter_context(serving(app))
+
+    async def take_step(self, request):
+        self.steps += 1
+        state = {"prepare": "prepared", "commit": "committed"}[request.match_info["step"]]
+        found = {"name": request.match_info["name"], "state": state, "epoch": 1, "timeline": 1}
+        return web.json_response(found, status=self.status, headers=self.says)
 
     async def handle(self, request):
         if request.path == "/v1/timeline":
@@ -129,6 +136,34 @@ def test_the_trainer_goes_on_to_the_next_worker_after_one_that_is_behind(workers
     book = Rollbook([each.url for each in workers], "t")
     workers[0].says = {"Rollbook-Behind": "1"}
     assert [book.hosts().hosts[0].name for _ in range(3)] == [workers[n].url for n in (0, 1, 1)]
+
+
+def take_checkpoints(book, workers, count):
+    """Returns how many steps each worker has been asked for in all. A trainer asks other things too."""
+    for _ in range(count):
+        book.hosts()
+        with book.checkpoint("c"):
+            book.hosts()
+    return [each.steps for each in workers]
+
+
+def test_checkpoints_keep_to_one_worker_while_all_are_behind(workers):
+    for each in workers:
+        each.says = {"Rollbook-Behind": "1"}
+    assert take_checkpoints(Rollbook([each.url for each in workers], "t"), workers, 5) == [10, 0, 0]
+
+
+def test_they_leave_one_that_stays_behind_for_one_that_is_not(workers):
+    book = Rollbook([each.url for each in workers], "t")
+    workers[0].says = workers[1].says = {"Rollbook-Behind": "1"}
+    assert take_checkpoints(book, workers, 2) == [4, 0, 0]
+    assert take_checkpoints(book, workers, 3) == [6, 0, 4]
+
+
+def test_they_stay_with_the_worker_that_took_over(workers):
+    book = Rollbook([each.url for each in workers], "t")
+    workers[0].status = 503
+    assert take_checkpoints(book, workers, 2) == [1, 4, 0]
 
 
 def test_the_clusters_name_takes_the_place_of_its_workers(workers):

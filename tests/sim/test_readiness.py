@@ -13,6 +13,7 @@ from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.rounds import recording
 from rollbook.protocol.view import View
+from rollbook.protocol.workers import rehearsal
 from rollbook.protocol.workers.readiness import Readiness
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
@@ -54,6 +55,18 @@ async def a_prepare_that_names_waits_for_one_write_and_one_round(stage):
     assert prepared.counts.delivered == 1
     committed = await stage.requests.commit("c", prepared.epoch)
     assert committed.stall.prepare_s == prepared.stall.prepare_s, "Its figures are lost."
+
+
+@script(Plant(Readiness.expect_first, "not self._has_seen_pause", "False"), "It took")
+async def a_large_clusters_first_prepare_takes_no_more_rounds(stage):
+    first = min(stage.workers)
+    stage.cluster.pick_worker = lambda: first
+    with patch.object(rehearsal, "MANY_WORKERS", len(stage.workers)):
+        stage.start(first, rehearsal.rehearse(stage.program(first)))
+        await asyncio.sleep(4 * rehearsal.LOOK_S)
+    prepared, rounds = await rounds_of(stage, "c", naming=True)
+    assert rounds[:2] == ["store-write", "close"] and "doubts" not in rounds, f"It took {rounds}."
+    await commit(stage, prepared)
 
 
 @script(

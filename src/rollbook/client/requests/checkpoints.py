@@ -383,7 +383,8 @@ class CheckpointRequests(Requests):
         via: Transport | None = None,
     ) -> Checkpoint:
         path = f"{checkpoint_path(name)}/{action}"
-        status, answer = await (via or self._transport).request("POST", path, body, answer_limit_s=limit_s)
+        transport = (via or self._transport).to_coordinator()
+        status, answer = await transport.request("POST", path, body, answer_limit_s=limit_s)
         checkpoint = parse(Checkpoint, answer)
         if status != 200:
             raise CheckpointRefused(checkpoint, action, body.get("epoch"))

@@ -36,6 +36,7 @@ class Readiness:
         """Every worker answered the last of these looks over a connection of its own."""
         self._own: str | None = None
         """The id of the pause that this worker last began, until another worker begins one."""
+        self._has_seen_pause = False
         self._watching = False
         self.counts = Counts()
         """The shards', at that look."""
@@ -67,8 +68,14 @@ class Readiness:
         failed = run.epoch != before.epoch and run.committed_at == before.committed_at
         if skipped or failed or run.roster != before.roster:
             self.upsets, self._clear_at, self._connected = self.upsets + 1, -math.inf, False
+        self._has_seen_pause |= bool(run.pause)
         if run.pause and not before.pause_in(run.epoch) and run.pause.checkpoint.id != self._own:
             self._own = None
+
+    def expect_first(self) -> None:
+        """For the worker that a new client asks. Once it has seen a pause, it knows who coordinates."""
+        if not self._has_seen_pause and not self._own:
+            self.keep_up("the first")
 
     def keep_up(self, attempt: str) -> None:
         """This worker is about to begin the pause with that id."""

@@ -1,7 +1,8 @@
 """Making the connections of a checkpoint's rounds before the first checkpoint needs them.
 
 Each costs three round trips and a TLS handshake. A worker that serves only a few shards' calls would make
-dozens as it began to coordinate, and a keeper one to each of its host's workers.
+dozens as it began to coordinate, and a keeper one to each of its host's workers. In a large cluster the first
+worker also begins to look ahead, as if it had taken the checkpoint before.
 """
 
 import asyncio
@@ -10,18 +11,20 @@ from typing import NoReturn
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Gather, Ping
-from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask
+from rollbook.protocol.workers.worker import Worker
 
 MOST_CONNECTIONS = 4096
 """If all workers' would be more than this, only the first worker makes them. Clients try that one first."""
+MANY_WORKERS = 32
+"""With fewer, a look ahead adds little to the first prepare."""
 LOOK_S = 3.0
 _ALL_S = 8.0
 """The pauses between connections take no longer than this in all."""
 
 
-async def rehearse(process: Process) -> NoReturn:
-    view, done = process.view, dict[object, object]()
+async def rehearse(worker: Worker) -> NoReturn:
+    process, view, done = worker.process, worker.process.view, dict[object, object]()
     while True:
         seen = view.run.roster, list(view.placements)
         await asyncio.sleep(LOOK_S)
@@ -40,3 +43,5 @@ async def rehearse(process: Process) -> NoReturn:
                 request = Gather(shard, list(workers), Ping(), timing.PING_REPLY)
                 await ask(process.network, keeper_name(host), request, timing.PEER)
                 await asyncio.sleep(min(timing.PING, _ALL_S / len(ways)))
+        if worker.session and process.name == run.first_worker and len(run.roster) >= MANY_WORKERS:
+            worker.session.readiness.expect_first()
