@@ -11,14 +11,13 @@ from itertools import pairwise
 
 import pytest
 from aiohttp import web
-from huggingface_hub import snapshot_download
 
 from rollbook import Rollbook
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import LogNormal, Model
 from rollbook.stub.server import make_app
 from rollbook.stub.vocabulary import Real
-from tests.engines.support import SMOL
+from tests.engines.support import SMOL, fetch_smol
 from tests.support.cluster import running_cluster
 from tests.support.threaded import serving
 from tests.trainers.jobs import (
@@ -41,7 +40,7 @@ pytestmark = [
 @pytest.fixture(scope="session")
 def model(tmp_path_factory):
     if REAL_SERVER:
-        return snapshot_download(SMOL, allow_patterns=["*.json", "*.txt", "model.safetensors"])
+        return fetch_smol("model.safetensors")
     folder = tmp_path_factory.mktemp("model")
     subprocess.run(
         [ENVIRONMENTS / "trl/bin/python", PROGRAMS / "tiny_model.py", SMOL, folder],
