@@ -676,6 +676,7 @@ The faults of `churn` and `growth` include the freezes in which a disk is copied
 
 The five cases are the last five tokens of one stream, in seed 70911, on a host that had been slowed. The trainer's change of weights took 6.1 s to be answered, and those tokens were made inside it.
 They have no version, and the new one as their `since`. The check allows the new version itself, or the old one as a bound. So the label claims less than one that is allowed, and is not wrong.
-The likely cause is that the slow worker got no prompt answer when it asked the server for its version. We did not reproduce it, and the check is unchanged.
+The likely cause is that the slow worker got no prompt answer when it asked the server for its version. We did not reproduce that run, and the check is unchanged.
+It has since been [traced and fixed](bugs/a-question-at-a-change-of-weights-goes-unanswered.md).
 
 Not checked from outside: separate machines, S3, real engines, real sandboxes at a notice, and the 1,024 ranges that may be retired.

@@ -1,6 +1,7 @@
 """What the servers call their weights, and what a worker makes of a server that differs."""
 
 import asyncio
+import itertools
 import secrets
 
 import pytest
@@ -59,6 +60,21 @@ async def test_a_stream_gets_the_trainers_version_if_only_earlier_servers_could_
         upstreams._weight_version, upstreams.were_labelled, engine.aborts = lambda: "120", lambda: True, [1]
         made = await Saves().during(ask(upstreams, "ids", {}))
     assert [span for span in made.spans if span.end > 1 and "120" in (span.version, span.since)]
+
+
+async def test_a_stream_keeps_it_though_a_server_with_no_such_route_stops_answering(monkeypatch):
+    async def lacking_and_then_silent(_, path):
+        if path == b"/weight_info" and next(questions):
+            raise TimeoutError
+        return Answer(404, {}, b"")
+
+    engine, questions = Streaming("vllm", PROSE), itertools.count()
+    monkeypatch.setattr("rollbook.engines.servers.probe.VERSION_S", 60)
+    monkeypatch.setattr(pool.EngineProbe, "_get", lacking_and_then_silent)
+    async with asking(engine.serve(), save_every_s=1e-4) as upstreams:
+        upstreams._weight_version, engine.aborts = lambda: "120", [1]
+        made = await Saves().during(ask(upstreams, "ids", {}))
+    assert {span.version for span in made.spans} == {"120"}
 
 
 async def test_but_not_from_an_sglang_whose_route_is_hidden():
