@@ -1,11 +1,15 @@
 """A call beside an equal one, where two runs can send the very same."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import NO_ROOM, RESET, TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import NO_ROOM, RESET, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.cluster import run as barrier
+from rollbook.core.commands import Scope
 from rollbook.core.request import Receipt, Sender, ToolMark, mark_name
-from tests.core.shard import Run
+from rollbook.core.shard.storage import branch_pool
+from tests.core.shard import LOADS, Run
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
 
@@ -73,23 +77,102 @@ def test_a_first_draw_is_refused_once_a_restore_has_gone_back_before_both(run, s
     assert run.arrive("next", **shows).code == "discarded_history"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mark is excused in every life.")
+FIRST_DRAW = "x-0123456789abcdef-1-1-f"
+MARK = {"marks": (ToolMark(mark_name(FIRST_DRAW)),)}
+SIGNS = pytest.mark.parametrize("shows", [MARK, {"after": FIRST_DRAW}, {"parent": FIRST_DRAW}], ids=str)
+
+
 def test_so_is_its_mark():
     scope = (run := Run("ledger")).seal()
-    run.call(first := "x-0123456789abcdef-1-1-f", "q", outcome=RESET)
+    run.call(FIRST_DRAW, "q", outcome=RESET)
     run.round_trip()
     run.call("again", "q")
     run.restore(scope)
-    assert run.arrive("next", marks=(ToolMark(mark_name(first), True),)) == commands.DISCARDED_HISTORY
+    assert run.arrive("next", **MARK) == commands.DISCARDED_HISTORY
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first request dates its discarding.")
+def rewind(run, scope):
+    lives = {"r": run.book.branch("r").life}
+    run.ask(commands.Rewind(scope, str(run.epoch), lives, refuse_old_keys=False))
+
+
+def reload(run, scope):
+    """From the cluster's own archive."""
+    saved, timeline = run.ask(commands.ReadBlock(scope, 0)).items, -next(LOADS)
+    run.ask(commands.Import(timeline, saved, {call.id: b"row" for each in saved for call in each.calls}))
+    run.ask(commands.Freeze(loaded := Scope(timeline, scope.epoch)))
+    run.epoch += 1
+    origin = barrier.Origin(run.run.timeline + 1, run.epoch, "c", loaded, taken_in=scope.timeline)
+    run.change(barrier.Change(replace(run.run, timeline=origin.timeline, origins=(origin,))))
+
+
+@SIGNS
+@pytest.mark.parametrize("go_back", [Run.restore, rewind, reload])
+class TestAFirstDrawIsServedJustIfItWasAskedAgainOnTheWayToThisLife:
+    def test_not_if_this_life_has_only_made_that_request_anew(self, go_back, shows):
+        (run := Run("ledger")).call("first")
+        scope = run.seal()
+        run.call(FIRST_DRAW, "q", outcome=RESET)
+        run.round_trip()
+        run.call("again", "q")
+        go_back(run, scope)
+        run.call("anew", "q")
+        assert run.arrive("next", **shows) == commands.DISCARDED_HISTORY
+
+    @pytest.mark.parametrize("outcome", [TAKEN, UNSENT])
+    def test_whatever_became_of_the_second_draw(self, go_back, shows, outcome):
+        (run := Run("ledger")).call(FIRST_DRAW, "q", outcome=RESET)
+        run.round_trip()
+        run.arrive("again", "q")
+        if outcome is TAKEN:
+            run.record("again", Stamp(run.epoch))
+        run.settle("again", outcome)
+        run.call("other")
+        for _ in range(3):
+            go_back(run, run.seal())
+        assert isinstance(run.arrive("next", **shows), commands.Generate)
+
+
+@pytest.mark.parametrize("run", ["ledger"], indirect=True)
+@pytest.mark.parametrize("travel", ["ledger", "archive"])
+def test_the_mark_of_an_abandoned_reply_is_refused_though_another_timeline_asked_for_it_again(run, travel):
+    run.call("first")
+    run.call(FIRST_DRAW, "q", outcome=RESET)
+    run.restore(scope := run.seal())
+    run.call("again", "q")
+    run.restore(scope)
+    run.declare(abandon=True)
+    run.travel = travel
+    run.round_trip()
+    assert run.arrive("next", **MARK) == commands.DISCARDED_HISTORY
+
+
+def test_a_long_rollout_remembers_that_a_reply_was_asked_for_again(monkeypatch):
+    monkeypatch.setattr(branch_pool, "LONG_CALLS", 1)
+    (run := Run("ledger")).call(FIRST_DRAW, "q", outcome=RESET)
+    run.round_trip()
+    run.call("again", "q")
+    run.round_trip()
+    run.call("later")
+    for book in run.book, run.follower:
+        branch_pool.thin(book, book.find("r"))
+    assert isinstance(run.arrive("next", **MARK), commands.Generate)
+
+
 def test_a_checkpoint_with_a_second_draw_lacks_the_first_though_a_queued_request_came_before():
     (run := Run("ledger")).call("x", "q", outcome=RESET)
     run.round_trip()
     run.arrive("queued", "q", epoch=run.epoch + 1)
     run.call("again", "q", held=True)
     assert run.unconfirmed(run.seal()) == []
+
+
+def test_one_with_only_the_queued_request_still_lists_the_first_draw():
+    (run := Run("ledger")).call("x", "q", outcome=RESET)
+    run.round_trip()
+    for id in "queued", "queued too":
+        run.arrive(id, "q", epoch=run.epoch + 1)
+    assert run.unconfirmed(run.seal()) == ["x"]
 
 
 @pytest.mark.parametrize("was_read", [False, pytest.param(True, marks=SAME)])

@@ -4,12 +4,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.asked import Asked
-from rollbook.core.call import (
-    ASKED_AGAIN,
-    UNCONFIRMED,
-    Call,
-    Incarnation,
-)
+from rollbook.core.call import ASKED_AGAIN, Call, Incarnation
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
@@ -133,7 +128,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return next_step(entry, request.rollout, attempt)
 
     for call in equal:
-        if call.state is UNCONFIRMED and lacks(request, call, was_open=was_open):
+        # A request that waits for the next epoch may have discarded it already, but only from then on.
+        if not call.listed and lacks(request, call, was_open=was_open):
             entry.give_up(call, ASKED_AGAIN, epoch)
     if not entry.book.is_listed(request.rollout, epoch):
         entry.add(facts.Began(request.rollout, epoch))

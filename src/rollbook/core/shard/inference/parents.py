@@ -46,7 +46,7 @@ def find(book: Book, request: CallRequest, *, from_this_life: bool) -> Link | Re
         and fingerprint.follows not in branch.calls
         and (
             _may_be_own(branch, fingerprint, matched, from_this_life)
-            or book.has_second_draw(request.rollout, fingerprint.follows or "")
+            or book.was_asked_again(request.rollout, fingerprint.follows or "")
         )
     ):
         return Link("unresolved", reason="no_match")
@@ -142,7 +142,7 @@ def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], 
     named = {request.parent, *(mark.name for mark in request.marks[-1:])}
     gone = {call.id for call in matches} - {call.id for call in present}
     return any(
-        book.has_second_draw(request.rollout, id) for id in gone if not present or named & {id, mark_name(id)}
+        book.was_asked_again(request.rollout, id) for id in gone if not present or named & {id, mark_name(id)}
     )
 
 

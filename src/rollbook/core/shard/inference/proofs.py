@@ -162,7 +162,7 @@ def _quoted(book: Book, request: CallRequest, link: Link) -> tuple[str, ...] | R
             if call.beyond_restored_client:
                 return NOT_YET_REPLAYED
             found.append(named)
-        elif book.was_discarded(request.rollout, named) and not book.has_second_draw(request.rollout, named):
+        elif book.was_discarded(request.rollout, named) and not book.was_asked_again(request.rollout, named):
             return DISCARDED_HISTORY
     return tuple({id: None for id in found if id and id != link.id}) if found else ()
 

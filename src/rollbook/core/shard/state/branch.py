@@ -207,11 +207,12 @@ class Branch:
             if call.maybe_received and not call.beyond_restored_client
         ]
 
-    def was_asked_again(self, call: str) -> bool:
+    def was_asked_again(self, call: str, epoch: int | None = None) -> bool:
         """That discarded it. But its agent may have had it all along, and have drawn a second sample."""
-        return (
-            (own := self.calls.get(call)) is not None and own.state is DISCARDED and own.cause == ASKED_AGAIN
-        )
+        own = self.calls.get(call)
+        if not (own and own.state is DISCARDED and own.cause == ASKED_AGAIN):
+            return False
+        return not epoch or max(own.unconfirmed, default=0) <= epoch
 
     def marked(self, name: str) -> list[Call]:
         """The calls with a reply that have this `mark_name`."""

@@ -8,7 +8,7 @@ copies. If a checkpoint or a restore needs them, they go to the rollout's pool, 
 from collections import defaultdict
 from collections.abc import Iterator
 
-from rollbook.core.call import Call
+from rollbook.core.call import DISCARDED, Call
 from rollbook.core.shard.state.branch import Branch
 from rollbook.core.shard.state.lookup import Lookup
 from rollbook.core.shard.state.rollout import Rollout, layout_of
@@ -55,6 +55,8 @@ def _long(book: Lookup, rollout: Rollout, needed: Lives) -> Iterator[tuple[int, 
 
 
 def _is_copy(call: Call, earlier: list[Branch]) -> bool:
+    if call.state is DISCARDED:  # No earlier branch knows why, and that decides who may still quote it.
+        return False
     return any((same := each.calls.get(call.id)) and same.maybe_received for each in earlier)
 
 
