@@ -155,9 +155,11 @@ async def checkpoints(books, args):
         book, name = books[number % len(books)], f"barrier-{run}-{number}"
         if not args.cold:  # A worker that serves calls is connected to every keeper.
             await anext(aiter(book.calls()), None)
-        prepared, prepare_ms = await timed(book.prepare(name))
+        prepared, prepare_ms = await timed(book.prepare(name, only_each=args.going_on))
         await asyncio.sleep(args.hold)
-        _, commit_ms = await timed(book.commit(name, epoch=prepared.epoch))
+        _, commit_ms = await timed(book.commit(name, epoch=prepared.epoch, wait=not args.going_on))
+        if args.going_on:
+            await book.commit(name, epoch=prepared.epoch)
         prepares.append(prepare_ms)
         commits.append(commit_ms)
         await asyncio.sleep(args.gap)
@@ -227,6 +229,7 @@ def main():
     parser.add_argument("--askers", type=int, help="How many workers take turns. A trainer keeps to one.")
     parser.add_argument("--rounds", action="store_true", help="Print where each request's time went.")
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
+    parser.add_argument("--going-on", action="store_true", help="As `Runner` does: `only_each`, no waiting.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
     parser.add_argument("--cold", action="store_true", help="Ask workers that have no connections yet.")
     parser.add_argument("--status", action="store_true", help="Time statuses in place of checkpoints.")

@@ -15,6 +15,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers.rollback_check import most
 from rollbook.protocol.messages import Witness
 from rollbook.protocol.process import Process
+from rollbook.protocol.rounds import timed
 from rollbook.protocol.waiting import ask, every, resolve, running_loop
 from rollbook.protocol.workers.shard_client import ShardClient
 
@@ -34,13 +35,18 @@ async def leave_evidence(process: Process, ledger: ShardClient, *, of_a_commit: 
         with suppress(ApiError, TimeoutError):
             async with asyncio.timeout(timing.PEER):
                 await ledger.ask(shard, commands.CountLoaded(EMPTY), 0)
+            in_logs.answered(f"shard {shard}")
             if (lacking := lacking - 1) == 0:
                 resolve(enough)
 
     async def beside_member(host: str) -> None:
         await ask(process.network, keeper_name(host), Witness(run), timing.PING_REPLY)
+        in_notes.answered(host)
 
     run = process.view.run
     up = set(map(host_of, [*run.roster, *run.quarantined]))
-    process.crew.spawn(every(map(in_log, ledger.shards))).add_done_callback(lambda _: resolve(enough))
-    await every([enough, *(beside_member(host) for host in run.seats if host in up)])
+    with timed("witness") as in_logs:
+        process.crew.spawn(every(map(in_log, ledger.shards))).add_done_callback(lambda _: resolve(enough))
+        with timed("notes") as in_notes:
+            await every(beside_member(host) for host in run.seats if host in up)
+        await enough

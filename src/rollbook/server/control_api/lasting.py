@@ -7,6 +7,7 @@ from typing import Any
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.control.witnesses import leave_evidence
+from rollbook.server.control_api import timing
 from rollbook.server.control_api.checkpoints import NotSaved, commit
 from rollbook.server.control_api.request import Request
 
@@ -29,5 +30,5 @@ def lasting(route: Callable[[Request], Awaitable[Any]]) -> Callable[[Request], A
 
 async def _witness(request: Request, *, of_a_commit: bool) -> None:
     if session := request.worker.session:
-        with request.worker.scheduler.claim():
+        with request.worker.scheduler.claim(), timing.afterwards():
             await leave_evidence(request.worker.process, session.ledger, of_a_commit=of_a_commit)

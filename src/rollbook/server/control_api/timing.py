@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from rollbook.protocol.process import Process
-from rollbook.protocol.rounds import ms, recording
+from rollbook.protocol.rounds import Round, ms, recording
 from rollbook.protocol.waiting import beside, now
 from rollbook.server.http import arrival
 
@@ -45,10 +45,22 @@ def measured(process: Process) -> Iterator[None]:
                 f"CPU {loop}, with threads {threads}, waited for a core {queued}"
             )
             longest = sorted(rounds, key=lambda each: -each.seconds)[:_MOST_ROUNDS]
-            shown = [(each.name, each.seconds, each.describe(began)) for each in rounds if each in longest]
-            entries.set(
-                [
-                    f"{name};dur={ms(seconds)};desc={json.dumps(about)}"
-                    for name, seconds, about in [("coordinator", now() - began, own), *shown]
-                ]
-            )
+            shown = [_entry_of(each, began) for each in rounds if each in longest]
+            entries.set([_entry("coordinator", now() - began, own), *shown])
+
+
+@contextmanager
+def afterwards() -> Iterator[None]:
+    """For rounds that follow the measured ones, if the request has any. They are timed from their start."""
+    with recording() as rounds:
+        yield
+    if measured_ones := entries.get():
+        entries.set([*measured_ones, *(_entry_of(each, each.began) for each in rounds)])
+
+
+def _entry_of(each: Round, since: float) -> str:
+    return _entry(each.name, each.seconds, each.describe(since))
+
+
+def _entry(name: str, seconds: float, about: str) -> str:
+    return f"{name};dur={ms(seconds)};desc={json.dumps(about)}"
