@@ -6,12 +6,10 @@ import json
 from collections import Counter, defaultdict
 from contextlib import asynccontextmanager, contextmanager
 from itertools import pairwise
-from pathlib import Path
 from types import SimpleNamespace
 
 import numpy
 from aiohttp import web
-from huggingface_hub import hf_hub_download
 
 from rollbook import config
 from rollbook.engines.upstream import Upstreams
@@ -27,15 +25,7 @@ from tests.support.threaded import serving
 from tests.support.waiting import until
 
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
-_SMOL_FILES = "config.json generation_config.json merges.txt special_tokens_map.json tokenizer.json"
-_SMOL_FILES += " tokenizer_config.json vocab.json"
 ENGINES = ["vllm", "sglang"]
-
-
-def fetch_smol(*more):
-    """The folder of its tokenizer, settings and `more`. A mirror of the hub need not list a model's files."""
-    paths = [Path(hf_hub_download(SMOL, name)) for name in (*_SMOL_FILES.split(), *more)]
-    return paths[0].parent
 
 
 class Gpu(Updates):

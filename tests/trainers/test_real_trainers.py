@@ -11,13 +11,14 @@ from itertools import pairwise
 
 import pytest
 from aiohttp import web
+from huggingface_hub import snapshot_download
 
 from rollbook import Rollbook
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import LogNormal, Model
 from rollbook.stub.server import make_app
 from rollbook.stub.vocabulary import Real
-from tests.engines.support import SMOL, fetch_smol
+from tests.engines.support import SMOL
 from tests.support.cluster import running_cluster
 from tests.support.threaded import serving
 from tests.trainers.jobs import (
@@ -40,7 +41,7 @@ pytestmark = [
 @pytest.fixture(scope="session")
 def model(tmp_path_factory):
     if REAL_SERVER:
-        return fetch_smol("model.safetensors")
+        return snapshot_download(SMOL, allow_patterns=["*.json", "*.txt", "model.safetensors"])
     folder = tmp_path_factory.mktemp("model")
     subprocess.run(
         [ENVIRONMENTS / "trl/bin/python", PROGRAMS / "tiny_model.py", SMOL, folder],
