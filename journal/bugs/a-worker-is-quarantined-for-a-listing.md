@@ -6,4 +6,4 @@
 
 **Fix.** A worker says whether it has such work, and is then slow only if its answers take 0.1 s. Raising the bar for all would bring back [checkpoints that wait for a quota](../quarantine.md).
 
-**Test.** `sim/test_bad_hosts.py`, `test_a_worker_that_halts_a_little_is_not_taken_for_slow_while_it_serves_a_listing`.
+The bar was [later raised for all](a-quarantine-costs-more-than-it-saves.md), and this rule and its test went.

@@ -17,7 +17,6 @@ SHAPE |= {"small_buffers": False, "latency_s": 0.0005, "sync_s": 0.004, "lag_s":
 FAULTS = {
     "starved": lambda faults: faults.slow_host("h1/k", 0.95),
     "stuttering": lambda faults: faults.slow_host("h1/k", 0.3),
-    "quota": lambda faults: faults.slow_host("h1/k", 0.09),
     "far": lambda faults: faults.slow_link("h1/k", 0.15),
     "frozen": lambda faults: faults.flap("h1/k", 6, 12, "host_freeze"),
     "crashing": lambda faults: faults.flap("h1/k", 2, 8, "host_crash"),
@@ -82,14 +81,34 @@ def test_a_bad_host_is_kept_out_while_it_is_bad_and_for_longer_the_next_time(fau
     assert play(script, seed) is None
 
 
-@pytest.mark.parametrize(("fault", "spared"), [("quota", True), ("starved", False)])
-def test_a_worker_that_halts_a_little_is_not_taken_for_slow_while_it_serves_a_listing(fault, spared):
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("stopped_s", [0.07, 0.09, 0.18], ids=["30 ms", "40 ms", "80 ms"])
+def test_a_host_that_answers_within_a_tenth_of_a_second_keeps_its_calls_and_costs_little(stopped_s, seed):
+    async def succeed(stage, worker):
+        while True:
+            await stage.call(worker)
+
+    async def script(stage):
+        calling = [stage.world.spawn(succeed(stage, worker)) for worker in stage.workers]
+        end = stage.faults.slow_host("h1/k", stopped_s)
+        for _ in range(6):
+            await asyncio.sleep(10)
+            assert not run_of(stage).conduct and await checkpoint(stage, 1) < 1
+        assert not any(each.done() for each in calling)
+        for each in calling:
+            each.cancel()
+        end()
+        await asyncio.sleep(5)
+
+    assert play(script, seed, generate_s=0.5) is None
+
+
+def test_a_slow_worker_is_quarantined_though_it_serves_a_listing():
     async def script(stage):
         with stage.program("h1/w0").being_read():
-            end = FAULTS[fault](stage.faults)
+            end = FAULTS["starved"](stage.faults)
             await asyncio.sleep(35)
-            assert bool(run_of(stage).quarantined) != spared
-        await stage.until(lambda: is_out(stage, "h1"))
+            assert is_out(stage, "h1")
         end()
         await stage.health()
 

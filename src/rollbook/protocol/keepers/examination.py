@@ -77,8 +77,6 @@ class Findings:
         chart = self.charts[worker]
         if not chart.efforts or chart.efforts[-1].shedding:
             return False
-        if chart.delay_s < timing.LATE and any(each.in_bulk for each in chart.efforts):
-            return False
         return self.is_late(worker) and chart.working() < _WORKING
 
     def is_steady(self, worker: str) -> bool:

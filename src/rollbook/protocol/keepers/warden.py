@@ -7,7 +7,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from functools import partial
-from statistics import median
+from statistics import fmean, median
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import quarantine
@@ -29,6 +29,9 @@ _WEIGHT = 1 / 8
 """Of the latest ping, in a worker's smoothed delay."""
 _ROUNDS = 3
 """How many examinations in a row must agree, so that one stall or one burst decides nothing."""
+_MOST_ROUNDS = 6
+"""Their delays must add up to so many times `timing.LATE`, so a worker near that bar is watched for longer.
+One below it costs a checkpoint a few tenths of a second, which is less than its agents' retries would."""
 _AFFORDABLE, _OVERLOADED = 0.8, 0.95
 """Of a core: nobody is taken out if the rest would want more, and all come back if they want the second."""
 
@@ -95,17 +98,23 @@ class Warden:
     async def _try(self, host: str) -> None:
         process, run = self._process, self._process.view.run
         suspects = [worker for worker in quarantine.serving(run) if host_of(worker) == host]
-        for _ in range(_ROUNDS):
-            if suspects:
+        delays: dict[str, list[float]] = {worker: [] for worker in suspects}
+
+        def is_costly(worker: str) -> bool:
+            return len(delays[worker]) >= _ROUNDS and sum(delays[worker]) > _MOST_ROUNDS * timing.LATE
+
+        for _ in range(_MOST_ROUNDS):
+            if not all(map(is_costly, suspects)):
                 found = await examine(process, suspects)
                 suspects = list(filter(found.is_slow, suspects))
+                for worker in suspects:
+                    delays[worker].append(found.charts[worker].delay_s)
+        suspects = list(filter(is_costly, suspects))
         count = len(quarantine.serving(process.view.run))
         if suspects and found.load * count <= _AFFORDABLE * (count - len(suspects)):
             usual = f"where the others took {found.usual_s:.3f} s"
             slow = {
-                Incarnation(
-                    each, run.roster[each]
-                ): f"it took {found.charts[each].delay_s:.2f} s to answer, {usual}"
+                Incarnation(each, run.roster[each]): f"it took {fmean(delays[each]):.2f} s to answer, {usual}"
                 for each in suspects
             }
             at = process.unix_time()
