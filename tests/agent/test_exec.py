@@ -393,7 +393,7 @@ def test_it_takes_a_chunked_upload(own, send):
 def run(own, *command, launcher=(ROLLBOOK, "exec"), **env):
     env = os.environ | {"ROLLOUT_URL": f"{own.url}/t/2/r/r", "ROLLOUT_KEY": "k"} | env
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    return subprocess.Popen([*launcher, "--", *command], env=env, text=True, process_group=0, **pipes)
+    return subprocess.Popen([*launcher, "--", *command], env=env, text=True, start_new_session=True, **pipes)
 
 
 def test_its_source_is_a_program_that_gives_the_agent_its_variables_input_and_exit_code(own, tmp_path):
@@ -450,12 +450,10 @@ def container():
     return words
 
 
-ENDS_WITH_THE_SHELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its end kills the relay.")
+SHELL = "sh", "-c", '"$@"; true', "sh"
 
 
-@pytest.mark.parametrize(
-    "shell", [(), pytest.param(("sh", "-c", '"$@"; true', "sh"), marks=ENDS_WITH_THE_SHELL)]
-)
+@pytest.mark.parametrize("shell", [(), SHELL, 2 * SHELL])
 def test_a_container_outlasts_the_receipt_for_its_agents_last_reply(own, container, shell, tmp_path):
     (relay := tmp_path / "relay.py").write_text(
         bundle.source().replace("RIDE_WAIT_S = 0.01", "RIDE_WAIT_S = 3600")
@@ -487,6 +485,65 @@ except ChildProcessError:
                 if b"PPid:\t%d\n" % process.pid in (each / "status").read_bytes():
                     os.kill(int(each.name), signal.SIGTERM)
     assert process.returncode == 7
+
+
+def test_the_relay_waits_for_a_receipt_that_it_has_yet_to_write_down(own, container, tmp_path):
+    late = "    pause_s = 0.005\n"
+    assert late in bundle.source()
+    (relay := tmp_path / "relay.py").write_text(bundle.source().replace(late, f"{late}    time.sleep(1)\n"))
+    agent = "import os, urllib.request as u\n"
+    agent += "u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}').read()"
+    with run(own, sys.executable, "-c", agent, launcher=(*container, sys.executable, relay)) as process:
+        own.next().answer(more=RECEIPT)
+    assert process.returncode == 0 and not own.receipts.empty()
+
+
+SIGNALLED_AGENT = """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, wanted := [signal.SIGINT, signal.SIGUSR1])
+print(os.getpid(), flush=True)
+while True:
+    print(signal.sigwait(wanted).name, flush=True)
+"""
+SIGNALLING_LAUNCHER = """
+import os, signal, subprocess, sys, time
+
+def until_it_is(*states):
+    while True:
+        try:
+            state = open(f"/proc/{agent}/stat").read().rpartition(") ")[2][0]
+        except OSError:
+            state = "gone"
+        if state in states:
+            return
+        time.sleep(0.01)
+
+def heard():
+    return command.stdout.readline().strip()
+
+command = subprocess.Popen(sys.argv[2:], stdout=subprocess.PIPE, text=True, process_group=0)
+agent = int(heard())
+assert agent != command.pid
+os.killpg(command.pid, signal.SIGINT)
+assert heard() == "SIGINT"
+command.send_signal(signal.SIGUSR1)
+assert heard() == "SIGUSR1", "It had the group's signal twice."
+command.send_signal(signal.SIGSTOP)
+until_it_is("T")
+command.send_signal(signal.SIGCONT)
+command.send_signal(signal.SIGINT)
+assert heard() == "SIGINT"
+command.send_signal(int(sys.argv[1]))
+until_it_is("gone", "Z")
+print(command.wait())
+"""
+
+
+@pytest.mark.parametrize("last", [signal.SIGTERM, signal.SIGKILL])
+def test_where_it_stays_behind_its_signals_and_its_death_are_the_agents(own, container, last):
+    first = *container, "--mount-proc", sys.executable, "-c", SIGNALLING_LAUNCHER, str(last.value)
+    process = run(own, sys.executable, "-c", SIGNALLED_AGENT, launcher=(*first, ROLLBOOK, "exec"))
+    assert process.communicate(timeout=PATIENCE_S) == (f"{-last}\n", "")
 
 
 @pytest.mark.parametrize("closed", ["<&-", "<&- >&- 2>&-"])

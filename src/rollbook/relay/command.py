@@ -1,8 +1,6 @@
 """Starting the relay, and then becoming the agent."""
 
-import fcntl
 import os
-import select
 import signal
 import socket
 import stat
@@ -15,7 +13,14 @@ from rollbook.relay.caller import LOOK_S, Caller, CallerFile, caller_of
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
 from rollbook.relay.last_reply import LAST_REPLY_VARIABLE
-from rollbook.relay.retrying import FLUSH_S
+from rollbook.relay.messages import in_background
+from rollbook.relay.outlasting import (
+    Parent,
+    above_the_streams,
+    let_go_of_descriptors,
+    stay_behind,
+    was_started_by_process_one,
+)
 
 SECRETS = {"ROLLBOOK_TOKEN", "ROLLBOOK_UPSTREAM_KEY", "ROLLBOOK_UPSTREAM_ADMIN_KEY"}
 """The launcher may have these. With the first, an agent could give itself a reward."""
@@ -64,34 +69,13 @@ def environment(caller: Caller, port: int) -> "dict[str, str]":
     return own
 
 
-def leave_process_one() -> int:
-    """A container's first process inherits every orphan, so it stays behind, and its child goes on.
-
-    Signals must be blocked. Those from the terminal, whose code is positive, reach the agent by themselves.
-    Its end is the container's, so it waits for the last receipts. The relay keeps the result open until then.
-    """
-    relay_ended, held = os.pipe()
-    held, low, agent = fcntl.fcntl(held, fcntl.F_DUPFD_CLOEXEC, 3), held, os.fork()
-    os.close(low)
-    os.close(held if agent else relay_ended)
-    while agent:
-        sent = signal.sigwaitinfo(set(signal.Signals))
-        if sent.si_code <= 0:
-            os.kill(agent, sent.si_signo)
-        for ended, status in iter(lambda: os.waitpid(-1, os.WNOHANG), (0, 0)):
-            if ended == agent:
-                select.select([relay_ended], [], [], FLUSH_S)
-                os._exit(os.WEXITSTATUS(status) if os.WIFEXITED(status) else 128 + os.WTERMSIG(status))
-    return held
-
-
-def start_relay(following: Following, door: socket.socket, held: "int | None") -> None:
+def start_relay(following: Following, door: socket.socket, parent: "Parent | None") -> None:
     """As a grandchild, since the agent may wait for all of its children."""
     agent, child = os.getpid(), os.fork()
     if not child:
         try:
             if not os.fork():
-                relay_for(agent, following, door, held)
+                relay_for(agent, following, door, parent)
             os._exit(0)
         finally:
             os._exit(1)
@@ -100,16 +84,19 @@ def start_relay(following: Following, door: socket.socket, held: "int | None") -
             raise OSError("no process could be made")
 
 
-def relay_for(agent: int, following: Following, door: socket.socket, held: "int | None") -> None:
+def relay_for(agent: int, following: Following, door: socket.socket, parent: "Parent | None") -> None:
     """It outlasts a signal to the whole group, since the agent may still make calls as it stops."""
-    own = fcntl.fcntl(door.detach(), fcntl.F_DUPFD, 3)  # With a closed stdin, it was 0.
-    nowhere = os.open(os.devnull, os.O_RDWR)
-    inherited = {0, 1, 2}
-    with suppress(OSError):
-        inherited.update(map(int, os.listdir("/dev/fd")))
-    for descriptor in inherited - {own, held}:  # Whoever reads the agent's output must not wait for this.
-        os.dup2(nowhere, descriptor)
-    Relay(following).serve(socket.socket(fileno=own), lambda: exists(agent))
+    door = above_the_streams(door)
+    let_go_of_descriptors({door.fileno(), parent.line.fileno()} if parent else {door.fileno()})
+    if parent:
+        in_background(help_parent, parent, agent, door.getsockname())
+    Relay(following).serve(door, lambda: exists(agent))
+
+
+def help_parent(parent: Parent, agent: int, door: "tuple[str, int]") -> None:
+    parent.pass_signals_on(agent)
+    with suppress(OSError):  # The relay then looks for its agent at once.
+        socket.create_connection(door).close()
 
 
 def exists(process: int) -> bool:
@@ -143,7 +130,7 @@ def main(arguments: "list[str]") -> int:
     door.listen(socket.SOMAXCONN)
     blocked = signal.pthread_sigmask(signal.SIG_BLOCK, set(signal.Signals) - {signal.SIGTSTP})
     try:
-        start_relay(following, door, leave_process_one() if os.getpid() == 1 else None)
+        start_relay(following, door, stay_behind() if was_started_by_process_one() else None)
     except OSError as error:
         return complain(f"Cannot start the relay: {error}.", 126)
     for each in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, which the agent would inherit.

@@ -57,12 +57,13 @@ class Relay:
             self._calls.answer(call, agent, replied=replied)
             if replied and exchange.call:
                 self._last.answer(number, exchange.call)
-            agent.sendall(rest)
-            sent, rest, request.body = True, b"", b""
-            if request.closes:
-                agent.shutdown(socket.SHUT_WR)
-            if exchange.receipt:
-                self._report(exchange, read=wait_for_reading(agent) and self._calls.is_read(call, agent))
+            with self._outbox.expecting():
+                agent.sendall(rest)
+                sent, rest, request.body = True, b"", b""
+                if request.closes:
+                    agent.shutdown(socket.SHUT_WR)
+                if exchange.receipt:
+                    self._report(exchange, read=wait_for_reading(agent) and self._calls.is_read(call, agent))
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)
         finally:

@@ -9,7 +9,8 @@ import struct
 import threading
 import time
 from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from rollbook.relay.caller import Moved
 from rollbook.relay.following import Following, NoCaller
@@ -59,9 +60,21 @@ class Outbox:
         self._following = following
         self._changed = threading.Condition()
         self._waiting: list[tuple[Cluster, bytes]] = []
-        self._due = 0.0
-        self._sending = False
+        self._due, self._flushed = 0.0, False
+        self._sending, self._expected = False, 0
         self._read: deque[tuple[Cluster, bytes]] = deque(maxlen=RECEIPTS_REMEMBERED)
+
+    @contextmanager
+    def expecting(self) -> "Iterator[None]":
+        """While a reply is with the agent, and its receipt has yet to be added. A flush waits for that."""
+        with self._changed:
+            self._expected += 1
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._expected -= 1
+                self._changed.notify_all()
 
     def add_read(self, cluster: Cluster, receipt: bytes) -> None:
         with self._changed:
@@ -75,7 +88,7 @@ class Outbox:
 
     def add(self, cluster: Cluster, receipts: "list[bytes]") -> None:
         with self._changed:
-            if receipts and not self._waiting:
+            if receipts and not self._waiting and not self._flushed:
                 self._due = time.monotonic() + RIDE_WAIT_S
             self._waiting += [(cluster, each) for each in receipts]
             if self._waiting and not self._sending:
@@ -91,9 +104,9 @@ class Outbox:
 
     def flush(self, limit_s: float) -> None:
         with self._changed:
-            self._due = 0.0
+            self._due, self._flushed = 0.0, True
             self._changed.notify_all()
-            self._changed.wait_for(lambda: not self._sending, limit_s)
+            self._changed.wait_for(lambda: not (self._sending or self._expected), limit_s)
 
     def _send_when_due(self) -> None:
         while True:

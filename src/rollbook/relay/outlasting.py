@@ -1,0 +1,124 @@
+"""Keeping a container or a virtual machine alive until the agent's last receipts have left.
+
+Its first process ends once the command has, and takes the relay with it. So there the command stays behind as
+the agent's parent, and passes for the agent. The relay helps it, over a line between the two.
+"""
+
+import fcntl
+import os
+import resource
+import select
+import signal
+import socket
+import sys
+from contextlib import suppress
+
+from rollbook.relay.messages import ready
+from rollbook.relay.retrying import FLUSH_S
+from rollbook.relay.workers import TICK_S
+
+AGENT_ENDED = b"\0"
+"""Any other byte on the line is the number of a signal."""
+OF_JOB_CONTROL = {signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
+
+
+def was_started_by_process_one() -> bool:
+    """Directly, or through shells and the like. A login, a service or `docker exec` has its own session."""
+    with suppress(OSError):
+        return sys.platform == "linux" and os.getsid(0) == os.getsid(1)
+    return False
+
+
+def let_go_of_descriptors(kept: "set[int]") -> None:
+    """Whoever reads the agent's output must not wait for this process."""
+    nowhere = os.open(os.devnull, os.O_RDWR)
+    inherited = {0, 1, 2}
+    with suppress(OSError):
+        inherited.update(map(int, os.listdir("/dev/fd")))
+    for descriptor in inherited - kept:
+        os.dup2(nowhere, descriptor)
+
+
+def above_the_streams(sock: socket.socket) -> socket.socket:
+    """With a closed stdin, it was 0."""
+    with sock:
+        return socket.socket(fileno=fcntl.fcntl(sock.fileno(), fcntl.F_DUPFD_CLOEXEC, 3))
+
+
+class Parent:
+    """The process that has stayed behind, as the relay sees it."""
+
+    def __init__(self, line: socket.socket, status_file: str) -> None:
+        self.line, self._status_file = line, status_file
+
+    def pass_signals_on(self, agent: int) -> None:
+        """Until the agent has ended. The two that no process can catch are seen from here."""
+        while True:
+            with suppress(OSError):
+                if not ready({self.line: select.POLLIN}, TICK_S):
+                    if self._is_stopped():
+                        os.kill(agent, signal.SIGSTOP)
+                    continue
+                said = self.line.recv(1)
+                if said == AGENT_ENDED:
+                    return
+                if not said:
+                    break
+                # The relay has had it too if it was sent to the whole group. Then so has the agent.
+                has_it = signal.sigtimedwait([said[0]], 0) and os.getpgid(agent) == os.getpgrp()
+                if not has_it or said[0] == signal.SIGCONT:
+                    os.kill(agent, said[0])
+        with suppress(OSError):
+            os.kill(agent, signal.SIGKILL)
+
+    def _is_stopped(self) -> bool:
+        with open(self._status_file, "rb") as file:
+            return file.read().rpartition(b")")[2].startswith(b" T")
+
+
+def stay_behind() -> Parent:
+    """Returns in the child, which is to become the agent. Signals must be blocked."""
+    line, relays_end = map(above_the_streams, socket.socketpair())
+    status_file = os.path.realpath("/proc/self/stat")
+    inherited = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    agent = os.fork()
+    if not agent:
+        line.close()
+        signal.signal(signal.SIGCHLD, inherited)
+        return Parent(relays_end, status_file)
+    stops = os.WUNTRACED if os.isatty(0) else 0  # A shell must see an agent suspend itself.
+    let_go_of_descriptors({line.fileno()})
+    status = wait_for(agent, line, stops)
+    with suppress(OSError):
+        line.send(AGENT_ENDED)
+        ready({line: select.POLLIN}, FLUSH_S)  # The relay's end closes it.
+    if os.WIFSIGNALED(status):
+        die_of(os.WTERMSIG(status))
+    os._exit(os.WEXITSTATUS(status))
+
+
+def wait_for(agent: int, line: socket.socket, stops: int) -> int:
+    """Returns its status. As process 1, this inherits every orphan, and reaps those too."""
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, OF_JOB_CONTROL)
+    while True:
+        number = signal.sigwait(set(signal.Signals) - OF_JOB_CONTROL)
+        if number != signal.SIGCHLD:
+            try:
+                line.send(bytes([number]), socket.MSG_NOSIGNAL)
+            except OSError:  # The relay has died.
+                os.kill(agent, number)
+        for child, status in iter(lambda: os.waitpid(-1, os.WNOHANG | stops), (0, 0)):
+            if child == agent and os.WIFSTOPPED(status):
+                os.kill(os.getpid(), signal.SIGSTOP)
+            elif child == agent:
+                return status
+
+
+def die_of(number: int) -> None:
+    """Process 1 cannot, so it gives the code that a shell would."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    with suppress(OSError):  # SIGKILL has no handler to reset.
+        signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [number])
+    os.kill(os.getpid(), number)
+    os._exit(128 + number)
