@@ -1,5 +1,6 @@
 """One table of faults, which the HTTP client, `rollbook exec` and the trainer's client all pass."""
 
+import asyncio
 import http.client
 import json
 import socket
@@ -9,17 +10,21 @@ from contextlib import ExitStack, suppress
 from functools import partial
 
 import pytest
+from cryptography import x509
+from yarl import URL
 
 from rollbook import Rollbook
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
+from rollbook.agent.network import Network
+from rollbook.agent.route import Route
 from rollbook.config import tls
 from rollbook.relay import retrying
 from rollbook.relay.caller import Caller, ca_text
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
 from rollbook.relay.messages import in_background
-from rollbook.relay.workers import KEEP_ALIVE
+from rollbook.relay.workers import KEEP_ALIVE, Cluster
 from rollbook.system import connections
 from tests.security.support import new_certificates
 from tests.support.http import fetch
@@ -51,14 +56,17 @@ def after_a_long_try(then, sock):
 
 @pytest.fixture(scope="module")
 def certificates(tmp_path_factory):
-    return {name: new_certificates(tmp_path_factory.mktemp(name) / "tls") for name in ("ours", "foreign")}
+    made = {name: new_certificates(tmp_path_factory.mktemp(name) / "tls") for name in ("ours", "foreign")}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("rollbook.host.certificates.name_for", lambda _: x509.DNSName("localhost"))
+        return made | {"names alone": new_certificates(tmp_path_factory.mktemp("names") / "tls")}
 
 
 @pytest.fixture
 def worker(certificates):
-    """Its fates befall its calls in turn, and the last is repeated. It answers probes."""
+    """Its fates befall its calls in turn, and the last is repeated. It answers probes with its list."""
 
-    def start(*fates, certificate="ours"):
+    def start(*fates, certificate="ours", listed=()):
         fates = list(fates)
 
         def serve(sock):
@@ -72,7 +80,8 @@ def worker(certificates):
                 with sock.makefile("rb") as file:
                     file.readline()
                     is_call = file.read(int(http.client.parse_headers(file).get("content-length", 0)))
-                (answer if not is_call else fates.pop(0) if fates[1:] else fates[0])(sock)
+                listing = partial(answer, body={"workers": listed})
+                (listing if not is_call else fates.pop(0) if fates[1:] else fates[0])(sock)
 
         def accept():
             with suppress(OSError):
@@ -143,6 +152,42 @@ def test_another_worker_serves_after_a_failed_handshake(ask, worker, certificate
 def test_a_long_try_renews_the_patience(ask, worker, monkeypatch, then):
     monkeypatch.setattr(retrying, "PATIENCE_S", SHORT_PATIENCE_S)
     assert ask(worker(refuse, partial(after_a_long_try, then), answer)) == SERVED
+
+
+@pytest.mark.parametrize("ask", [by_http_client, by_relay], indirect=True)
+def test_over_https_other_workers_are_found_under_another_spelling(ask, worker):
+    listed = []
+    listed += worker(refuse, listed=listed), worker(answer)
+    assert ask(listed[0].replace("127.0.0.1", "localhost")) == SERVED
+
+
+def known_to_the_relay(url, ca):
+    (cluster := Cluster(Caller(f"{url}/r/r", "k", ca, "")))._learn()
+    cluster.close()
+    return {each.address[1] for each in cluster._everyone()}
+
+
+def known_to_the_http_client(url, ca):
+    async def learn():
+        route = Route(network := Network(), URL(url), "/r/r", (), (), ca)
+        [own] = [each for each in await route._everyone() if each.address == "127.0.0.1"]
+        route._learn_siblings(own)
+        await asyncio.gather(*network._tasks)
+        known = {each.origin.port for each in await route._everyone()}
+        await network.close()
+        return known
+
+    return asyncio.run(learn())
+
+
+@pytest.mark.parametrize("certificate", ["ours", "names alone"])
+@pytest.mark.parametrize("known_to", [known_to_the_relay, known_to_the_http_client])
+def test_listed_addresses_count_only_if_the_certificate_has_them(worker, certificates, known_to, certificate):
+    """Or two untrusted workers in a row would make a short outage final."""
+    listed = []
+    listed += (worker(answer, certificate=certificate, listed=listed) for _ in range(2))
+    url, ca = listed[0].replace("127.0.0.1", "localhost"), ca_text(f"{certificates[certificate]}/{tls.CA}")
+    assert len(known_to(url, ca)) == (2 if certificate == "ours" else 1)
 
 
 def test_all_have_the_same_socket_options():

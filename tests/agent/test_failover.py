@@ -10,7 +10,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
-from unittest.mock import AsyncMock, Mock
 
 import openai
 import pytest
@@ -239,32 +238,11 @@ def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
     assert sdk(own.url.replace("127.0.0.1", "localhost")).chat.completions.create(**ASK).id == other.url
 
 
-@pytest.mark.parametrize("scheme", ["http", "https"])
-def test_the_relay_goes_from_a_name_to_addresses_only_where_no_certificate_is_needed(scheme):
-    cluster = Cluster(Caller(f"{scheme}://localhost:1/r/r", "k", "", ""))
+def test_the_relay_goes_from_a_name_to_addresses_where_no_certificate_is_needed():
+    cluster = Cluster(Caller("http://localhost:1/r/r", "k", "", ""))
     cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
     cluster._learn()
-    assert any(each.address[1] == 2 for each in cluster._everyone()) == (scheme == "http")
-
-
-async def siblings_over_https(host, monkeypatch):
-    listed = route._Listing([f"https://127.0.0.1:{port}" for port in (1, 2)])
-    monkeypatch.setattr(route.Route, "_listing", AsyncMock(return_value=listed))
-    monkeypatch.setattr(route.Route, "_everyone", AsyncMock())
-    known = Mock(siblings={}, asked={}, workers_at=AsyncMock(return_value=[Mock(address="127.0.0.1")]))
-    route.Route(known, origin := route.URL(f"https://{host}:1"), "/r/r", (), (), None)._learn_siblings(None)
-    await known.keep.call_args[0][0]
-    return known.siblings[origin]
-
-
-@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
-async def test_over_https_a_list_must_have_the_urls_very_name(host, monkeypatch):
-    assert bool(await siblings_over_https(host, monkeypatch)) == (host == "127.0.0.1")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The certificate may lack the listed names.")
-async def test_over_https_other_workers_are_found_under_another_spelling(monkeypatch):
-    assert await siblings_over_https("localhost", monkeypatch)
+    assert any(each.address[1] == 2 for each in cluster._everyone())
 
 
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):

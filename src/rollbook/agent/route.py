@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import blake2b
 
+import aiohttp
 import msgspec
 from yarl import URL
 
@@ -207,11 +208,13 @@ class Route:
                     urls = list(map(URL, (await self._listing(worker)).workers))
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
                 own = [origin] if origin in urls else []
-                if origin not in urls and origin.scheme == "http":  # A certificate may lack addresses.
+                if not own:
                     places = {
                         (each.address, origin.port) for each in await network.workers_at(origin, self.ca)
                     }
                     own = [url for url in urls if (url.host, url.port) in places]
+                    if len(own) == 1 and origin.scheme == "https" and not await self._is_certified(own[0]):
+                        own = []
                 network.siblings[origin] = [url for url in urls if url not in own] if len(own) == 1 else []
             await self._everyone()  # Their names may be needed when no more can be looked up.
 
@@ -219,6 +222,15 @@ class Route:
         if time.monotonic() > network.asked.get(origin, -math.inf) + again_s:
             network.asked[origin] = time.monotonic()
             network.keep(asyncio.create_task(learn()))
+
+    async def _is_certified(self, url: URL) -> bool:
+        """A certificate may have only names. The listed addresses are then of no use."""
+        try:
+            async with asyncio.timeout(PROBE_S):
+                await self._ask(Worker(url, url.host or "", self.ca), "POST", "receipts")
+        except aiohttp.ClientConnectorCertificateError:
+            return False
+        return True
 
     async def _listing(self, worker: Worker) -> _Listing:
         return msgspec.json.decode((await self._ask(worker, "GET", "workers")).body, type=_Listing)

@@ -156,12 +156,20 @@ class Cluster:
         # Behind a proxy or a translated address, those URLs may mean other machines, or none.
         listed, given = listing.get("workers", []), self._given[0]
         places = {given}
-        if given not in listed and not self._tls:  # A certificate may lack addresses.
+        if given not in listed:
             places = {each.address for each in self._workers.get(given, [])}
-        if len(places.intersection(listed)) == 1:
+        same = [*places.intersection(listed)]
+        if len(same) == 1 and (same == [given] or not self._tls or self._is_certified(*same[0])):
             for origin in listed:
                 if origin not in places:
                     self._look_up(origin)
+
+    def _is_certified(self, address: str, port: int) -> bool:
+        """A certificate may have only names. The listed addresses are then of no use."""
+        with suppress(OSError):
+            self.connect(Worker(address, port, address), PROBE_S).close()
+            return True
+        return False
 
     def _look_again(self) -> None:
         """After a failure, since the names may have moved to other machines. A resolver may be slow."""
