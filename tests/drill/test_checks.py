@@ -198,6 +198,20 @@ def leaves_every_reply_unread_until_the_reopening(run):
 
 
 @lie("Exact", "missing")
+def reads_one_late_reply_and_then_none_until_the_reopening(run):
+    run.take_in(unread := run.leave_out(sent_s=61, finished_s=60), before_s=-0.1)
+    run.finish(other := run.another_held(than=unread), before_s=130)
+    run.take_in(other, before_s=59.9)
+    other.worker = unread.worker
+
+
+@lie("Exact", "missing")
+def keeps_a_call_from_the_model_long_after_a_fault(run):
+    sent = run.leave_out(sent_s=61, finished_s=-1.1).sent
+    run.record.faults.append(Fault("killed", sent, sent + 1, killed=["another"]))
+
+
+@lie("Exact", "missing")
 def keeps_an_early_call_from_the_model_until_the_reopening(run):
     run.leave_out(sent_s=61, finished_s=-1.1)
 
@@ -667,7 +681,7 @@ def test_outside_faults_excuse_an_unread_reply_only_by_their_signs(real_run, run
 
 @pytest.mark.parametrize(
     ("own", "lost_s", "back_s", "wrong"),
-    [(False, 100, 100, True), (True, 100, 100, False), (False, 70, 100, False), (False, 100, 0, False)],
+    [(False, 100, 100, True), (True, 100, 100, False), (False, 20, 100, False), (False, 100, 0, False)],
 )
 def test_a_worker_that_stays_lost_excuses_others_only_as_it_goes_and_returns(
     real_run, own, lost_s, back_s, wrong
