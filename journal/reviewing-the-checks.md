@@ -67,3 +67,11 @@ Each came with the tracing of a violation at 100,000 rollouts. Someone who wrote
 | After a retry, inside a pause | The worst delay at any worker | That of the try's worker or the retry's | Only a third worker is slow |
 
 One old rule stays out: that a worker which holds a later reply must hold an earlier one, though its row shows that it had not read that. [No such order is promised](bugs/unread-replies-taken-for-held.md). Each verdict now counts what it did not judge, by reason.
+
+## Three looser tests of the simulator
+
+| Test | What had changed | Measured | Now |
+| --- | --- | --- | --- |
+| Pauses and slow spells do not wear the shares down | At most 20% of calls moved, where it had been 12% (`998dee16`) | Over 20 seeds, the last 12 s moved 4.7 to 15.9%, and seed 0 was the worst. The rule before that commit moves 3.8 to 13.2% in today's model, so one seed cannot carry that limit. The mean over all four pauses did rise, from 7.0 to 8.8%, at the same p99 | The mean of five seeds must be under 12%, and each under 20% |
+| A slow keeper hands leads over | It was five times as slow, where it had been four (`972b3356`) | That is harder on the product, and easier for the planted bug. At four, p99 over six seeds is 0.08 to 0.23 s, and with no hand-over 0.21 to 1.17, which overlap. At five it is 0.08 to 0.26 against 0.98 to 1.50 | Both run, and the slow keeper must have lost a lead. One seed in six is over the limit of 0.25 s at five, so a new deal may fail it |
+| A worker that was just killed closes no gate | It went with the roll call that it tested (`6016d264`) | It held only after a failed checkpoint. Now a look follows that at once, and a kill after any look closes the gates until the worker is evicted: a prepare is refused within 0.22 to 0.57 s | A worker killed before that look closes no gate, with the old plant. One killed after it may close them for under 1 s. That much is lost, for [a prepare of one round](standing-watch.md) |

@@ -40,12 +40,13 @@ def calls_for(stage, seconds):
     return offer(stage, 100, seconds, lambda: stage.world.random.choice(stage.workers[:2]))
 
 
-async def a_slow_keeper_is_one_of_two(stage):
+async def a_slow_keeper_is_one_of_two(stage, times=5):
     await asyncio.sleep(8)
-    slow_down(stage, h1=5)
+    slow_down(stage, h1=times)
     mend = stage.faults.crash("h2/k")
     await p99_s(await calls_for(stage, 8))
     assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
+    assert leads(stage)["h1"] < 4
     mend()
     slow_down(stage)
     await stage.until(lambda: set(leads(stage).values()) == {4})
@@ -53,8 +54,9 @@ async def a_slow_keeper_is_one_of_two(stage):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_slow_keeper_hands_leads_over_even_with_two_copies_and_later_takes_them_back(seed):
-    assert perform_with_rows(a_slow_keeper_is_one_of_two, 0, seed, **SHAPE) is None
+@pytest.mark.parametrize("times", [4, 5])
+def test_a_slow_keeper_hands_leads_over_even_with_two_copies_and_later_takes_them_back(times, seed):
+    assert perform_with_rows(partial(a_slow_keeper_is_one_of_two, times=times), 0, seed, **SHAPE) is None
 
 
 def test_calls_wait_without_that():

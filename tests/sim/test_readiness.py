@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from rollbook.core.call import Incarnation
@@ -110,6 +111,17 @@ async def a_frozen_worker_closes_no_gate(stage):
     await stage.health()
 
 
+@script(Plant(Coordinator._objection, "if readiness.is_clear(run):", "if True:"), "A gate was closed")
+async def a_worker_killed_just_now_closes_no_gate_after_a_checkpoint_that_failed(stage):
+    await watching(stage)
+    prepared, _ = await rounds_of(stage, "failed", naming=True)
+    stage.cluster.kill(stage.workers[1])
+    await stage.requests.abort("failed", prepared.epoch)
+    assert await refused_with_no_pause(stage, naming=True) == "worker_unreachable"
+    stage.cluster.start(stage.workers[1])
+    await stage.health()
+
+
 async def a_stalled_shard(stage, *, naming):
     await watching(stage)
     thaws = [stage.faults.freeze(keeper_name(host)) for host in stage.cluster.hosts if host != stage.leader]
@@ -199,6 +211,23 @@ async def only_the_last_coordinator_looks_ahead(stage):
     with patch.object(first.session.readiness, "_look", wraps=first.session.readiness._look) as look:
         await asyncio.sleep(2 * timing.READY)
     assert not look.called, "It still looks."
+
+
+@pytest.mark.parametrize("naming", [False, True])
+def test_a_worker_killed_since_the_last_look_keeps_the_gates_closed_for_under_a_second(naming):
+    async def kill_and_prepare(stage):
+        worker = await watching(stage)
+        stage.cluster.kill(stage.workers[1])
+        began = stage.world.now
+        refused, _ = await rounds_of(stage, "c", naming=naming)
+        assert refused.reason == "worker_unreachable"
+        await stage.until(lambda: not stage.program(worker).process.view.run.pause)
+        assert stage.world.now < began + 1
+        stage.cluster.start(stage.workers[1])
+        await stage.health()
+
+    for seed in range(1, 4):
+        assert perform(kill_and_prepare, seed, pause_limit_s=28) is None, f"seed {seed}"
 
 
 @script.each()

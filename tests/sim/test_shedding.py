@@ -1,6 +1,7 @@
 """Shedding relieves a slow or crowded host, and does not feed on itself when all are slow now and then."""
 
 import asyncio
+from statistics import fmean
 
 import pytest
 
@@ -27,16 +28,31 @@ async def test_only_the_excess_moves_and_no_call_waits_long(load, uneven, speeds
     assert seen.p99 < 0.6 and seen.moved < most_moved
 
 
-@pytest.mark.parametrize(("load", "in_turn", "most_moved"), [(0.75, False, 0.02), (0.8, True, 0.2)])
 @in_virtual_time
-async def test_pauses_and_slow_spells_do_not_wear_the_shares_down(load, in_turn, most_moved):
+async def test_pauses_do_not_wear_the_shares_down():
     """A share that fell quickly and grew slowly came to move half of these calls."""
-    fleet = Fleet(6, load)
-    spells = in_turn and asyncio.create_task(fleet.slow_in_turn(0.4, 0.8))
+    assert await moved_after_pauses(Fleet(6, 0.75)) < 0.02
+
+
+@in_virtual_time
+async def test_nor_do_pauses_with_slow_spells():
+    """How many spells fall in the last 12 s is chance, so the closer limit is for the mean of five fleets."""
+
+    async def suffer(fleet):
+        spells = asyncio.create_task(fleet.slow_in_turn(0.4, 0.8))
+        moved = await moved_after_pauses(fleet)
+        assert not spells.done()
+        return moved
+
+    moved = await asyncio.gather(*(suffer(Fleet(6, 0.8, seed=seed)) for seed in range(5)))
+    assert fmean(moved) < 0.12 and max(moved) < 0.2
+
+
+async def moved_after_pauses(fleet):
     for _ in range(4):
         await fleet.pause(10)
         seen = await fleet.watch(12)
-    assert seen.moved < most_moved and not (spells and spells.done())
+    return seen.moved
 
 
 @in_virtual_time
