@@ -75,3 +75,26 @@ One old rule stays out: that a worker which holds a later reply must hold an ear
 | Pauses and slow spells do not wear the shares down | At most 20% of calls moved, where it had been 12% (`998dee16`) | Over 20 seeds, the last 12 s moved 4.7 to 15.9%, and seed 0 was the worst. The rule before that commit moves 3.8 to 13.2% in today's model, so one seed cannot carry that limit. The mean over all four pauses did rise, from 7.0 to 8.8%, at the same p99 | The mean of five seeds must be under 12%, and each under 20% |
 | A slow keeper hands leads over | It was five times as slow, where it had been four (`972b3356`) | That is harder on the product, and easier for the planted bug. At four, p99 over six seeds is 0.08 to 0.23 s, and with no hand-over 0.21 to 1.17, which overlap. At five it is 0.08 to 0.26 against 0.98 to 1.50 | Both run, and the slow keeper must have lost a lead. One seed in six is over the limit of 0.25 s at five, so a new deal may fail it |
 | A worker that was just killed closes no gate | It went with the roll call that it tested (`6016d264`) | It held only after a failed checkpoint. Now a look follows that at once, and a kill after any look closes the gates until the worker is evicted: a prepare is refused within 0.22 to 0.57 s | A worker killed before that look closes no gate, with the old plant. One killed after it may close them for under 1 s. That much is lost, for [a prepare of one round](standing-watch.md) |
+
+## Five changes that nobody else had read
+
+| Change | Verdict |
+| --- | --- |
+| Workers get 5 s from when they serve to name ranks (`9c963401`, `880c5d50`) | **Wider than it needed to be.** The excuse lasted until the last struck worker's first call, with no bound, and covered every worker. It now ends 30 s after the restart at the latest. Starts have taken up to 14 s |
+| A crowd's 90 s count from when the model may answer (`25f115ee`) | Sound. The old clock ran while the probe itself held the generation. The 30 s to the model or an error are counted as before |
+| A save's 503 while a second host has yet to join (`8a4dd7a5`) | Sound. It excuses one message, and only while the run's own record has several hosts and workers on one |
+| Any of four seeds may show a starved keeper's bug (`98dda059`) | Sound today: all four pass without the bug, and all four fail with it. The test itself runs only the first without it |
+| A signal that another thread takes (`7ff6d210`) | Sound. It failed 3 runs of 3 without the fix, and passed 3 of 3 with it |
+
+## Since `7ff6d210`
+
+Someone who wrote none of them read each change to a test, an oracle or a check of the drill. Those that only add a test, or remove the mark of an expected failure, are not listed.
+
+| Change | Verdict |
+| --- | --- |
+| The drill excuses a call only by a fault or a load that could reach it (`6f50df15`) | Stricter, but for two corners, which `7b3222e4` closed. A fault near a call's sending excused it, where only one near the pause had. And one late read just after a reply was made excused a worker that then read nothing for as long |
+| Shedding, levelling and a prepare after a kill (`eca360fe`) | Each keeps its last limit, and gains a closer one or another case |
+| A worker that answers in 40 ms is not quarantined (`69f3de80`) | The requirement changed on purpose. The new test allows no failed call, and no checkpoint over 1 s. Every other bad host must still go out |
+| Other workers are found over HTTPS (`220e8257`) | As strict, and with real certificates in place of mocks |
+| The tests of `rollbook exec` start a session (`16f91313`) | Sound, since that is how they avoid being taken for a container. Trying each signal in one showed a new bug: real-time signals and `SIGTSTP` no longer reached the agent |
+| `older_kinds --later` acks the reply that must be trained on | The check was wrong: since proofs, a last reply that nothing proves is left out. It failed four expectations on each release that has proofs, also when that release opened its own data |

@@ -13,6 +13,8 @@ PLACEMENT = Checklist("placement", History)
 check, forgery = PLACEMENT.check, PLACEMENT.forgery
 LEARNING_S = 5
 """For workers that serve calls to hear from the one that watches the servers."""
+STARTING_S = 30
+"""For a host's processes to serve. Without a bound, one that got no call would excuse all other workers."""
 
 
 def may_be_retried(h, a):
@@ -80,7 +82,8 @@ def serving_again(calls, fault):
     """A fault counts as mended once its processes are started, and a busy machine takes long over that."""
     firsts = {a["url"]: made["start"] for a, made in reversed(calls) if a["began"] > fault["mended"]}
     urls = fault["urls"] or fault.get("draining") or ()
-    return max((firsts[url] for url in urls if url in firsts), default=-NEVER)
+    last = max((firsts[url] for url in urls if url in firsts), default=-NEVER)
+    return min(last, fault["mended"] + STARTING_S)
 
 
 def settled(h):

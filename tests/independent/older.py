@@ -6,7 +6,7 @@ writes them with that program and opens them with this one. `--keep` stores them
 
 09acfcb is from before segments. 85cd057 has snapshots and an index of format 1: so that this little
 history would make some, it ran with segments of 2 KiB and offloaded idle rollouts after 0.6 s.
-`--more`, for 0f3e9b8, does the same by `hurried/`, and adds all that `write_more` does.
+`--more`, only for 0f3e9b8, does the same by `hurried/`, and adds all that `write_more` does.
 """
 
 import argparse

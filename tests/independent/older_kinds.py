@@ -145,6 +145,7 @@ def write_checkpoints(b, age, has):
     b.equal(b.step(f"{age}-pause", "restore")[0], 200, "restore")
     call, turns = has["unread"]
     has["unread"] = call, b.say(f"{age}-unread", [*turns[:2], "another way"])[0]
+    b.post(f"rollouts/{age}-unread/ack", call=has["unread"][1])  # Only a reply with a proof is trained on.
     b.equal(call in trained(b, f"{age}-unread"), False, "a call that is left behind")
     for verb in ("prepare", "commit"):
         b.step(f"{age}-restored", verb)
