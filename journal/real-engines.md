@@ -96,3 +96,17 @@ An agent's own `cache_salt` is hashed into the rollout's. A router must pass the
 There is one row for each prompt and reply token but the last. From vLLM the shape is (tokens, layers, top-k). SGLang
 sends no shape, so it is (tokens, layers x top-k). Tokens shared with the parent keep the parent's experts, which are
 the ones that sampled them. If an aborted answer lacks its experts, its tokens get those that the new weights choose.
+
+## When the hub lacks the model
+
+**The problem.** One day the hub answered 404 to SmolLM2's download, and both parts of CI that need a model failed before their first test.
+
+| Option | Outcome |
+| --- | --- |
+| Skip those parts | CI would pass with no real engine or trainer tried |
+| Ask for the same model's files one by one | Landed for some minutes, and reverted. A 404 says that the model is not to be had there |
+| DistilGPT2 with a chat template and two new tokens, taught the tests' three replies | After 21 steps and two minutes, the new end token still had a probability of 0.002 |
+| The same, with those tokens taking the embeddings of `###` and a bar | **Chosen.** Seven steps and 45 s of one core. Every test of `test_usual.py` passes unchanged |
+
+SmolLM2 is still used wherever its download works. The trainers' toy model needs only a tokenizer, and now always has that one.
+Many tests of formats load SmolLM2's tokenizer, which the hub went on serving, and have no stand-in.

@@ -36,6 +36,7 @@ pytestmark = [
     pytest.mark.skipif("ROLLBOOK_TEST_TRAINERS" not in os.environ, reason="Run scripts/test-trainers."),
     pytest.mark.timeout(2 * PATIENCE_S),
 ]
+TOKENIZER = str(ENVIRONMENTS / "tokenizer")
 
 
 @pytest.fixture(scope="session")
@@ -44,7 +45,7 @@ def model(tmp_path_factory):
         return snapshot_download(SMOL, allow_patterns=["*.json", "*.txt", "model.safetensors"])
     folder = tmp_path_factory.mktemp("model")
     subprocess.run(
-        [ENVIRONMENTS / "trl/bin/python", PROGRAMS / "tiny_model.py", SMOL, folder],
+        [ENVIRONMENTS / "trl/bin/python", PROGRAMS / "tiny_model.py", TOKENIZER, folder],
         env=os.environ | {"PYTHONDONTWRITEBYTECODE": ""},
         check=True,
     )
@@ -56,7 +57,8 @@ def stub():
         return web.Response()
 
     app = make_app(
-        Model(tokens=LogNormal(8, 16), vary=True), engine=Engine(vocabulary=Real(SMOL), sampling_masks=True)
+        Model(tokens=LogNormal(8, 16), vary=True),
+        engine=Engine(vocabulary=Real(TOKENIZER), sampling_masks=True),
     )
     app.router.add_post("/collective_rpc", accept)
     app.router.add_post("/reset_prefix_cache", accept)
