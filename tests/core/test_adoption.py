@@ -126,18 +126,23 @@ def test_a_row_is_refused_if_its_call_was_never_given_those_tokens(shard):
 
 
 @pytest.mark.parametrize(
-    "forked",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Adoption needs an equal link"))],
+    ("forked", "key"),
+    [
+        (False, None),
+        (False, b"key"),
+        (True, b"key"),
+        pytest.param(True, None, marks=pytest.mark.xfail(strict=True, reason="Adoption needs an equal link")),
+    ],
 )
-def test_a_retry_of_token_ids_adopts_though_another_branch_was_answered_meanwhile(shard, forked):
+def test_a_retry_of_token_ids_adopts_though_another_branch_was_answered_meanwhile(shard, forked, key):
     """Once another prompt has gone on from the parent, a worker reads the same ids as unresolved."""
     linked = Fingerprint(b"ids", QUOTE, follows="parent")
     unresolved = Fingerprint(b"ids", None, follows="parent", unresolved=Link("unresolved", reason="no_match"))
     shard.arrive("parent")
     shard.permit("parent")
     shard.leave("parent", None, TAKEN, "")
-    shard.ask(commands.Arrive("a", CallRequest("r", linked, b"key", 0), 1))
+    shard.ask(commands.Arrive("a", CallRequest("r", linked, key, 0), 1))
     assert shard.leave("a")
-    retry = CallRequest("r", unresolved if forked else linked, b"key", 1)
+    retry = CallRequest("r", unresolved if forked else linked, key, 1)
     adopts = shard.ask(commands.Arrive("b", retry, 1)).adopts
     assert (adopts and adopts.call) == "a"

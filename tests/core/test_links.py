@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands, limits
-from rollbook.core.call import RESET, TAKEN, Stamp
+from rollbook.core.call import RESET, TAKEN, UNSENT, Stamp
 from rollbook.core.request import CallRequest, Receipt, Sender, ToolMark, mark_name
 from rollbook.core.shard.inference import parents
 from rollbook.core.shard.state import tombstones
@@ -358,6 +358,31 @@ def test_ids_beside_an_unconfirmed_call_are_verified_just_if_their_agent_lacks_i
     run.round_trip()
     link = tokens(run, "next", [*FIRST, 1, 2, 0, 51, 52], [7])
     assert link.link == ("unresolved" if had == "x" else "verified")
+
+
+@pytest.mark.parametrize("had", ["x", "a"])
+def test_with_receipts_such_ids_lose_no_turn_and_gain_no_row(run, had):
+    """Their link stays unresolved, since an agent that left a stream unread may have its start."""
+    tokens(run, "a", FIRST, [1, 2], by_receipt=True)
+    tokens(run, "x", [*FIRST, 1, 2, 50], [51], outcome=RESET, by_receipt=True)
+    run.round_trip()
+    word = {"sender": Sender(2, 1, "new"), "receipts": (Receipt(1, "x", read=had == "x"),)}
+    assert not tokens(run, "next", [*FIRST, 1, 2, 0, 51, 52], [7], by_receipt=True, **word).id
+    run.declare(ending="finished", ack="next")
+    assert {"a", "next"} <= run.trained() <= {"a", had, "next"}
+    assert set(run.checkpoint(run.epoch)) == {"a", had, "next"}
+
+
+@pytest.mark.parametrize(("key", "parent"), [(b"key", "a"), (None, None)])
+def test_a_retry_of_ids_keeps_its_link_just_if_its_key_shows_it_to_be_older_than_another_branch(
+    run, key, parent
+):
+    tokens(run, "a", FIRST, [1, 2])
+    assert tokens(run, "dropped", [*FIRST, 1, 2, 60], [7], key, outcome=UNSENT, retry=0).id == "a"
+    tokens(run, "branch", [*FIRST, 1, 2, 50], [51])
+    assert tokens(run, "retry", [*FIRST, 1, 2, 60], [7], key, retry=1).id == parent
+    run.declare(ending="finished", ack="retry")
+    assert run.trained() == {"a", "retry"}
 
 
 @pytest.mark.parametrize("named", [None, "a"])

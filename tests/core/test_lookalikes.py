@@ -189,6 +189,23 @@ def test_a_quote_is_verified_to_an_equal_draw_just_if_the_abandoned_one_was_not_
     assert (run.rows()[-1].parent.id == "equal") != was_read
 
 
+@pytest.mark.parametrize("was_read", [False, True])
+def test_a_reply_that_is_kept_in_doubt_is_a_row_just_if_it_was_read_and_its_equal_takes_no_link(
+    run, was_read
+):
+    """`Runner` abandons nothing, and the restored agent's client gives its last receipts again."""
+    for id in "kept", "equal":
+        run.arrive(id, "q", key=id.encode(), by_receipt=True)
+    for id, outcome in ("kept", RESET), ("equal", TAKEN):
+        run.record(id, Stamp(run.epoch), reply="same")
+        run.settle(id, outcome)
+    run.round_trip()
+    receipts = (Receipt(1, "equal"), Receipt(1, "kept", read=was_read))
+    run.call("next", after="same", sender=Sender(2, 1, "new"), by_receipt=True, receipts=receipts)
+    assert run.rows()[-1].parent.id is None
+    assert ("kept" in run.checkpoint(run.epoch)) == was_read
+
+
 def do_a_turn_again(run, outcome, sender, cause="test", **url):
     """A restore discards `x`, and the same request then gets the same reply."""
     run.call("first")

@@ -8,6 +8,7 @@ from rollbook.core.call import ASKED_AGAIN, Call, Incarnation
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
+from rollbook.core.request import CallRequest
 from rollbook.core.shard import adoption, receipts, redraws, retiring, rolling, saving, senders, starts
 from rollbook.core.shard.fates import Ruling
 from rollbook.core.shard.inference import parents, proofs
@@ -90,7 +91,9 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
                 entry.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
             return _OVERTAKEN
         unlinked = action is Action.REPLAY and earlier.parent.id not in (None, parent.id)
-        if action is Action.REPLAY and parent.id and parent.id != earlier.parent.id:
+        if relinked := action is Action.REPLACE and _keeps_link(request, parent, earlier):
+            parent = earlier.parent
+        if relinked or (action is Action.REPLAY and parent.id and parent.id != earlier.parent.id):
             # The call keeps its own link, so the request must keep all that it shows beyond that one.
             if isinstance(
                 shown := proofs.shown(entry.book, request, earlier.parent, from_this_life=from_this_life),
@@ -167,6 +170,17 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if command.salt and not branch.salt:
         entry.add(facts.Salted(request.rollout, command.salt))
     return next_step(entry, request.rollout, attempt)
+
+
+def _keeps_link(request: CallRequest, link: Link, first_try: Call) -> bool:
+    """Whether only a reply that came after its first try leaves a prompt of token ids unresolved.
+
+    Its key proves that the prompt was made before that reply.
+    """
+    same_call = request.key is not None and request.key == first_try.key
+    return (
+        same_call and link.reason == "no_match" and request.fingerprint.follows == (first_try.parent.id or "")
+    )
 
 
 def _settle_returned(entry: Ruling, rollout: str, shown: proofs.Shown) -> None:
