@@ -86,4 +86,4 @@ verl's score centering needs its own vLLM, and slime a GPU. We ran verl's conver
 `Runner.groups` ran on three hosts with top-k 20, top-p 0.9 and both records, on prompts of 17 and 1,070 tokens. A `publish` aborted replies, a host was killed, and tokens were saved every 2 s. `transformers` then scored the 400 trained tokens again.
 On both engines, each logprob within its mask was within 5e-5, and the top logprobs within 1e-4. On vLLM every mask was also the set that top-k and then top-p leave. A quarter of SGLang's were not that set, so it truncates by another rule.
 
-On SGLang those saves made the run over ten times as long. Its attention for CPUs takes seconds for each resumed prompt, cached or not, as a profile showed. Aborts then wait so long that a worker warns, wrongly, that the server takes none.
+On SGLang those saves made the run over ten times as long. Its attention for CPUs takes seconds for each resumed prompt, cached or not, as a profile showed. Aborts then waited so long that a worker [warned, wrongly](bugs/a-slow-server-is-said-to-take-no-aborts.md), that the server takes none.

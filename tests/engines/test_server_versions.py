@@ -14,11 +14,13 @@ from rollbook.core.worker.engines import Case, Health, Judge, Sighting
 from rollbook.engines.servers import pool
 from rollbook.engines.servers.engine_http import Answer
 from rollbook.engines.upstream import Upstreams
+from rollbook.protocol.waiting import now
 from tests.engines.reciter import PROSE, Reciter, ask, either_engine
 from tests.engines.saves import Saves
 from tests.engines.streaming import Streaming
 from tests.engines.support import BODY, asking, publish, running_engine, running_scene
 from tests.sim.lookouts import Cluster, in_virtual_time
+from tests.support.steady_clock import steadily
 from tests.support.waiting import until
 
 
@@ -316,19 +318,25 @@ def test_first_weights_get_no_version_after_every_server_and_worker_has_restarte
         assert label() is None
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="The pause may yet load an adapter of that name.")
-async def test_a_table_that_was_served_by_the_base_model_is_sent_to_a_paused_server():
-    engine, status = Reciter("sglang", PROSE), 200
+@pytest.mark.parametrize("loads_one", [False, True])
+@steadily
+async def test_a_table_with_no_adapter_waits_out_a_pause_that_outlasts_the_deadline_for_a_server(loads_one):
+    engine, loaded, ends_at = Reciter("sglang", PROSE), [], 0
 
     async def about(_):
-        return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}], "enable_lora": True})
+        return web.json_response({"data": [{"id": "m", "owned_by": "sglang"}, *loaded], "enable_lora": True})
 
     async def ready(_):
-        return web.Response(status=status)
+        if now() < ends_at:
+            return web.Response(status=503)
+        loaded.extend([{"id": "policy", "parent": "m"}] * bool(loads_one and ends_at))
+        return web.Response()
 
     engine.routes = {"/v1/models": about, "/server_info": about, "/ready": ready, "/health_generate": about}
-    async with asking(engine.serve(), update_patience_s=1) as upstreams:
+    async with asking(engine.serve()) as upstreams:
         upstreams.role, upstreams.goes_by_table = Role("policy", True, True), True
         await ask(upstreams, "chat", {"model": "policy"})
-        status = 503
-        assert (await ask(upstreams, "chat", {"model": "policy"})).token_ids
+        ends_at = now() + 2
+        with pool.reaching_by(now() + 1):
+            assert (await ask(upstreams, "chat", {"model": "policy"})).token_ids
+    assert [each["model"] for each in engine.requests] == ["policy", "m:policy" if loads_one else "policy"]

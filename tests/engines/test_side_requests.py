@@ -130,6 +130,17 @@ async def test_a_reply_that_outlasts_its_aborts_is_counted_as_unsaved():
 
 @either_engine
 @steadily
+async def test_a_server_that_is_only_slow_to_abort_is_not_said_to_take_no_aborts(name):
+    askings = itertools.count(1)
+
+    async def be_slow(request, handler):
+        return web.Response() if "abort" in request.path and next(askings) < 12 else await handler(request)
+
+    assert await first_outcome(stub(name, be_slow)) == ["interrupted"]
+
+
+@either_engine
+@steadily
 async def test_an_abort_that_fails_once_is_asked_for_again(name):
     failures = iter([502, 502])
 

@@ -7,7 +7,6 @@ and is streamed from its start if that is of use. See journal/saved-tokens.md.
 """
 
 import asyncio
-import math
 import re
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from contextlib import suppress
@@ -135,6 +134,8 @@ class Saver:
 
     _broke = False
     """The latest request was told to stop."""
+    _unheeded_at = ""
+    """The server at which it has since missed a save. Only its answer tells a slow abort from none."""
     _split_at = ""
     """The server at which this generation was last made to go in pieces for the sake of saving."""
     _is_long = _probed_queue = _sglang = False
@@ -232,7 +233,7 @@ class Saver:
             return await send()
 
         between_s, asked_at = _STREAM_SAVES * self._savers.every_s, now()
-        self._broke, self._sent_at, self._request = False, asked_at, request
+        self._broke, self._unheeded_at, self._sent_at, self._request = False, "", asked_at, request
         with beside(exchange()) as answering:
             with beside(self._break_silent_stream(request)):
                 while not stream.chunks and not answering.done():
@@ -302,6 +303,7 @@ class Saver:
 
     def sending(self, request: Request) -> None:
         self._broke, self._sent_at, self._probed_queue = False, now(), bool(self._queue_probe)
+        self._unheeded_at = ""
         if self._savers.every_s and self._drawing.saves:
             self._request = request
             self._savers.long.set(self, self._sent_at + (self._savers.every_s - self._unsaved_s) / 2)
@@ -315,6 +317,11 @@ class Saver:
         if self._queue_probe and self._queue_probe.cancel():  # It never left the queue.
             self._sent_at = now()
         self._queue_probe = None
+
+    def ran_to_its_end(self) -> None:
+        """The latest request did. If it was told to stop long before, a gateway may have renamed it."""
+        if self._unheeded_at:
+            self._savers.tally.unsaved(self._unheeded_at, "no_abort")
 
     def prepare_break(self) -> None:
         if self._wanted and self._known_safe is not False:
@@ -353,9 +360,8 @@ class Saver:
             while await stopper.interrupt(name, path, sglang=self._sglang) is not False:
                 await asyncio.sleep(wait_s := min(1.2 * wait_s, self._savers.every_s))
                 askings += 1
-                if askings >= _ASKINGS and now() >= missed_at:  # A gateway may have renamed the request.
-                    missed_at = math.inf
-                    self._savers.tally.unsaved(server.member.url, "no_abort")
+                if askings >= _ASKINGS and now() >= missed_at:
+                    self._unheeded_at = server.member.url
         self._broke = False
         self._go_unsaved(server.member.url, "no_abort")
 

@@ -3,11 +3,14 @@
 SGLang lists one by its own name, but applies it only for `BASE:ADAPTER`. Any other name gets the base model.
 """
 
+from functools import partial
+
 from cachetools import LRUCache
 
 from rollbook.core.errors import ApiError
 from rollbook.engines.servers import questions
 from rollbook.engines.servers.memory import Memory
+from rollbook.engines.servers.pool import note_paused_server
 from rollbook.engines.servers.questions import Server
 from rollbook.engines.servers.setup import Setup
 from rollbook.wire.engine_failures import Paused
@@ -34,7 +37,14 @@ class Adapters(Memory):
 
     async def look_up_pin(self, server: Server, name: str, *, of_table: bool) -> None:
         """With no adapters the file may call the model anything, so only an adapter's name is kept."""
-        found = await self.recall(("pin", name), lambda: self._pin_as_sent(server, name, of_table=of_table))
+        try:
+            found = await self.recall(
+                ("pin", name), partial(self._pin_as_sent, server, name, of_table=of_table)
+            )
+        except Paused:
+            if of_table:  # The server has said so itself.
+                note_paused_server()
+            raise
         if found and found != name:
             self.pinned = found
 
