@@ -2,12 +2,18 @@
 
 import asyncio
 import json
+from contextlib import nullcontext
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from rollbook.client import AsyncRollbook, Unavailable
+from rollbook.client.cluster import Cluster
+from rollbook.client.samples import Sample
+from rollbook.client.transport import Listing, Transport
+from rollbook.server.control_api.list_forms import LINES, PACKED
+from tests.support.steady_clock import steadily
 
 NAMES, GAP_S, TIMEOUT_S = [f"r{number}" for number in range(25)], 0.1, 2
 
@@ -42,3 +48,32 @@ async def test_its_rows_earn_it_no_other_try(ending):
     with pytest.raises(Unavailable):
         await uncut(ending, asked)
     assert len(asked) == 1
+
+
+@pytest.mark.parametrize("form", [LINES, PACKED], ids=["lines", "frames"])
+@pytest.mark.parametrize("reading", ["whole", "streamed"])
+@pytest.mark.parametrize("sends", ["signs of progress", "a byte at a time", "nothing"])
+@steadily
+async def test_one_item_may_take_longer_than_the_timeout_while_bytes_come(form, reading, sends):
+    async def listing(request):
+        last = form.last(json.dumps({"end": True, "count": 0, "timeline": 1}).encode())
+        await (response := web.StreamResponse(headers={"Content-Type": form.media})).prepare(request)
+        for _ in range(12):
+            await asyncio.sleep(float(request.headers["Rollbook-Progress"]))
+            if sends == "a byte at a time":
+                await response.write(last[:1])
+                last = last[1:]
+            elif sends == "signs of progress":
+                await response.write(form.nothing)
+        await response.write(last)
+        return response
+
+    app = web.Application()
+    app.add_routes([web.get("/v1/samples", listing)])
+    async with TestServer(app) as server:
+        transport = Transport(Cluster.at([f"http://127.0.0.1:{server.port}"], "token"), TIMEOUT_S)
+        with pytest.raises(Unavailable) if sends == "nothing" else nullcontext():
+            if reading == "whole":
+                assert (await transport.whole("/v1/samples", Sample))[0] == []
+            else:
+                assert [each async for each in Listing(transport, "/v1/samples", Sample)] == []

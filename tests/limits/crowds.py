@@ -23,5 +23,5 @@ def growing_by_less_than(mib, scene):
     (process / "clear_refs").write_text("5")
     start = peak_mib()
     yield
-    assert peak_mib() - start < mib
+    assert (grown := peak_mib() - start) < mib, f"It grew by {grown} MiB."
     assert health(worker) == before

@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rollbook.client import Rollbook, Unavailable
+from rollbook.client import Rollbook
 from rollbook.core.limits import MIB
+from rollbook.protocol.workers.bulk import LEASE_S
 from tests.limits.crowds import growing_by_less_than, send
 from tests.support.http import Exchange, bearer
 
@@ -79,12 +80,25 @@ def test_readers_of_large_endings_take_turns(start_scene):
         assert max(sizes) >= 3 * 10**6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each keeps its page once its room lapses.")
 def test_stalled_readers_of_large_endings_take_little_memory(start_scene):
     with start_scene(hosts=1, workers=1, options=["--shards", 8]) as scene:
         end_with_large_metadata(scene)
         with growing_by_less_than(100, scene):
             stall_readers(scene, 10)
+
+
+def test_a_reader_of_endings_that_stalled_goes_on_from_where_its_page_was_cut(start_scene):
+    with start_scene(hosts=1, workers=1, options=["--shards", 8]) as scene:
+        end_with_large_metadata(scene)
+        stall_readers(scene, 1)
+        time.sleep(2 * LEASE_S)
+        *read, end = map(json.loads, scene.exchanges[-1].answer().body.splitlines())
+        assert end["more"] and end["cursor"] == read[-1]["cursor"]
+        while end["more"]:
+            page = send(scene, "GET", f"/v1/endings?cursor={end['cursor']}").answer()
+            *more, end = map(json.loads, page.body.splitlines())
+            read += more
+        assert len(read) == len({each["rollout"] for each in read}) == 40
 
 
 def test_stalled_readers_of_large_endings_keep_out_no_other(start_scene):
@@ -94,11 +108,18 @@ def test_stalled_readers_of_large_endings_keep_out_no_other(start_scene):
         assert send(scene, "GET", "/v1/endings").answer().status == 200
 
 
-@pytest.mark.xfail(raises=Unavailable, reason="A worker sends nothing while it builds one sample.")
-def test_a_sample_may_take_longer_to_build_than_its_readers_timeout(start_scene):
-    with start_scene(hosts=1, workers=1) as scene:
-        agent = scene.agent(trace="line\t" * MIB)
-        calls = [agent.turn() for _ in range(30)]
-        agent.ack_all()
-        book = Rollbook(scene.cluster.workers, scene.cluster.token, timeout_s=0.3)
-        assert [each.calls for each in book.samples(agent.rollout)] == [calls]
+def test_a_worker_shows_progress_at_each_call_of_a_sample_if_it_is_asked_to(scene):
+    """`test_slow_listings.py` has the client's side."""
+
+    def lines(**more):
+        url = f"{scene.cluster.workers[0]}/v1/rollouts/{agent.rollout}/samples"
+        return Exchange("GET", url, None, bearer(scene.cluster.token) | more).answer().body.splitlines()
+
+    agent = scene.agent()
+    calls = [agent.turn() for _ in range(30)]
+    agent.ack_all()
+    sample, end = lines()
+    assert lines(**{"Rollbook-Progress": "0"}) == [b""] * len(calls) + [sample, b"", end]
+    assert [
+        each.calls for each in Rollbook(scene.cluster.workers, scene.cluster.token).samples(agent.rollout)
+    ] == [calls]

@@ -13,7 +13,7 @@ from rollbook.protocol.waiting import now, resolve, running_loop
 from rollbook.protocol.workers.scheduler import MOST_PER_TURN, TURN_S
 
 _LONGEST_REST_S = 0.5
-_LEASE_S = 3.0
+LEASE_S = 3.0
 
 T = TypeVar("T")
 
@@ -140,5 +140,5 @@ class Bulk:
         self.readings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large metadata")
         self.samples = Lane(limits.WORKER_CONTROL_BYTES, "readings of large samples")
         self.changes = Lane(limits.WORKER_CONTROL_BYTES, "answers with large metadata")
-        self.endings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large endings", lease_s=_LEASE_S)
-        self.transcripts = Lane(limits.WORKER_CONTROL_BYTES, "large transcripts", lease_s=_LEASE_S)
+        self.endings = Lane(limits.WORKER_CONTROL_BYTES, "readings of large endings", lease_s=LEASE_S)
+        self.transcripts = Lane(limits.WORKER_CONTROL_BYTES, "large transcripts", lease_s=LEASE_S)

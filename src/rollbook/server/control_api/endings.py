@@ -1,5 +1,7 @@
 """The feed of ended rollouts."""
 
+import asyncio
+from collections import deque
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Annotated, Any
@@ -11,12 +13,15 @@ from rollbook.core import limits
 from rollbook.core.batches import batches
 from rollbook.core.parts import Part
 from rollbook.protocol.control import feed
+from rollbook.protocol.workers.bulk import LEASE_S
 from rollbook.server.control_api import forms, sample_forms
 from rollbook.server.control_api.request import Request, bulky
 
 MAX_WAIT_S = 25
 _COPIES = 3
 """Of a page, as it is received, decoded and written."""
+_BATCH_BYTES = 2**16
+"""Of metadata. A reader that stalls leaves the worker with a few copies of one batch."""
 GroupUntil = Annotated[
     str,
     Meta(pattern=r"^[ -~]?\Z", description="Ids that are equal up to this character have one rank."),
@@ -48,16 +53,31 @@ async def listing(request: Request) -> web.StreamResponse:
         await request.take_room(request.worker.bulk.endings, _COPIES * found.withheld)
         found = await read(0, silent=found.unanswered)
 
+    unsent = deque(batches(found.items, lambda each: len(each[0].metadata), _BATCH_BYTES, len(found.items)))
+    found.items.clear()
+    end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
+    end["unanswered"] = found.unanswered
+
+    def cut_short() -> None:
+        """Before its room lapses, the worker drops what the reader has yet to take. It will ask again."""
+        while len(unsent) > 1:
+            unsent.pop()
+            end.update(cursor=unsent[-1][-1][1], more=True)
+
     async def lines() -> AsyncIterator[list[dict[str, Any]]]:
-        for batch in batches(found.items, lambda each: len(each[0].metadata), limits.MIB, len(found.items)):
+        while unsent:
             yield [
                 sample_forms.rollout_json(ended.rollout, ended, found.forked_from.get(ended.rollout))
                 | {"timeline": shards.timeline, "cursor": cursor}
-                for ended, cursor in batch
+                for ended, cursor in unsent[0]
             ]
+            unsent.popleft()
 
-    end = {"timeline": shards.timeline, "cursor": found.cursor, "more": found.more}
-    return await request.stream(lines(), end | {"unanswered": found.unanswered})
+    lapse = asyncio.get_running_loop().call_later(LEASE_S / 2, cut_short)
+    try:
+        return await request.stream(lines(), end)
+    finally:
+        lapse.cancel()
 
 
 @bulky

@@ -14,6 +14,8 @@ class ListForm(NamedTuple):
     items: Callable[[Sequence[Any]], bytes]
     last: Callable[[bytes], bytes]
     """Takes the JSON that ends the list."""
+    nothing: bytes
+    """Shows progress to a reader that has asked for that."""
 
 
 def _frame(text: bytes, arrays: Sequence[bytes] = ()) -> list[bytes]:
@@ -28,5 +30,7 @@ def _frames(items: Sequence[dict[str, Any]]) -> bytes:
     return b"".join(pieces)
 
 
-LINES = ListForm("application/x-ndjson", json.Encoder().encode_lines, lambda text: text + b"\n")
-PACKED = ListForm("application/vnd.rollbook.samples.v1", _frames, lambda text: b"".join(_frame(text)))
+LINES = ListForm("application/x-ndjson", json.Encoder().encode_lines, lambda text: text + b"\n", b"\n")
+PACKED = ListForm(
+    "application/vnd.rollbook.samples.v1", _frames, lambda text: b"".join(_frame(text)), _LENGTHS.pack(0, 0)
+)

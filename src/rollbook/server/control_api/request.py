@@ -1,6 +1,7 @@
 """One control request: reading its names and options, and streaming a list in answer."""
 
 import asyncio
+import math
 import re
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -30,6 +31,7 @@ from rollbook.server.http import arrival, intake
 
 AFTER, SERIAL = "Rollbook-After", "Rollbook-Serial"
 """The headers of the rule in `core/cluster/answers.py`."""
+PROGRESS = "Rollbook-Progress"
 _GUARDS = ("timeline", "epoch", "dry_run", "force")
 _HIDE_SIZE = ("Content-Encoding", "Transfer-Encoding")
 _AT_ONCE_BYTES = 2**14
@@ -94,6 +96,15 @@ class Request:
         if not re.fullmatch("[0-9]{1,18}", text):
             raise ApiError(400, "invalid_request", f"`{AFTER}` takes the number in an answer's `{SERIAL}`.")
         return int(text)
+
+    @property
+    def progress_every_s(self) -> float:
+        """How often its sender wants to be shown that a sample is still being built."""
+        if (text := self.http.headers.get(PROGRESS)) is None:
+            return math.inf
+        if not re.fullmatch(r"[0-9]{1,9}(\.[0-9]{1,9})?", text):
+            raise ApiError(400, "invalid_request", f"`{PROGRESS}` takes a number of seconds.")
+        return float(text)
 
     def timeline_of(self, body: forms.Body) -> int | None:
         """The query of a request with a body may have `timeline`. Any other guard there would go unread."""
@@ -172,6 +183,7 @@ class Request:
 
         That line also has whatever is in `end` once the pages have run out.
         """
+        nothing = form.nothing if PROGRESS in self.http.headers else b""
         page = await anext(pages, None)
         response = web.StreamResponse(headers={"Content-Type": form.media})
         with _being_read(self.http, self.worker), suppress(ConnectionError):  # Its client may leave.
@@ -180,7 +192,7 @@ class Request:
             try:
                 while page is not None:
                     count += len(page)
-                    await response.write(form.items(page))
+                    await response.write(form.items(page) or nothing)
                     await asyncio.sleep(0)  # A long listing must not keep calls waiting.
                     page = await anext(pages, None)
                 last = json.encode({"end": True, "count": count, **(end or {})})

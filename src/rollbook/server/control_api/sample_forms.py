@@ -1,6 +1,7 @@
 """Samples, as JSON or with packed arrays."""
 
 import asyncio
+import math
 import struct
 import time
 from array import array
@@ -100,13 +101,16 @@ async def sample_lines(
     *,
     packed: bool = False,
     note: Callable[[Sample], None] = lambda _: None,
+    progress_every_s: float = math.inf,
 ) -> Lines:
     """One sample at a time, since each can be megabytes. The totals go in `end`.
 
+    While rows are being added to a sample, it gives an empty page every `progress_every_s`.
     If `end` has a `rollout`, or a list of `rollouts`, what is known of each goes there too.
     """
     splits, omissions, tokens = Counter[str](), Counter[str](), 0
     arrays, with_experts, slices = _arrays_packed if packed else _arrays_json, bool(query.include), _Slices()
+    shown_at = time.monotonic()
     end |= {"timeline": scope.timeline if scope else harvest.timeline}
     end |= {"split_counts": splits, "left_out_counts": omissions}
     async for page in outlines:
@@ -133,6 +137,11 @@ async def sample_lines(
                 with_experts=with_experts,
             )
             async for sample, experts in built:
+                if sample is None:
+                    if time.monotonic() - shown_at >= progress_every_s:
+                        yield []
+                        shown_at = time.monotonic()
+                    continue
                 for span in sample.spans:
                     if span.trained:
                         del untrained[span.call]
@@ -206,9 +215,10 @@ async def _build(
     lacking: Callable[[str], None],
     *,
     with_experts: bool,
-) -> AsyncIterator[tuple[Sample, Experts | None]]:
+) -> AsyncIterator[tuple[Sample | None, Experts | None]]:
     """It gives no more samples after a row that cannot be read, but takes all of its rows from `stored`.
 
+    It gives None for a sample as each row comes.
     `lacking` is told of each call whose reply lacks what had to be recorded.
     """
     builder = Builder(included)
@@ -216,6 +226,7 @@ async def _build(
     experts: dict[str, Experts | None] = {}
     for step in included:
         row = await anext(stored)
+        yield None, None
         if row is None:
             complete = None
         elif complete is not None:
