@@ -70,8 +70,12 @@ class Job:
                 start_new_session=True,
             )
 
+    def output(self):
+        return (self.runs[-1] / "log").read_text()
+
     def log(self):
-        return (self.runs[-1] / "log").read_text()[-8000:]
+        """For a failure's message."""
+        return self.output()[-8000:]
 
     def wait_for(self, condition):
         until(lambda: self._process.poll() is not None or condition(), self.log, PATIENCE_S)

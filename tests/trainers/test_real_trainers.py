@@ -131,7 +131,7 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     job.kill()
     job.start(*trl(job, model, settings | {"per_device_train_batch_size": 4, "ddp_backend": None}))
     job.wait(status=1)
-    assert "inside a batch of rollouts, which 2 ranks" in job.log()
+    assert "inside a batch of rollouts, which 2 ranks" in job.output()
     shutil.rmtree(job.runs.pop())
     job.start(*command)
     job.wait()
@@ -288,8 +288,8 @@ finally:
 """
     (job := new_job("trl", 1)).start("python", "-c", program)
     job.wait(status=1)
-    assert "With min_p, importance ratios are biased" in job.log()
-    assert "With top_k and min_p, vLLM's logprobs" in job.log()
+    assert "With min_p, importance ratios are biased" in job.output()
+    assert "With top_k and min_p, vLLM's logprobs" in job.output()
 
 
 def test_trl_scores_each_token_within_the_mask_that_it_was_drawn_from(new_job, model):
@@ -365,7 +365,7 @@ def test_verl_goes_on_with_rollouts_that_span_its_steps(new_job, model):
     job.wait_for(lambda: saved_step(job) == "5")
     (job.runs[1] / "fail").touch()  # verl by itself would drop these prompts, and take the next.
     job.wait(status=1)
-    assert "A prompt has no rollout" in job.log()
+    assert "A prompt has no rollout" in job.output()
 
     samples = job.check(resumed_from=2, prompts=10, under_way=under_way)
     for rollout in {each["rollout"] for each in samples}:
@@ -410,7 +410,7 @@ def test_verl_stops_if_its_reward_function_raises(new_job, model):
 
     job.start(*verl(job, model, rewards, *settings), TRAINER_REWARDS="1", UNGRADABLE="0")
     job.wait(status=1)  # verl by itself would drop that prompt, and take the next.
-    assert "The grader is gone." in job.log()
+    assert "The grader is gone." in job.output()
 
 
 @pytest.mark.parametrize("scorer", ["teacher", "colocated reward model"])
@@ -426,7 +426,7 @@ def test_verl_gets_top_logprobs_and_experts_of_several_turns_and_refuses_a_biase
     job.wait()
     job.start(*verl(job, model, "actor_rollout_ref.rollout.top_p=0.9"))
     job.wait(status=1)
-    assert "With top_p, importance ratios are biased" in job.log()
+    assert "With top_p, importance ratios are biased" in job.output()
 
 
 @pytest.mark.parametrize("case", ["dead actor", "groups"])
