@@ -2,6 +2,9 @@
 
 import importlib
 import re
+import sys
+import threading
+import time
 from functools import cache
 from pathlib import Path
 
@@ -47,3 +50,14 @@ def set_shards(shards):
 def renamed(owner, name, earlier):
     """An attribute that an older checkout has under its `earlier` name."""
     return getattr(owner, name if hasattr(owner, name) else earlier)
+
+
+def offload_until(moment):
+    """Until then, a rollout leaves memory once it has been idle for 2 s."""
+    from rollbook.protocol import timing
+
+    if "rollbook.server.keeper" in sys.orig_argv:
+        usual_s, timing.OFFLOAD_IDLE = timing.OFFLOAD_IDLE, timing.OFFLOAD_ENDED
+        timer = threading.Timer(moment - 1 - time.time(), setattr, (timing, "OFFLOAD_IDLE", usual_s))
+        timer.daemon = True
+        timer.start()
