@@ -528,11 +528,13 @@ os.killpg(command.pid, signal.SIGINT)
 assert heard() == "SIGINT"
 command.send_signal(signal.SIGUSR1)
 assert heard() == "SIGUSR1", "It had the group's signal twice."
-command.send_signal(signal.SIGSTOP)
-until_it_is("T")
-command.send_signal(signal.SIGCONT)
-command.send_signal(signal.SIGINT)
-assert heard() == "SIGINT"
+for send, stop in (os.kill, signal.SIGSTOP), (os.killpg, signal.SIGTSTP), (os.kill, signal.SIGTSTP):
+    send(command.pid, stop)
+    assert os.WIFSTOPPED(os.waitpid(command.pid, os.WUNTRACED)[1])
+    until_it_is("T")
+    send(command.pid, signal.SIGCONT)
+    command.send_signal(signal.SIGINT)
+    assert heard() == "SIGINT"
 command.send_signal(int(sys.argv[1]))
 until_it_is("gone", "Z")
 print(command.wait())

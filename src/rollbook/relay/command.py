@@ -15,6 +15,7 @@ from rollbook.relay.following import Following
 from rollbook.relay.last_reply import LAST_REPLY_VARIABLE
 from rollbook.relay.messages import in_background
 from rollbook.relay.outlasting import (
+    SIGNALS,
     Parent,
     above_the_streams,
     let_go_of_descriptors,
@@ -128,9 +129,10 @@ def main(arguments: "list[str]") -> int:
     door = socket.socket()
     door.bind(("127.0.0.1", 0))
     door.listen(socket.SOMAXCONN)
-    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, set(signal.Signals) - {signal.SIGTSTP})
+    stays = was_started_by_process_one()
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS if stays else SIGNALS - {signal.SIGTSTP})
     try:
-        start_relay(following, door, stay_behind() if was_started_by_process_one() else None)
+        start_relay(following, door, stay_behind() if stays else None)
     except OSError as error:
         return complain(f"Cannot start the relay: {error}.", 126)
     for each in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, which the agent would inherit.

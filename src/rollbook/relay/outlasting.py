@@ -19,6 +19,7 @@ from rollbook.relay.workers import TICK_S
 
 AGENT_ENDED = b"\0"
 """Any other byte on the line is the number of a signal."""
+SIGNALS = {*signal.Signals, *range(getattr(signal, "SIGRTMIN", 1), getattr(signal, "SIGRTMAX", 1))}
 OF_JOB_CONTROL = {signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
 
 
@@ -53,13 +54,15 @@ class Parent:
 
     def pass_signals_on(self, agent: int) -> None:
         """Until the agent has ended. The two that no process can catch are seen from here."""
+        stopped = False
         while True:
             with suppress(OSError):
                 if not ready({self.line: select.POLLIN}, TICK_S):
-                    if self._is_stopped():
+                    if not stopped and self._is_stopped():
+                        stopped = True
                         os.kill(agent, signal.SIGSTOP)
                     continue
-                said = self.line.recv(1)
+                said, stopped = self.line.recv(1), False
                 if said == AGENT_ENDED:
                     return
                 if not said:
@@ -86,7 +89,8 @@ def stay_behind() -> Parent:
         line.close()
         signal.signal(signal.SIGCHLD, inherited)
         return Parent(relays_end, status_file)
-    stops = os.WUNTRACED if os.isatty(0) else 0  # A shell must see an agent suspend itself.
+    # A shell must see its job suspended. On a terminal, some agents do that to themselves by SIGSTOP.
+    stops = {*OF_JOB_CONTROL, signal.SIGSTOP} if os.isatty(0) else OF_JOB_CONTROL
     let_go_of_descriptors({line.fileno()})
     status = wait_for(agent, line, stops)
     with suppress(OSError):
@@ -97,21 +101,20 @@ def stay_behind() -> Parent:
     os._exit(os.WEXITSTATUS(status))
 
 
-def wait_for(agent: int, line: socket.socket, stops: int) -> int:
+def wait_for(agent: int, line: socket.socket, stops: "set[signal.Signals]") -> int:
     """Returns its status. As process 1, this inherits every orphan, and reaps those too."""
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, OF_JOB_CONTROL)
     while True:
-        number = signal.sigwait(set(signal.Signals) - OF_JOB_CONTROL)
+        number = signal.sigwait(SIGNALS)
         if number != signal.SIGCHLD:
             try:
                 line.send(bytes([number]), socket.MSG_NOSIGNAL)
             except OSError:  # The relay has died.
                 os.kill(agent, number)
-        for child, status in iter(lambda: os.waitpid(-1, os.WNOHANG | stops), (0, 0)):
-            if child == agent and os.WIFSTOPPED(status):
-                os.kill(os.getpid(), signal.SIGSTOP)
-            elif child == agent:
+        for child, status in iter(lambda: os.waitpid(-1, os.WNOHANG | os.WUNTRACED), (0, 0)):
+            if child == agent and not os.WIFSTOPPED(status):
                 return status
+            if child == agent and os.WSTOPSIG(status) in stops:
+                os.kill(os.getpid(), signal.SIGSTOP)
 
 
 def die_of(number: int) -> None:
