@@ -2,8 +2,6 @@
 
 import importlib
 import re
-import sys
-import threading
 import time
 from functools import cache
 from pathlib import Path
@@ -53,11 +51,12 @@ def renamed(owner, name, earlier):
 
 
 def offload_until(moment):
-    """Until then, a rollout leaves memory once it has been idle for 2 s."""
-    from rollbook.protocol import timing
+    """Until then, keepers take every rollout for idle."""
+    idleness = named("Idleness")
+    usual = idleness.look
 
-    if "rollbook.server.keeper" in sys.orig_argv:
-        usual_s, timing.OFFLOAD_IDLE = timing.OFFLOAD_IDLE, timing.OFFLOAD_ENDED
-        timer = threading.Timer(moment - 1 - time.time(), setattr, (timing, "OFFLOAD_IDLE", usual_s))
-        timer.daemon = True
-        timer.start()
+    def look(self):
+        found = usual(self)
+        return ([*self._log.book.rollouts], []) if time.time() < moment - 1 else found
+
+    idleness.look = look
