@@ -8,6 +8,7 @@ Even then, the relay could end before the thread that watches a reply had noted 
 **Fix** The command stays behind whenever it is in the session of process 1, and the relay waits for each reply that is with the agent.
 That parent must pass for the agent. It dies of the agent's signal. The relay kills the agent if the parent is killed, and stops it within 0.25 s if the parent is stopped.
 The relay is in the same group, so a signal that it has had too is not passed on a second time.
+At first the parent acted on real-time signals and those of job control itself, which an outside check found. It now passes those on too, and stops when its agent does.
 
 | Other ways | Why not |
 | --- | --- |

@@ -24,13 +24,9 @@ command.send_signal(int(sys.argv[-1]))
 status = os.waitpid(command.pid, os.WUNTRACED)[1]
 print("stopped" if os.WIFSTOPPED(status) else os.waitstatus_to_exitcode(status))
 """
-KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The agent's parent acts on it itself.")
 
 
-@pytest.mark.parametrize(
-    "number",
-    [signal.SIGHUP, pytest.param(signal.SIGTSTP, marks=KEPT), pytest.param(signal.SIGRTMIN + 3, marks=KEPT)],
-)
+@pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGTSTP, signal.SIGRTMIN + 3])
 def test_in_a_container_a_signal_is_the_agents_own(number):
     if subprocess.run([*CONTAINER, "true"], capture_output=True, check=False).returncode:
         pytest.skip("It needs a namespace of processes.")
