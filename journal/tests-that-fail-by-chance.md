@@ -54,6 +54,8 @@ I counted the other cases that the live drills must provoke, on two cores. None 
 | `test_faulty_proxy` | 4 | Broken links, 4 to 9. The proxy answers every tenth call, so about 4 of the 40 last calls are its own. Every other came at least 25 times, or is a share |
 | `test_runs` | 10 | 15, besides the 6 stale clients that each run sends |
 
+I was wrong about `test_faulty_proxy`. If each of 40 last calls is the proxy's own with a chance of a tenth, none is in 1 run of 70. So it has two [scripted agents](../tests/drill/scripted.py) beside the random ones, and their calls alone must show each violation.
+
 Earlier, runs at loads of 30 to 260 gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
 [a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).
 
