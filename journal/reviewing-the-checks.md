@@ -66,6 +66,8 @@ Each came with the tracing of a violation at 100,000 rollouts. Someone who wrote
 | After a cancel or a retry | The worst delay of any call, twice over | The same until the ledger has answered it, and then 4 s under any load: a permission's 3.5 s, and the packet's way | A reply comes 7 s after its cancel was answered, while calls take 10 s |
 | After a retry, inside a pause | The worst delay at any worker | That of the try's worker or the retry's | Only a third worker is slow |
 
+Someone who wrote none of this then found two corners that it had loosened, and that a fault anywhere still excused a reply after the ledger had its cancel. Now only a fault of its own worker does, and none if the reply was made after the cancel's answer.
+
 One old rule stays out: that a worker which holds a later reply must hold an earlier one, though its row shows that it had not read that. [No such order is promised](bugs/unread-replies-taken-for-held.md). Each verdict now counts what it did not judge, by reason.
 
 ## Three looser tests of the simulator

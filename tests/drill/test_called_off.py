@@ -84,6 +84,19 @@ def test_only_the_load_of_its_own_workers_excuses_a_reply_after_a_retry_in_a_pau
 
 @pytest.mark.parametrize(("lost_at", "wrong"), [(-100, True), (0, False)])
 def test_a_worker_that_was_lost_long_ago_excuses_no_reply_of_another(lost_at, wrong):
-    given_up(story := Story(), "cancel", late_s=8, cancel_s=0.1)
+    given_up(story := Story(), "cancel", late_s=3, cancel_s=0.6)
     story.record.faults.append(Fault("did not answer", lost_at, 1000, frozen=["another"]))
     assert is_wrong(story) == wrong
+
+
+@pytest.mark.parametrize(("frozen", "wrong"), [("another", True), ("w", False)])
+def test_only_its_own_workers_fault_excuses_a_reply_under_an_old_permit(frozen, wrong):
+    given_up(story := Story(), "cancel", late_s=8, cancel_s=0.6)
+    story.record.faults.append(Fault("frozen", 0, 1000, frozen=[frozen]))
+    assert is_wrong(story) == wrong
+
+
+def test_no_fault_excuses_a_reply_that_was_made_after_its_cancel_was_answered():
+    given_up(story := Story(), "cancel", late_s=0.7, cancel_s=0.4)
+    story.record.start.outside_faults = True
+    assert is_wrong(story)

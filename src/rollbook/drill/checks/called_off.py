@@ -21,14 +21,18 @@ def check(history: History, verdict: Verdict) -> None:
             continue
         if not attempt.call:
             verdict.count(f"kept out by a {attempt.left} elsewhere")
-        elif history.may_have_suffered(_workers(history, attempt), attempt.sent, attempt.arrived):
-            verdict.pass_over("sent after a retry or a cancel, near a fault")
         elif any(
             each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
             verdict.count("late tries replayed what their retry had got")
+        elif _after_the_ledger_knew(history, attempt):
+            verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
+        elif history.may_have_suffered(_workers(history, attempt), attempt.sent, attempt.arrived):
+            verdict.pass_over("sent after a retry or a cancel, near a fault")
         elif _beside_its_retry(history, attempt) or _long_after(history, attempt, _slack_s(history, attempt)):
             verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
+        elif _may_never_have_heard(history, attempt, _slack_s(history, attempt)):
+            verdict.pass_over("sent after a retry that was itself given up at once")
         elif _long_after(history, attempt, slack_s=1):
             verdict.pass_over("sent after a retry or a cancel, while other calls were as slow")
 
@@ -42,6 +46,15 @@ def _slack_s(history: History, attempt: Attempt) -> float:
     span, workers = (attempt.sent, attempt.arrived), _workers(history, attempt)
     in_pauses_s = history.slack_in_pauses_s(*span, workers if attempt.left == "retry" else ())
     return max(history.usual_slack_s(*span), in_pauses_s)
+
+
+def _after_the_ledger_knew(history: History, attempt: Attempt) -> bool:
+    """However slow or harmed the ledger is, it then permits no send."""
+    known, made = _known(history, attempt), attempt.sent + attempt.latency_s
+    if attempt.left == "cancel" and known < made and not history.may_be_replay(attempt):
+        return True
+    # A worker may be frozen between its last look at the clock and its write.
+    return known + _PERMIT_S < attempt.arrived and not history.was_struck(attempt)
 
 
 def _known(history: History, attempt: Attempt) -> float:
@@ -91,10 +104,13 @@ def _cancel_s(history: History, attempt: Attempt) -> float:
     return min(answered_s, attempt.cancel_sent_s + history.worst_lag_s(attempt.gave_up, attempt.arrived))
 
 
+def _may_never_have_heard(history: History, attempt: Attempt, slack_s: float) -> bool:
+    """A request that is given up at once may never arrive, and the ledger does not say which row is whose."""
+    tries = history.tries[attempt.timeline, attempt.request] if attempt.left == "retry" else ()
+    return not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries)
+
+
 def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
-    # However slow the ledger is, once it knows it permits no send.
-    if (known := _known(history, attempt)) + _PERMIT_S < attempt.arrived:
-        return True
     if attempt.left == "cancel":
         own = [
             pause if pause.rolling else history.as_seen_by(attempt.rollout, pause)
@@ -104,14 +120,10 @@ def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
         # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
         if any(due < (pause.released or 0) < attempt.arrived for pause in own):
             return True
-        # Nor does any delay excuse a reply that was not even made when the cancel was answered.
-        if known < attempt.sent + attempt.latency_s and not history.may_be_replay(attempt):
-            return True
         return attempt.arrived > due + min(_cancel_s(history, attempt), _LONGEST_CANCEL_S)
-    tries = history.tries[attempt.timeline, attempt.request]
-    # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
-    if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):
+    if _may_never_have_heard(history, attempt, slack_s):
         return False
+    tries = history.tries[attempt.timeline, attempt.request]
     # A worker with no room turns a retry away unread, unless it has the earlier try itself.
     read = [each for each in tries if each.code != "worker_busy" or each.worker == attempt.worker]
     later = [each for each in read if each.sent > attempt.sent]

@@ -98,17 +98,17 @@ def reopening_s(history: History, pause: Pause) -> float | None:
 
 def _check_admitted_between(history: History, first: Pause, second: Pause, verdict: Verdict) -> None:
     """A call that one pause queued is admitted as it ends, so the next holds it if it is long enough."""
-    slack_s = history.slack_s(first.began, second.ended)
-    if slack_s is None or second.state != "committed":
+    if not (first.prepared and first.released and second.released and second.state == "committed"):
         return
-    if not (first.prepared and first.released and second.released):
-        return
+    slack_s = history.usual_slack_s(first.began, second.ended)
     for attempt in history.attempts[second.timeline]:
         queued = first.prepared < attempt.sent < first.released - slack_s - attempt.stuck_s
         ready = first.ended + attempt.latency_s + slack_s < second.released
         if queued and ready and attempt.taken and not attempt.reset and attempt.arrived > second.released:
             if attempt.call in history.checkpoints.get(second.name, ()):
                 verdict.count("queued by one pause and held by the next")
+            elif history.may_have_suffered([attempt.worker], first.began, second.ended):
+                verdict.pass_over("queued by one pause and not held by the next, near a fault")
             else:
                 verdict.violate("waited through two pauses", history.describe(attempt))
 
