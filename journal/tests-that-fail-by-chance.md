@@ -40,6 +40,16 @@ So I ran all 149 from fresh seeds, and divided the CPU by the catches.
 The other 140 take about 300 s between them when every noted seed is stale, and none over about 25 s. A script for each would save only that, and would no longer show that random stories reach the bug.
 The search ends after 500 seeds, so a hidden plant fails in minutes.
 
+### Scripts that pass by luck
+
+A script's seeds are fixed, so it never fails on a rerun. But it may fail for whoever next changes the protocol. `ROLLBOOK_TEST_DEAL` shifts the draws as such a change would. One new deal of 669 scripted tests failed three:
+
+| Test | Deals that fail it | Cause |
+| --- | --- | --- |
+| Damage that no peer can mend is reported | That one. Now 0 of 20 | The script's. It damaged a frame that was about to be trimmed, and the trim could come before the scrub. It now waits for the log to rest |
+| A host that answers in 80 ms keeps its calls | 1 of 8 | It was quarantined, though the bar is 100 ms |
+| A new copy yields to a late learner | 1 of 8 | It took 9.92 s, and must take 10. Not changed: how much there is to copy is itself drawn |
+
 ## The drill
 
 `test_agents` needs a reply that was read, and whose reset overtook its acknowledgement, with no later request before the checkpoint. Runs had 3 to 6 such calls, and fewer under load, so it tried four times.
@@ -58,6 +68,9 @@ I was wrong about `test_faulty_proxy`. If each of 40 last calls is the proxy's o
 
 Earlier, runs at loads of 30 to 260 gave one bug of the ledger, [a quoted turn that was no row](bugs/a-quoted-redone-turn-is-no-row.md), and three of the tests: [records that rest on chance](bugs/doctored-records-rest-on-chance.md),
 [a race with compaction](bugs/drill-compares-a-dropped-segment.md) and [a mock's pace](bugs/streaming-mock-outruns-its-reader.md).
+
+**On starved cores.** Three cells of the fault matrix ran at once on two cores, of which other work took a third. Five of twelve failed. Three ran out of their 300 s. `add-host` found leads uneven, and `slow-host` needed 62 s for its quarantine. The likely causes are that a late keeper gives leads away, and that a slow host is judged beside the others. No limit was changed.
+The other work was in Linux's idle class, which yields only within its own session where `sched_autogroup_enabled` is 1.
 
 ## Replies that take a set time
 

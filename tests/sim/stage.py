@@ -1,6 +1,7 @@
 """The simulator's cluster under a script, for faults that are too exact to leave to chance."""
 
 import asyncio
+import os
 from dataclasses import replace
 
 import pytest
@@ -28,10 +29,16 @@ class KnownBug(AssertionError):
 
 
 def perform(script, seed, plant=None, **shape):
-    """Returns the failure, if any. The seed still draws latencies, clocks and buffer sizes."""
+    """Returns the failure, if any. The seed still draws latencies, clocks and buffer sizes.
+
+    Any change to the protocol shifts those draws. So does each value of `ROLLBOOK_TEST_DEAL`, which shows
+    whether a script passes only by luck.
+    """
     world = World(seed, tracing=False)
     world.shape = replace(world.shape, **QUIET | shape)
     world.habits.clear()
+    if deal := os.environ.get("ROLLBOOK_TEST_DEAL"):
+        world.random.seed(f"{seed}/{deal}")
     play(world, lambda: Stage(world).run(script), plant)
     return world.failure
 

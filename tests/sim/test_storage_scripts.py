@@ -581,9 +581,10 @@ async def a_stale_client_is_told_so_after_compaction(stage):
 async def damage_that_no_peer_can_mend_is_reported_while_it_lasts(stage):
     await some_calls(stage, 3)
     log, file = log_on(stage, "h0"), stage.cluster.drives["h0"].files[0]
+    await asyncio.sleep(10)  # Or the damaged frame may be trimmed before the scrub has come to it.
     while log.indexed <= log.first:
         await stage.requests.pad_logs(10)
-        await asyncio.sleep(1)
+        await asyncio.sleep(10)
     file.flips = {log.first: 1}
     await stage.until(stage.cluster.problem)
     assert "is damaged at byte" in stage.cluster.problem()
