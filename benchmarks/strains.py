@@ -7,13 +7,14 @@ A wait is one leg of a call, to the model or back, in seconds.
 """
 
 import argparse
+import math
 import random
 import signal
 import sys
 import time
 from functools import partial
 
-from rig.fleet import Fleet
+from rig.fleet import Fleet, quantile
 
 STRAINS = {}
 
@@ -171,6 +172,64 @@ def lost_rack(open_fleet, scale):
         report(fleet, spans)
         moved = {call.slot for call in fleet.calls() if call.error == "connection"}
         fleet.figures("other racks' agents", *minute, lambda call: call.slot not in moved)
+
+
+def one_rack_of_four(open_fleet, scale, busy, *, saves):
+    """It needs ten cores. It ends with a summary, whose waits are those of the other racks' agents."""
+    with open_fleet(hosts=8, racks=4, cores=0, kb=250) as fleet:
+        fleet.play(int(3600 * scale), ramp_s=9)
+        fleet.cores = sum(fleet.busy(fleet.now() - 4, fleet.now() - 1)) / 8 / busy
+        for host in fleet.hosts:
+            host.limit(fleet.cores * {2: 0.85, 5: 1.15}.get(host.number, 1))
+        calm = span(fleet, 4)
+        unsaved = fleet.checkpoint(hold_s=2, after_s=3)
+        lost = fleet.cut_off(fleet.rack(0))
+        saving = fleet.beside(fleet.save, unsaved) if saves else None
+        time.sleep(27)
+        fleet.checkpoint(hold_s=2, after_s=2)
+        report(fleet, {"calm": calm})
+        moved = {call.slot for call in fleet.calls() if call.error == "connection"}
+
+        def p99(since, until, *, of_moved=False):
+            return f"{quantile(fleet.waits(since, until, lambda c: (c.slot in moved) == of_moved), 0.99):.2f}"
+
+        def cost(since, until):
+            rate = sum(not c.error and since < c.came < until for c in fleet.calls()) / (until - since)
+            ms = (1000 * sum(fleet.busy(since, until, each)[2:]) / rate for each in ("all", "w0", "k0"))
+            return "/".join(f"{each:.1f}" for each in ms)
+
+        steps = [(lost + at, lost + at + 3) for at in range(0, 27, 3)]
+        print(f"p99: calm {p99(*calm)}, after {p99(lost, lost + 27)}, by 3 s", *(p99(*at) for at in steps))
+        print(
+            "the lost rack's own p99", p99(lost, lost + 27, of_moved=True), dict(fleet.errors(lost, math.inf))
+        )
+        print("survivors' ms a call, all/worker/keeper:", cost(*calm), "then", cost(lost + 15, lost + 27))
+        print("busy%", *(f"{100 * each / fleet.cores:.0f}" for each in fleet.busy(lost + 15, lost + 27)[2:]))
+        for number, (began, prepared, released, ended) in enumerate(fleet.pauses):
+            print(
+                f"stall {fleet.stall(number):.2f} (prepare {prepared - began:.2f}, commit {ended - released:.2f})"
+            )
+        print(
+            *(what[:22] for _, what in fleet.marks if what.startswith("saved")), saving and saving.is_alive()
+        )
+
+
+@strain
+def roomy_racks(open_fleet, scale):
+    """Eight hosts are 55% busy. A rack of two is cut off as a first save begins."""
+    one_rack_of_four(open_fleet, scale, 0.55, saves=True)
+
+
+@strain
+def full_racks(open_fleet, scale):
+    """The same at 75%, so the survivors have no room to spare."""
+    one_rack_of_four(open_fleet, scale, 0.75, saves=True)
+
+
+@strain
+def full_racks_unsaved(open_fleet, scale):
+    """The same with no save."""
+    one_rack_of_four(open_fleet, scale, 0.75, saves=False)
 
 
 @strain
