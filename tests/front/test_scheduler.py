@@ -103,7 +103,7 @@ async def test_requests_that_have_waited_long_take_their_way_out_and_the_rest_ke
 
 @pytest.mark.parametrize(
     ("turns_s", "least_s", "most_s"),
-    [([0.04] * 30, 29.5, 29.5), ([1] * 30, 22, 23), ([60] + [0.001] * 15, 29.5, 29.5)],
+    [([0.04] * 30, 29.5, 29.5), ([1] * 30, 18, 19), ([60] + [0.001] * 15, 29.5, 29.5)],
     ids=["busy", "hardly running", "frozen once"],
 )
 async def test_a_call_s_deadline_leaves_time_for_the_turns_that_acting_on_it_takes(turns_s, least_s, most_s):
@@ -113,7 +113,7 @@ async def test_a_call_s_deadline_leaves_time_for_the_turns_that_acting_on_it_tak
         await shared.for_reply()
         moment += turn_s
         await pass_turns(1)
-    assert least_s <= shared.patience_s() <= most_s
+    assert least_s <= timing.ADMISSION - shared.haste_s <= most_s
 
 
 async def overload(shared, clock):

@@ -51,7 +51,7 @@ class Reader:
                 else intake.read(http, self._body_bytes, seat, parsing, "identity" if in_pieces else "")
             )
             try:
-                with TimeLimit(came.reached + timing.INTAKE):
+                with TimeLimit(came.reached + timing.INTAKE, self._models.scheduler.admissions):
                     # Before its turn, so that a miss waits for nothing.
                     join = await self._rebuild(rollout, text, seat, parsing) if in_pieces else None
                     if seat.calls_off:
