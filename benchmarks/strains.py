@@ -7,6 +7,7 @@ A wait is one leg of a call, to the model or back, in seconds.
 """
 
 import argparse
+import json
 import math
 import random
 import signal
@@ -175,7 +176,7 @@ def lost_rack(open_fleet, scale):
 
 
 def one_rack_of_four(open_fleet, scale, busy, *, saves):
-    """It needs ten cores. It ends with a summary, whose waits are those of the other racks' agents."""
+    """It needs eight cores. It ends with a summary, whose waits are those of the other racks' agents."""
     with open_fleet(hosts=8, racks=4, cores=0, kb=250) as fleet:
         fleet.play(int(3600 * scale), ramp_s=9)
         fleet.cores = sum(fleet.busy(fleet.now() - 4, fleet.now() - 1)) / 8 / busy
@@ -183,8 +184,9 @@ def one_rack_of_four(open_fleet, scale, busy, *, saves):
             host.limit(fleet.cores * {2: 0.85, 5: 1.15}.get(host.number, 1))
         calm = span(fleet, 4)
         unsaved = fleet.checkpoint(hold_s=2, after_s=3)
-        lost = fleet.cut_off(fleet.rack(0))
-        saving = fleet.beside(fleet.save, unsaved) if saves else None
+        lost, fleet.avoid = fleet.cut_off(fleet.rack(0)), (0, 1)
+        if saves:
+            fleet.beside(fleet.save, unsaved)
         time.sleep(27)
         fleet.checkpoint(hold_s=2, after_s=2)
         report(fleet, {"calm": calm})
@@ -204,14 +206,16 @@ def one_rack_of_four(open_fleet, scale, busy, *, saves):
             "the lost rack's own p99", p99(lost, lost + 27, of_moved=True), dict(fleet.errors(lost, math.inf))
         )
         print("survivors' ms a call, all/worker/keeper:", cost(*calm), "then", cost(lost + 15, lost + 27))
-        print("busy%", *(f"{100 * each / fleet.cores:.0f}" for each in fleet.busy(lost + 15, lost + 27)[2:]))
+        late = fleet.waits(lost + 15, lost + 27)
+        print(
+            f"then p50 {quantile(late, 0.5):.2f}, busy%",
+            *(f"{100 * each / fleet.cores:.0f}" for each in fleet.busy(lost + 15, lost + 27)[2:]),
+        )
         for number, (began, prepared, released, ended) in enumerate(fleet.pauses):
             print(
                 f"stall {fleet.stall(number):.2f} (prepare {prepared - began:.2f}, commit {ended - released:.2f})"
             )
-        print(
-            *(what[:22] for _, what in fleet.marks if what.startswith("saved")), saving and saving.is_alive()
-        )
+        print(*(what[:40] for _, what in fleet.marks if what.startswith("saved")))
 
 
 @strain
@@ -222,14 +226,20 @@ def roomy_racks(open_fleet, scale):
 
 @strain
 def full_racks(open_fleet, scale):
-    """The same at 75%, so the survivors have no room to spare."""
+    """The same at 75%. A call costs less on a busier host, so the survivors come to about 80%."""
     one_rack_of_four(open_fleet, scale, 0.75, saves=True)
 
 
 @strain
-def full_racks_unsaved(open_fleet, scale):
+def overfull_racks(open_fleet, scale):
+    """The same with so little CPU that the survivors have none to spare."""
+    one_rack_of_four(open_fleet, scale, 0.95, saves=True)
+
+
+@strain
+def overfull_racks_unsaved(open_fleet, scale):
     """The same with no save."""
-    one_rack_of_four(open_fleet, scale, 0.75, saves=False)
+    one_rack_of_four(open_fleet, scale, 0.95, saves=False)
 
 
 @strain
@@ -258,6 +268,7 @@ if __name__ == "__main__":
     parser.add_argument("checkout", nargs="?", default=".", help="a folder with src/")
     parser.add_argument("--scale", type=float, default=1, help="times the usual number of rollouts")
     parser.add_argument("--logs", help="a folder for the hosts' logs")
+    parser.add_argument("--settings", type=json.loads, default={}, help="for the cluster's file, as JSON")
     given = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    STRAINS[given.strain](partial(Fleet, given.checkout, given.logs), given.scale)
+    STRAINS[given.strain](partial(Fleet, given.checkout, given.logs, **given.settings), given.scale)

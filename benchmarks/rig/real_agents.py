@@ -31,7 +31,7 @@ class Crowd(agents.Crowd):
         agents._Agent = Agent
         self.workers, self.health, self.homes, self.style, self.shards = workers, health, homes, style, shards
         self.listed = len({worker for home in homes for worker in home})
-        super().__init__(events, traffic, slots, None, token)
+        super().__init__(events, traffic, slots, None, token, workers)
 
     def choose(self, name, but=None):
         at_home = self.homes and crc32(name.encode() + b"?") % 1000 >= 1000 * self.astray

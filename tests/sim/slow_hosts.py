@@ -26,7 +26,7 @@ CYCLE_S = 1.5 * GENERATION_S + THINK_S
 class Worker:
     def __init__(self, fleet, host, rule):
         self.speed, self.name, self._busy, self._fleet = 1.0, f"{host}/w0", False, fleet
-        self.replies, self.requests, self._owed_s = deque(), deque(), 0
+        self.let_go, self.replies, self.requests, self._owed_s = deque(), deque(), deque(), 0
         view, network = fleet.view, SimpleNamespace(call=fleet.feel)
         process = SimpleNamespace(
             name=self.name, host=host, view=view, network=network, crew=Crew(), quarantine_s=30
@@ -61,7 +61,7 @@ class Worker:
     def _next(self, done=None):
         if done:
             done.set_result(None)
-        self._busy = bool(queue := self.replies or self.requests)
+        self._busy = bool(queue := self.let_go or self.replies or self.requests)
         if queue:
             _, cpu_s, done, _ = queue.popleft()
             asyncio.get_running_loop().call_later((cpu_s + self._owed_s) / self.speed, self._next, done)
@@ -69,15 +69,18 @@ class Worker:
 
 
 class Fleet:
-    def __init__(self, hosts, load, *, seed=0, uneven=0, rule=Shedding):
-        """`load` is the share of a worker at full speed that its agents take, give or take `uneven` of it."""
+    def __init__(self, hosts, load, *, seed=0, uneven=0, rule=Shedding, wave=None):
+        """`load` is the share of a worker at full speed that its agents take, give or take `uneven` of it.
+
+        With `wave`, calls are stored during a pause, and each then costs that share of a step to let go.
+        """
         names, self.random = [f"h{at}" for at in range(hosts)], Random(seed)
         run = Run("c", tuple(names), 1, roster={f"{name}/w0": at for at, name in enumerate(names)})
         self.view = SimpleNamespace(run=run, listeners=[])
         self._named = {f"{name}/w0": Worker(self, name, rule) for name in names}
         self.workers, self._open, self._calls = list(self._named.values()), asyncio.Event(), []
         self._open.set()
-        self._seed = seed
+        self._seed, self._wave, self._let_go_at = seed, wave, 0.0
         self._agents = [
             asyncio.create_task(self._play(worker, f"{worker.name} {number}"))
             for worker in self.workers
@@ -99,13 +102,32 @@ class Fleet:
                 await worker.work(worker.requests, cost)
             worker.shedding.note(now() - came)
             there_s = now() - sent
-            await self._open.wait()
+            await self._pass_gate(worker)
             await asyncio.sleep(GENERATION_S * self.random.lognormvariate(0, 0.9))
-            await self._open.wait()
+            if not self._wave:
+                await self._open.wait()
             made = now()
             await worker.work(worker.replies, cost)
+            if self._wave:
+                made += await self._pass_gate(worker)
             self._calls.append((now(), max(there_s, now() - made), worker is not home))
             await asyncio.sleep(self.random.expovariate(1 / THINK_S))
+
+    async def _pass_gate(self, worker):
+        """Returns how long it was closed for."""
+        came, was_open = now(), self._open.is_set()
+        await self._open.wait()
+        closed_s = now() - came
+        if self._wave and not was_open:
+            await worker.work(worker.let_go, self._wave)
+            self._let_go_at = now()
+        return closed_s
+
+    async def stall(self, hold_s, play_s):
+        """Pauses. Returns how long the last call then took to be let go, and what `watch` saw."""
+        await self.pause(hold_s)
+        opened, seen = now(), await self.watch(play_s)
+        return self._let_go_at - opened, seen
 
     async def pause(self, seconds):
         self._open.clear()
