@@ -2,10 +2,31 @@
 
 **Found by** the outside probe of a cluster that is too slow, whose processes run for 5 ms in every 150. In two runs on two cores its longest waits were 29.7 and 38.1 s. In the second, over twenty calls waited for more than 30 s.
 
-**Cause.** A call's deadline is 29.5 s, which leaves half a second to act on it. A turn of these workers' loops took 0.4 s at the median and up to 1.3 s. Giving 1 MiB to the model takes several turns, and so does giving up and answering.
+**The first cause.** A call's deadline is 29.5 s, which leaves half a second to act on it. A turn of these workers' loops took 0.4 s at the median and up to 1.3 s. Giving 1 MiB to the model takes several turns, and so does giving up and answering.
 
-**Fix.** A new call's deadline leaves time for eight turns, by their recent mean. That changes nothing while turns take under 60 ms. In one run after it, the longest wait was 30.9 s, and seven calls waited for over 30 s.
+**The first fix** set a new call's deadline eight turns sooner, by their recent mean. The probe then saw 30.9 s, and later 34.2.
 
-**Still open.** The deadline is set as the call starts, and the turns may grow longer afterwards. It is a known issue.
+**The rest,** from a trace of every step in a run whose worst wait was 39.8 s. Turns took 1.5 s on average, so the deadline was 18 s. But:
 
-**Test.** `front/test_scheduler.py`, `test_a_call_s_deadline_leaves_time_for_the_turns_that_acting_on_it_takes`.
+- Reading and parsing a request had a limit of their own, 24.5 s, which ignored slow turns. The worst calls began at 24 to 27 s, long after their deadline.
+- They then went to the ledger, and on towards the model. A limit that had already passed took two turns of timers to fire, and the 503 two more.
+- A deadline was fixed as its call began, and the mean followed slowly and counted no turn as over 2 s.
+
+**Fix.** The limits of reading, of the gate and of reaching a server are in one set, which the scheduler owns. Once turns take over 50 ms, each turn expires whatever is due within twelve times the excess, up to 20 s. Two long turns in a row are believed at once, and one counts for little.
+So a starved worker also refuses before it parses, which shortens its turns.
+
+These are the longest waits over 30 seeds of the test's loop, in seconds. Its turns vary by 75% either way, and become long once calls are waiting.
+
+| Sooner by | Turns of 0.1 s | 0.4 s | 1 s | 2 s |
+| --- | --- | --- | --- | --- |
+| Nothing | 30.1 | 32.1 | 35.7 | 41.8 |
+| Ten times the excess | 29.8 | 28.8 | 27.6 | 31.0 |
+| **Twelve times** | 29.8 | 28.5 | 27.0 | 29.0 |
+
+PROBES
+
+**The price.** A worker whose turns take 0.2 s gives a call 27.7 s, so the longest pause costs its first calls a retry there.
+
+**What no design on that host can do.** A worker that stops running just before a deadline answers late, as a frozen one does. And replies that are made wait for the CPU that storing them takes.
+
+**Test.** `front/test_starved_loop.py`.
