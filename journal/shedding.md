@@ -67,6 +67,24 @@ So **the target of 0.5 s is met only after the first seconds,** and with all hos
 
 `strains.py uneven` had got a worker quarantined during its save in two runs of six. Three runs at `--scale 0.6` now had no quarantine and no 503, and a p99 of 0.22 to 0.79 s in the save. That is with [the rule for saves](bugs/a-worker-is-quarantined-for-a-listing.md) too.
 
+## In the wave of a reopening
+
+At 40,000 rollouts, plain pauses [stalled for 1,031 ms with 680 redirects each](where-the-time-goes.md#on-the-commit-that-is-published), and for 671 ms with 150. Did the redirects cause that?
+
+[`shedding_in_waves.py`](experiments/shedding_in_waves.py) has twelve modelled workers at 60%. Calls are stored during the pause, and letting one go costs a tenth of a call, which makes a calm wave about as long as the real one.
+Each cell has twelve pauses: the median and worst stall, the median p99 of the next 11 s, and the share that was redirected.
+
+| Hosts | No shedding | Today's | None for 2.5 s after a pause | Nor in it |
+| --- | --- | --- | --- | --- |
+| Calm | 0.45, 0.45; 0.43 | The same, 0% | The same | The same |
+| At 50 to 80% in turn | 0.69, 0.84; 0.68 | 0.74, 0.86; 0.57, 3.6% | 0.72, 0.86; 0.57 | 0.71, 0.86; 0.56 |
+| At 30 to 60% in turn | 0.97, 1.34; 2.02 | 0.94, 1.48; 1.66, 15% | 0.97, 1.48; 1.59 | 0.94, 1.44; 1.70 |
+| At 50 to 80% in turn, and one at 0.6 of that | 0.82, 1.17; 1.51 | 0.81, 1.09; 0.73, 5.2% | 0.81, 1.05; 0.76 | 0.79, 1.04; 0.72 |
+| One at 40% | 1.13, 1.16; 3.67 | **0.67, 0.77; 0.48,** 3.8% | 0.68, 0.76; 0.68 | 0.77, 0.84; 0.78 |
+
+**They share a cause.** Deeper slow spells take the stall from 0.69 to 0.97 s with no shedding at all, and the redirects from 4 to 15% with it. Shedding itself moves the median stall by -3 to +7% there, shortens the waits in every case, and takes 40% off the stall of a host that stays slow.
+The real runs redirected about 1.3% of their calls. Keeping it out of waves gains nothing, since a wave already starts no shedding, and it loses where a host stays slow. So the rule is unchanged, and `sim/test_shedding.py` now holds it to this.
+
 ## What stands in the way
 
 - A reply must leave on its call's connection. In the first seconds of a slow spell, the replies of the calls that are open are more than the worker can do. On six hosts those are over 1% of the calls of the first 25 s, so no rule meets a p99 of 0.5 s there.

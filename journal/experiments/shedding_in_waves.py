@@ -11,12 +11,7 @@ from statistics import fmean, median
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.shedding import Shedding
 from tests.sim.lookouts import in_virtual_time
-from tests.sim.slow_hosts import Fleet
-
-
-class Never(Shedding):
-    def keeps(self, rollout):
-        return True
+from tests.sim.slow_hosts import Fleet, Never
 
 
 class NotAroundPauses(Shedding):

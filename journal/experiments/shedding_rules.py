@@ -10,17 +10,12 @@ from itertools import product
 
 from rollbook.protocol.workers.shedding import Shedding
 from tests.sim.lookouts import in_virtual_time
-from tests.sim.slow_hosts import Fleet
+from tests.sim.slow_hosts import Fleet, Never
 
 earlier = {}
 exec(subprocess.check_output(["git", "show", "21e999ba:src/rollbook/protocol/workers/shedding.py"]), earlier)
 earlier["SHEDS_UNASKED"] = True
 earlier["Shedding"].run = lambda _: asyncio.sleep(0)
-
-
-class Never(Shedding):
-    def keeps(self, rollout):
-        return True
 
 
 RULES = {"none": Never, "earlier": lambda *given: earlier["Shedding"](*given[:2]), "today": Shedding}

@@ -23,6 +23,11 @@ GENERATION_S, THINK_S = 3.6, 2.8
 CYCLE_S = 1.5 * GENERATION_S + THINK_S
 
 
+class Never(Shedding):
+    def keeps(self, rollout):
+        return True
+
+
 class Worker:
     def __init__(self, fleet, host, rule):
         self.speed, self.name, self._busy, self._fleet = 1.0, f"{host}/w0", False, fleet

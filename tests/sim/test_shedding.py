@@ -5,8 +5,9 @@ from statistics import fmean
 
 import pytest
 
+from rollbook.protocol.workers.shedding import Shedding
 from tests.sim.lookouts import in_virtual_time
-from tests.sim.slow_hosts import Fleet
+from tests.sim.slow_hosts import Fleet, Never
 
 
 @pytest.mark.parametrize(
@@ -62,3 +63,19 @@ async def test_a_slow_host_goes_on_shedding_through_a_pause_so_its_wave_is_no_lo
     await asyncio.sleep(25)
     await fleet.pause(10)
     assert (await fleet.watch(10)).p99 < 3
+
+
+@pytest.mark.parametrize(("slowest", "in_turn", "most"), [(1, True, 1.15), (0.4, False, 0.7)])
+@in_virtual_time
+async def test_shedding_hardly_lengthens_a_wave_and_shortens_that_of_a_slow_host(slowest, in_turn, most):
+    async def stalls_s(rule):
+        fleet = Fleet(6, 0.6, rule=rule, wave=0.2)
+        fleet.workers[0].speed = slowest
+        spells = in_turn and asyncio.create_task(fleet.slow_in_turn(0.3, 0.6))
+        await asyncio.sleep(20)
+        found = [(await fleet.stall(10, 11))[0] for _ in range(4)]
+        assert not (spells and spells.done())
+        return sum(found)
+
+    with_it_s, without_s = await asyncio.gather(stalls_s(Shedding), stalls_s(Never))
+    assert with_it_s < most * without_s
