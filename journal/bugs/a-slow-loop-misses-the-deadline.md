@@ -23,7 +23,7 @@ These are the longest waits over 30 seeds of the test's loop, in seconds. Its tu
 | Ten times the excess | 29.8 | 28.8 | 27.6 | 31.0 |
 | **Twelve times** | 29.8 | 28.5 | 27.0 | 29.0 |
 
-PROBES
+On two cores of a busy machine, the probe's longest waits were then 24.4 and 18.5 s.
 
 **The price.** A worker whose turns take 0.2 s gives a call 27.7 s, so the longest pause costs its first calls a retry there.
 
