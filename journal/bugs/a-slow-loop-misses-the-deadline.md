@@ -23,7 +23,8 @@ These are the longest waits over 30 seeds of the test's loop, in seconds. Its tu
 | Ten times the excess | 29.8 | 28.8 | 27.6 | 31.0 |
 | **Twelve times** | 29.8 | 28.5 | 27.0 | 29.0 |
 
-On two cores of a busy machine, the probe's longest waits were then 24.4 and 18.5 s.
+On two cores of a busy machine, the probe's longest waits were then 24.4 and 18.5 s. **A third run failed, with 45.9 s.** By the trace, no call there took over 20.7 s to be sent or refused.
+The late ones were sent within 10 s, just after the workers got their CPU back, and the probe's own model then began no generation for about 40 s, for any worker. We infer that its hundreds of threads were short of CPU, and did not prove it.
 
 **The price.** A worker whose turns take 0.2 s gives a call 27.7 s, so the longest pause costs its first calls a retry there.
 
