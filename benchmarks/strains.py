@@ -212,9 +212,8 @@ def one_rack_of_four(open_fleet, scale, busy, *, saves):
             *(f"{100 * each / fleet.cores:.0f}" for each in fleet.busy(lost + 15, lost + 27)[2:]),
         )
         for number, (began, prepared, released, ended) in enumerate(fleet.pauses):
-            print(
-                f"stall {fleet.stall(number):.2f} (prepare {prepared - began:.2f}, commit {ended - released:.2f})"
-            )
+            steps_s = f"prepare {prepared - began:.2f}, commit {ended - released:.2f}"
+            print(f"stall {fleet.stall(number):.2f} ({steps_s})")
         print(*(what[:40] for _, what in fleet.marks if what.startswith("saved")))
 
 
