@@ -102,26 +102,30 @@ def _get(fd: int, offset: int, length: int, bad: Callable[[int], None]) -> bytes
     return b"".join(parts)
 
 
-def _overwrite(fd: int, offset: int, data: bytes, bad: Callable[[int], None]) -> None:
-    """In whole blocks, since the kernel must read one to write a part of it, and it may be unreadable."""
-    end = offset + len(data)
-    head = _get(fd, offset - offset % _BLOCK, offset % _BLOCK, bad).ljust(offset % _BLOCK, b"\0")
-    _put(fd, offset - len(head), head + data + _get(fd, end, -end % _BLOCK, bad))
-
-
 class _Open:
     """A segment that is open for writing, until nothing refers to it.
 
-    Its writes sync themselves.
+    Its writes sync themselves. A thread is given this, and never the bare `fd`, which could be closed
+    meanwhile and become another file's.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, start: int) -> None:
+        self.start = start
         self.fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
         weakref.finalize(self, os.close, self.fd)
         os.fdatasync(self.fd)
         # After a failed sync, the cache can hold pages that the disk never got.
         os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
         sync_directory(path.parent)
+
+    def end(self) -> int:
+        return self.start + os.fstat(self.fd).st_size
+
+    def overwrite(self, position: int, data: bytes, bad: Callable[[int], None]) -> None:
+        """In whole blocks, since the kernel must read one to write a part of it, and it may be unreadable."""
+        offset, end = position - self.start, position - self.start + len(data)
+        head = _get(self.fd, offset - offset % _BLOCK, offset % _BLOCK, bad).ljust(offset % _BLOCK, b"\0")
+        _put(self.fd, offset - len(head), head + data + _get(self.fd, end, -end % _BLOCK, bad))
 
 
 class Segments:
@@ -132,7 +136,7 @@ class Segments:
         self._watch = _Watch()
         self._unless_stalled = self._watch.run
         self._starts = self._listed()
-        self._last = _Open(self._path(self._starts[-1])) if self._starts else None
+        self._last = self._open(self._starts[-1]) if self._starts else None
         self.unreadable_to = 0
         self._bad_files: set[int] = set()
 
@@ -158,6 +162,9 @@ class Segments:
     def _path(self, start: int) -> Path:
         return self._stem.with_suffix(f".{start}.log" if start else ".log")
 
+    def _open(self, start: int) -> _Open:
+        return _Open(self._path(start), start)
+
     def _holder(self, position: int) -> int:
         """The start of the segment that should have `position`."""
         return self._starts[max(0, bisect_right(self._starts, position) - 1)] if self._starts else 0
@@ -166,7 +173,7 @@ class Segments:
         return list(self._starts)
 
     async def size(self) -> int:
-        return self._starts[-1] + (await _in_thread(os.fstat, self._last.fd)).st_size if self._last else 0
+        return await _in_thread(self._last.end) if self._last else 0
 
     async def read(self, start: int, length: int) -> bytes:
         return (await self.read_all([(start, length)]))[0]
@@ -190,11 +197,11 @@ class Segments:
 
     def append(self, start: int, data: bytes, split: int, then: Then, *, segment: bool) -> None:
         if segment:
-            opening = self._unless_stalled(_Open, self._path(start))
+            opening = self._unless_stalled(self._open, start)
             opening.add_done_callback(partial(self._opened, start, data, split, then))
         else:
             assert self._last
-            self._watch.write(self._last, start - self._starts[-1], data, split, then)
+            self._watch.write(self._last, start - self._last.start, data, split, then)
 
     def _opened(
         self, start: int, data: bytes, split: int, then: Then, opening: asyncio.Future[_Open]
@@ -211,9 +218,9 @@ class Segments:
         end = start + len(data)
         for at, until in pairwise([start, *(each for each in self._starts if start < each < end), end]):
             holder = self._holder(at)
-            segment = await self._unless_stalled(_Open, self._path(holder))
+            segment = await self._unless_stalled(self._open, holder)
             part, bad = data[at - start : until - start], partial(self._note_bad, holder)
-            await self._unless_stalled(_overwrite, segment.fd, at - holder, part, bad)
+            await self._unless_stalled(segment.overwrite, at, part, bad)
 
     async def set_aside(self, start: int, label: str) -> None:
         await _in_thread(self._set_aside, start, self._stem.with_name(f"set-aside-{self._stem.name}-{label}"))
@@ -227,7 +234,7 @@ class Segments:
                     path.rename(folder / path.name)
                 else:  # The log goes on in this one.
                     (data,) = self._read([(holder, holder, path.stat().st_size)])
-                    copy = _Open(folder / path.name)
+                    copy = _Open(folder / path.name, holder)
                     _put(copy.fd, 0, data)
         sync_directory(folder)
         logger.warning("What could not be used of %s is kept in %s.", self._stem.name, folder)
@@ -239,7 +246,7 @@ class Segments:
         self._last = await self._unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
 
     def _cut(self, start: int, size: int) -> _Open:
-        segment = _Open(self._path(start))
+        segment = self._open(start)
         os.ftruncate(segment.fd, size - start)
         os.fdatasync(segment.fd)
         return segment
