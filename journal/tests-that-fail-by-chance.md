@@ -103,6 +103,7 @@ Two tests in `host/test_etcd_member` slept 0.5 s for etcd's own commit, and now 
 | Seed 7324555 at `55e4f30f` | The simulator's. A late agent ran in a second cluster's timeline 1, which the oracle took for the first cluster's |
 | `a_call_ends_the_wait_at_once` | With 10 ms a hop it failed for 13 of 23 seeds, before any change too, and its own three had been lucky. It now has at most 2 ms a hop, and passes 90 of 90 |
 | A rewind got 503 `sending` in a calm seed | The oracle excused that only while a socket was open, but a commit waits up to 10 s more for a receipt. It now allows that long, for a send that lacks its receipt |
+| An outside forgery, `serve_a_child_whose_fork_is_undone`, went unnoticed | The check's. That fork had begun 35 ms before the checkpoint opened, so it was not judged. The checkpoint's own list now says whether such a fork came after it |
 | A replay that waits for slow disks | A sync's delay is drawn at random, and could be short. It is now its mean |
 
 ## The outside probes

@@ -350,8 +350,11 @@ def resume_from_an_older_checkpoint(h):
 def lost_its_prefix(h, a, end):
     """It goes on from its fork point, and a restore has undone that fork. A rewind undoes none."""
     f = next(f for f in reversed(h.forks) if a["rollout"] in f["again"] and f["began"] < a["ended"])
-    undone = "old_keys" not in end and h.named[end["from"]]["opened"] < f["began"] < end["began"]
-    return undone and a["parent"] == f["at"]
+    c = h.named[end["from"]]
+    # One that raced the checkpoint's opening came after it, if the child is not listed.
+    listed = any(each["rollout"] == a["rollout"] for each in c["rollouts"])
+    undone = "old_keys" not in end and c["opened"] < f["began" if listed else "ended"]
+    return undone and f["began"] < end["began"] and a["parent"] == f["at"]
 
 
 def must_be_refused(h, a):
