@@ -48,6 +48,7 @@ def configure(folder, kind, sites, model_port, **settings):
         {"name": name, "address": at[0], "port": at[1], "dir": f"data/{name}"} for name, at in sites.items()
     ]
     config = {"token": secrets.token_hex(24), "upstreams": [f"http://127.0.0.1:{model_port}/v1"]}
+    config["https"] = False
     config |= {"hosts": hosts, "engine": engine, **settings}
     (folder / "rollbook.toml").touch(0o600)
     (folder / "rollbook.toml").write_bytes(msgspec.toml.encode(config))

@@ -126,7 +126,12 @@ class Fleet:
         self.checkout, self._logs = checkout, logs
         self.traffic = Traffic().of_size(kb)
         self.count, self.racks, self.cores, self.spare = hosts, racks, cores, spare
-        self.settings = {"workers": workers, "keepers": keepers, "certificates": "tls"} | settings
+        self.settings = {
+            "workers": workers,
+            "keepers": keepers,
+            "certificates": "tls",
+            "https": False,
+        } | settings
         self.settings["engine"] = {"save_every_s": 0}  # The cheap model cannot go on from saved tokens.
         self.samples, self.pauses, self.marks, self._calls, self._players = [], [], [], [], []
         self._over, self._names, self._oldest, self.avoid = False, 0, {}, ()

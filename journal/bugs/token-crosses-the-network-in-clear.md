@@ -6,8 +6,13 @@
 
 **Cause.** `rollbook init` made certificates for the hosts' own ports, and left `https` off unless asked.
 
-**Fix.** A new file has `https = true` unless every host is on loopback or the operator gives `--no-https`. `init` names the file that agents must trust. The setting's own default is unchanged, so existing files keep their meaning. A file that is written by hand with no `https` is the same as an earlier release's from `init --no-https`. Refusing it, or turning TLS on, would stop such a cluster or its agents at the upgrade.
+**Fix.** A new file has `https = true` unless every host is on loopback or the operator gives `--no-https`. `init` names the file that agents must trust.
 
-**Cost.** Agents of a new cluster need the CA, and workers spend CPU on TLS, which was not measured. The drill speaks only plain HTTP, so its cluster needs `--no-https`.
+At first that left a file which was written by hand in clear, since it is the same as an earlier release's from `init --no-https`. Now such a file gets `https = true` when `init` gives it its first certificates: without those it cannot have run off loopback.
+Any other file off loopback that does not choose is refused, with both lines in the message. `--no-https` writes its choice.
 
-**Test.** `tests/security/test_init.py`, `test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so`.
+**Rejected.** Turning TLS on for those: the hosts would start, and every agent would fail. Sparing hosts that have data: the refusal would come when a disk is replaced, and a deleted line would turn TLS off in silence.
+
+**Cost.** A cluster in clear needs one line at its upgrade. Agents of a new cluster need the CA, and workers spend CPU on TLS, which was not measured. The drill speaks only plain HTTP, so its cluster needs `--no-https`.
+
+**Test.** `tests/security/test_init.py`, `test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so` and the two after it.

@@ -2,7 +2,7 @@
 
 import shutil
 import ssl
-from contextlib import closing, suppress
+from contextlib import closing
 
 import msgspec
 import pytest
@@ -204,19 +204,26 @@ def test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so(tmp_p
     done = rollbook("init", "--host", hosts, "--upstream", "http://gpu/v1", *options, cwd=tmp_path)
     assert load(tmp_path / "rollbook.toml").worker_urls("a")[0].startswith(f"{scheme}://")
     assert ("ca.pem" in done.stdout) == (scheme == "https")
+    check(tmp_path / "rollbook.toml")
 
 
-def test_an_existing_file_gets_no_https_unasked(path):
-    assert rollbook("init", "--config", path).returncode == 0
-    assert not load(path).https
+@pytest.mark.parametrize(("line", "https"), [("", True), ("https = false\n", False)])
+def test_a_file_that_is_written_by_hand_gets_https_unless_it_says_otherwise(path, line, https):
+    path.write_text(BY_HAND + line)
+    assert ("ca.pem" in rollbook("init", "--config", path).stdout) == https
+    check(path)
+    assert load(path).https is https
 
 
-@pytest.mark.xfail(strict=True, reason="An earlier release's cluster in clear has the same file.")
 def test_a_file_that_does_not_choose_sends_no_token_in_clear(path):
-    rollbook("init", "--config", path)
-    with suppress(ConfigError):
+    """An earlier release wrote the same for `--no-https`, so its agents may not be ready for TLS."""
+    path.write_text(f'certificates = "tls"\n{BY_HAND}')
+    path.chmod(0o600)
+    assert rollbook("init", "--config", path).returncode == 0
+    with pytest.raises(ConfigError, match=r"`https = true`.*`https = false`"):
         check(path)
-        assert load(path).https
+    path.write_text(f"https = false\n{path.read_text()}")
+    check(path)
 
 
 def test_a_clusters_file_is_never_overwritten(path):

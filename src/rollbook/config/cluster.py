@@ -125,10 +125,9 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     agents_port: Port | None = None
     """The first of a second port for each worker, with the agents' routes alone.
     It is unset since it takes more ports. Set it as a `public_url`'s target. See journal/sandboxes.md."""
-    https: bool = False
-    """Encrypts keys, the token and replies. It is off since every agent must then trust the CA. Turn it on
-    for hosts that are not on loopback, as `rollbook init` does.
-    See journal/bugs/token-crosses-the-network-in-clear.md."""
+    https: bool | None = None
+    """Encrypts keys, the token and replies. Every agent must then trust the CA, so a host off loopback starts
+    only once the file has chosen. See journal/bugs/token-crosses-the-network-in-clear.md."""
     https_certificates: str | None = None
     """A folder with the certificate that agents and the trainer see, in place of the cluster's."""
     etcd_certificates: str | None = None
@@ -291,7 +290,9 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         return range(first, first + self.workers if self.agents_port else first)
 
     def worker_urls(self, host: str, site: Site | None = None) -> list[str]:
-        return [http_url(self._endpoint(host, index, site), tls=self.https) for index in range(self.workers)]
+        return [
+            http_url(self._endpoint(host, index, site), tls=bool(self.https)) for index in range(self.workers)
+        ]
 
     def named_urls(self) -> list[str]:
         """One for each of a host's workers, under `dns_name`. Each stands for that worker of every host.

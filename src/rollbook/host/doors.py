@@ -23,6 +23,11 @@ def require_closed(config: Config, path: Path) -> None:
 
         if problem := problem_with(config):
             raise ConfigError(f"{problem}. {advice}")
+    if config.https is None and not config.on_loopback:
+        raise ConfigError(
+            f"{path} does not say whether keys and replies are encrypted. Put `https = true` on its first "
+            "line, and have agents trust the CA. If they still use http:// URLs, put `https = false`."
+        )
     for url in config.etcd:
         if urlsplit(url).scheme == "http" and not is_loopback(urlsplit(url).hostname or ""):
             raise ConfigError(

@@ -23,8 +23,11 @@ def initialize(path: Path, settings: dict[str, Any]) -> str:
             text = msgspec.toml.encode(_new_config(settings | folder))
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_private(path, text)
-        elif not load(path).certificates:  # The first line is outside every table, and spares the comments.
-            text = msgspec.toml.encode(folder) + path.read_text(encoding="utf-8-sig").encode()
+        elif not (found := load(path)).certificates:
+            # With no certificates it has never run off loopback, so no agent expects plain HTTP of it.
+            https = {"https": True} if found.https is None and not found.on_loopback else {}
+            # The first line is outside every table, and spares the comments.
+            text = msgspec.toml.encode(folder | https) + path.read_text(encoding="utf-8-sig").encode()
             write_private(path.resolve(), text)
         config = load(path)
         issued = certificates.issue(config)
