@@ -1,11 +1,14 @@
 """The samples of many rollouts in one request, and the follower that reads them so."""
 
 import json
+import socket
+import time
 from signal import SIGKILL
 
 from rollbook import Rollbook
 from tests.independent.cluster import send_signal
 from tests.independent.probe import probe
+from tests.independent.wire import Exchange
 
 
 def batch(b, names, more=""):
@@ -96,3 +99,54 @@ def following(b):
     for stop in (0, 30, 31, 32, 79):
         rest = [each.rollout for each in book.follow(seen[stop].cursor, wait=False)]
         b.equal(sorted(rest), sorted(each.rollout for each in seen[stop + 1 :]), f"from cursor {stop}")
+
+
+@probe("batches: readers that stall on large endings get each once, and no other rank's", chat_only=False)
+def stalled_readers(b):
+    def ask(rank, cursor):
+        path = f"/v1/endings?part={rank}/2&cursor={cursor}"
+        (sock := socket.socket()).setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        sock.connect(("127.0.0.1", int(b.cluster.urls[rank].rsplit(":", 1)[1])))
+        return Exchange(b.cluster.urls[rank], "GET", path, b.cluster.token, sock=sock)
+
+    def read_on(rank, page):
+        """(its rollouts, the last cursor, the length of the first page)"""
+        rollouts, first = [], page.done().body.count(b"\n") - 1
+        while True:
+            *lines, end = map(json.loads, page.done().body.splitlines())
+            rollouts += [line["rollout"] for line in lines]
+            if not end["more"]:
+                return rollouts, end["cursor"], first
+            page = ask(rank, end["cursor"])
+
+    cursors, names = [read_on(rank, ask(rank, ""))[1] for rank in range(2)], [b.fresh() for _ in range(80)]
+    for name in names:
+        b.post(f"rollouts/{name}/finish", last_call=b.say(name, [name])[0], metadata={"x": "x" * 900_000})
+    prompt = [read_on(rank, ask(rank, cursors[rank])) for rank in range(2)]
+    b.equal(sorted(prompt[0][0] + prompt[1][0]), sorted(names), "the two ranks' endings")
+    stalled = [ask(rank, cursors[rank]) for rank in range(2)]
+    time.sleep(6)
+    for rank, page in enumerate(stalled):
+        rollouts, cursor, first = read_on(rank, page)
+        print(f"{'':9}the page of rank {rank} had {first} endings, and a prompt reader's {prompt[rank][2]}")
+        b.equal(sorted(rollouts), sorted(prompt[rank][0]), f"the endings of rank {rank}, which stalled")
+        b.equal(read_on(rank, ask(rank, cursor))[0], [], "endings after its last cursor")
+    b.post("rollouts/delete", rollouts=names)
+
+
+@probe("batches: signs of progress change nothing that a reading gives", chat_only=False)
+def long_sample(b):
+    name, turns, calls = b.fresh(), [], []
+    for number in range(40):
+        turns.append(f"{name}-{number} padded " + "w" * 100_000)
+        call, text = b.say(name, turns)
+        turns.append(text)
+        calls.append(call)
+    b.post(f"rollouts/{name}/finish", last_call=call)
+    path, header = f"/v1/rollouts/{name}/samples", {"Rollbook-Progress": 0}
+    lines = Exchange(b.cluster.urls[0], "GET", path, b.cluster.token, headers=header).done().body.splitlines()
+    b.equal(lines.count(b"") >= len(calls), True, "an empty line for each call")
+    b.equal([json.loads(line) for line in lines if line][:-1] == alone(b, [name]), True, "its other lines")
+    samples = Rollbook(b.cluster.urls, b.cluster.token).samples(name)
+    b.equal([call for sample in samples for call in sample.calls], calls, "the Python client's calls")
+    b.cluster.ask("DELETE", f"/v1/rollouts/{name}")
