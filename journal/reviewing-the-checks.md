@@ -99,4 +99,10 @@ Someone who wrote none of them read each change to a test, an oracle or a check 
 | A worker that answers in 40 ms is not quarantined (`69f3de80`) | The requirement changed on purpose. The new test allows no failed call, and no checkpoint over 1 s. Every other bad host must still go out |
 | Other workers are found over HTTPS (`220e8257`) | As strict, and with real certificates in place of mocks |
 | The tests of `rollbook exec` start a session (`16f91313`) | Sound, since that is how they avoid being taken for a container. Trying each signal in one showed a new bug: real-time signals and `SIGTSTP` no longer reached the agent |
+| Real engines run on a stand-in model, and a trainer's error is sought in all of its output (`6f021861`, `f7b14c83`) | No assertion changed. The stand-in has GPT-2's architecture and replies learned by heart, so it shows less |
+| A paused SGLang, and a sample that is slow to build (`ac1b9ed3`, `543e2234`) | The first old test asked for a wrong answer. The second is now two halves, and the old whole passed 3 runs of 3 on the fix |
+| A starved worker's deadline is 18 to 19 s, and was 22 to 23 (`b4606d44`) | It follows the new rule, and a new test holds the 30 s on such a loop. A busy worker's is still 29.5 s |
+| The faulty proxy's violations are scripted, and a damaged frame is given time (`a481cc16`, `dca4e6e8`) | The same assertions. The first must now hold for the scripted agents alone too |
+| The drill judges a reply after an answered cancel near a fault (`b88babe3`) | Stricter, but for one corner: a fault of its own worker up to 10 s after the reply now spares it the 4 s rule, and leaves it to the older one |
+| A fork that races its checkpoint is judged by that checkpoint's listing (`b88259d1`) | Stricter. Such a child was not judged, so a forgery went unnoticed |
 | `older_kinds --later` acks the reply that must be trained on | The check was wrong: since proofs, a last reply that nothing proves is left out. It failed four expectations on each release that has proofs, also when that release opened its own data |
