@@ -116,13 +116,13 @@ async def story(world, given, figures):
             noted, exchanges = defaultdict(float), []
             calling = world.spawn(call(world, fleet, cluster.workers, given.calls, exchanges))
             await asyncio.sleep(1.5 * GENERATION_S)
-            neighbours.come(number)
+            neighbours.come(1000 * given.seed + number)
             await asyncio.sleep(0.05)
             prepared = await timed(noted, "prepare", partial(prepare, f"{kind}{number}", kind == "each"))
             if kind == "plain" and given.calls:
                 neighbours.go()
                 await asyncio.sleep(PLAIN_HOLD_S)
-                neighbours.come(number)
+                neighbours.come(1000 * given.seed + number)
             await asyncio.sleep(LAST_BATCH_S)
             released = world.now
             await timed(noted, "commit", partial(commit, prepared, kind == "plain"))

@@ -246,7 +246,7 @@ async def a_prepare_waits_for_an_outcome_that_is_late(stage):
     assert (await stage.prepare(stage.workers[0], "c")).counts.delivered == 1, "It was not counted."
 
 
-@script(Plant(Coordinator._close, "report.sent_late", "False"), "counted")
+@script(Plant(Coordinator._close, "report.sent_late", "()"), "counted")
 async def a_prepare_counts_a_send_that_is_permitted_after_the_shard_has_answered(stage):
     def late(shard, command, *rest):
         if getattr(command, "stamp", None):

@@ -5,7 +5,7 @@ the roll and asks the shards for doubts. See journal/standing-watch.md.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from rollbook.core import commands
@@ -54,10 +54,10 @@ class Readiness:
         if upsets == self.upsets:
             self._clear_at, self.counts = now(), counts_of(answers)
 
-    def fanout(self, run: Run, request: Broadcast, only: Sequence[str] = ()) -> Fanout:
+    def fanout(self, workers: Iterable[str], request: Broadcast) -> Fanout:
         """A question for the workers. The looks have kept a connection to each, if they are few."""
         direct = self._connected and self.is_clear(self._run)
-        return Fanout(self._process, only or run.roster, request, timing.PING_REPLY, direct=direct)
+        return Fanout(self._process, workers, request, timing.PING_REPLY, direct=direct)
 
     def observe(self) -> None:
         before, run = self._run, self._view.run
