@@ -4,8 +4,7 @@ etcd confirms a write that two of three disks have. If one of those comes back o
 quorum without it. `rollback_check.py` and `etcd_seen.py` then find that out, by what this has left.
 """
 
-import asyncio
-from contextlib import suppress
+from functools import partial
 
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of, keeper_name
@@ -16,7 +15,7 @@ from rollbook.protocol.keepers.rollback_check import most
 from rollbook.protocol.messages import Witness
 from rollbook.protocol.process import Process
 from rollbook.protocol.rounds import timed
-from rollbook.protocol.waiting import ask, every, resolve, running_loop
+from rollbook.protocol.waiting import Expected, resolve, running_loop
 from rollbook.protocol.workers.shard_client import ShardClient
 
 
@@ -25,28 +24,47 @@ async def leave_evidence(process: Process, ledger: ShardClient, *, of_a_commit: 
 
     Every shard's seal already shows that a commit was under way. A store that lacks its decision is trusted
     only if most shards vouch for it, so most are enough here, and no slow host is waited for.
-    """
-    lacking = most(len(ledger.shards)) if of_a_commit else len(ledger.shards)
-    enough = running_loop().create_future()
 
-    async def in_log(shard: int) -> None:
+    It uses callbacks. After a commit the loop's turns are long, and each layer of tasks would add two.
+    """
+    run, loop = process.view.run, running_loop()
+    up = set(map(host_of, [*run.roster, *run.quarantined]))
+    lacking = most(len(ledger.shards)) if of_a_commit else len(ledger.shards)
+    enough = loop.create_future()
+
+    def look() -> None:
+        if not notes and (lacking <= 0 or not questions):
+            resolve(enough)
+
+    def in_log(shard: int, answer: object) -> None:
         """Any answer waits until the shard's alignment is on two disks."""
         nonlocal lacking
-        with suppress(ApiError, TimeoutError):
-            async with asyncio.timeout(timing.PEER):
-                await ledger.ask(shard, commands.CountLoaded(EMPTY), 0)
-            in_logs.answered(f"shard {shard}")
-            if (lacking := lacking - 1) == 0:
-                resolve(enough)
+        del questions[shard]
+        lacking -= not isinstance(answer, ApiError)
+        times.answered(f"shard {shard}")
+        look()
 
-    async def beside_member(host: str) -> None:
-        await ask(process.network, keeper_name(host), Witness(run), timing.PING_REPLY)
-        in_notes.answered(host)
+    def beside_member(host: str, _: object) -> None:
+        notes.pop(host).cancel()
+        times.answered(f"etcd on {host}")
+        look()
 
-    run = process.view.run
-    up = set(map(host_of, [*run.roster, *run.quarantined]))
-    with timed("witness") as in_logs:
-        process.crew.spawn(every(map(in_log, ledger.shards))).add_done_callback(lambda _: resolve(enough))
-        with timed("notes") as in_notes:
-            await every(beside_member(host) for host in run.seats if host in up)
+    def pass_over_hosts() -> None:
+        for host in list(notes):
+            beside_member(host, None)
+
+    def pass_over_shards() -> None:
+        while questions:
+            questions.popitem()[1].cancel()
+        look()
+
+    with timed("witness") as times:
+        seats = [host for host in run.seats if host in up]
+        notes = {host: Expected(process.crew, partial(beside_member, host)) for host in seats}
+        for host, expected in notes.items():
+            process.network.post(keeper_name(host), Witness(run), expected)
+        ask = commands.CountLoaded(EMPTY)
+        questions = {shard: ledger.tell(shard, ask, 0, partial(in_log, shard)) for shard in ledger.shards}
+        loop.call_later(timing.PING_REPLY, pass_over_hosts)
+        loop.call_later(timing.PEER, pass_over_shards)
         await enough
