@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 
 from rollbook import Rollbook
-from rollbook.client import health
+from rollbook.client import health, transport
 from rollbook.client.shares import Shares
 from tests.support.threaded import serving
 from tests.support.waiting import until
@@ -18,13 +18,16 @@ from tests.support.waiting import until
 class Worker:
     def __init__(self, stack):
         self.status, self.asked, self.named = 200, 0, []
-        self.says, self.steps = {}, 0
+        self.says, self.steps, self.reopened = {}, 0, []
         app = web.Application()
         app.router.add_get("/{path:.*}", self.handle)
         app.router.add_post("/v1/checkpoints/{name}/{step}", self.take_step)
         self.url = stack.enter_context(serving(app))
 
     async def take_step(self, request):
+        if request.match_info["step"] == "reopen":
+            self.reopened += (await request.json())["rollouts"]
+            return web.json_response({"sending": None})
         self.steps += 1
         state = {"prepare": "prepared", "commit": "committed"}[request.match_info["step"]]
         found = {"name": request.match_info["name"], "state": state, "epoch": 1, "timeline": 1}
@@ -164,6 +167,22 @@ def test_they_stay_with_the_worker_that_took_over(workers):
     book = Rollbook([each.url for each in workers], "t")
     workers[0].status = 503
     assert take_checkpoints(book, workers, 2) == [1, 4, 0]
+
+
+def test_no_reopening_is_sent_to_a_worker_that_is_silent_or_behind(workers, monkeypatch):
+    def snapshot(rollout):
+        """It waits until the one before has been reopened."""
+        until(lambda: sum(len(each.reopened) for each in workers) == len(taken), "a reopening")
+        taken.append(rollout)
+
+    monkeypatch.setattr(transport, "SILENT_AFTER_S", 3600)
+    taken, workers[2].says = [], {"Rollbook-Behind": "1"}
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = [each.url for each in workers]
+        book = Rollbook([urls[0], f"127.0.0.1:{silent.getsockname()[1]}", *urls[1:]], "t")
+        with book.checkpoint("c") as pause:
+            pause.each(snapshot, [f"r{n}" for n in range(40)], at_once=1)
+    assert not pause.failures and [bool(each.reopened) for each in workers] == [True, True, False]
 
 
 def test_the_clusters_name_takes_the_place_of_its_workers(workers):

@@ -6,6 +6,7 @@ from functools import partial
 from rollbook.core.cluster import run
 from rollbook.core.shard import rewinding
 from rollbook.core.worker.gate import Gate
+from rollbook.protocol import timing
 from rollbook.protocol.control import going_on
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.messages import Reopen
@@ -48,6 +49,20 @@ async def other_calls_do_not_stand_aside_for_one_rollouts_reply(stage):
         return stage.world.now - began
 
     assert await stage.start(stage.workers[0], wait_for_a_turn()) == 0, "A request stood aside."
+    await commit(stage, prepared)
+
+
+@script(Plant(Coordinator.reopen_for, "else timing.WORKER_SILENCE", "else timing.PING_REPLY"), "had no word")
+async def a_slow_worker_is_waited_for_when_the_trainer_asks_who_is_quiet(stage):
+    async def late(request):
+        await asyncio.sleep(1.5 * timing.PING_REPLY)
+        return begin(request)
+
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    asked, slow = map(stage.program, stage.workers[:2])
+    begin, slow.begin = slow.begin, lambda request: (late if type(request) is Reopen else begin)(request)
+    asking = Coordinator(asked.process, asked.session).reopen_for("c", prepared.epoch, [], admit=True)
+    assert await stage.start(stage.workers[0], asking) == [], "It had no word."
     await commit(stage, prepared)
 
 

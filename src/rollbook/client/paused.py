@@ -60,7 +60,7 @@ class Paused(Attempt):
         self._unfinished.update(own)
         try:
             async with (
-                self._book._kept_open() as book,
+                self._book._relayed() as book,
                 awaitable(snapshot) as take,
                 asyncio.TaskGroup() as tasks,
             ):

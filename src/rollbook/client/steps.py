@@ -21,6 +21,8 @@ class CheckpointSteps(Protocol):
 
     def _kept_open(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 
+    def _relayed(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
+
     async def prepare(
         self,
         name: str,

@@ -3,10 +3,11 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
+from copy import copy
 from functools import partial
-from typing import Any
+from typing import Any, Self
 
 from rollbook.client import commits
 from rollbook.client.encoding import as_json
@@ -44,11 +45,15 @@ logger = logging.getLogger("rollbook")
 
 MAX_PAUSE_S = 28.0
 REOPENED_AT_ONCE = 1000
+RELAYS = 8
+"""Each reopening costs the worker that passes it on a message to every host, so this many share them."""
 _OPEN = ("preparing", "prepared", "rolling")
 _turns = itertools.count()
 
 
 class CheckpointRequests(Requests):
+    _relays: Sequence[Transport] = ()
+
     def checkpoint(
         self,
         name: str,
@@ -109,11 +114,34 @@ class CheckpointRequests(Requests):
         path, body = f"{checkpoint_path(name)}/reopen", await self._attempt(name, epoch) | {"admit": admit}
         body |= {} if wait else {"wait": False}
         for batch in in_batches(distinct(rollouts), REOPENED_AT_ONCE) or [[]]:
-            transport = self._every_worker[next(_turns) % len(self._every_worker)]
+            relays = (batch and self._relays) or [self._transport.to_coordinator(for_a_step=False)]
+            transport = relays[next(_turns) % len(relays)]
             status, answer = await transport.request("POST", path, body | {"rollouts": batch})
             if status != 200:
                 raise CheckpointRefused(parse(Checkpoint, answer), "reopen", epoch)
         return parse(Reopened, answer).sending
+
+    @asynccontextmanager
+    async def _relayed(self) -> AsyncIterator[Self]:
+        """A copy for a stream of reopenings. They are shared among workers that have just answered it.
+
+        One that was sent to a lost worker would keep its rollouts waiting for seconds.
+        """
+
+        async def enlist(relay: Transport) -> None:
+            if await relay.is_prompt():
+                relays.append(relay)
+
+        async with self._transport.kept_open() as transport:
+            kept, relays = copy(self), list[Transport]()
+            kept._transport, kept._relays = transport, relays
+            enlisting = [asyncio.create_task(enlist(each)) for each in transport.spread(RELAYS)]
+            try:
+                yield kept
+            finally:
+                for task in enlisting:
+                    task.cancel()
+                await asyncio.gather(*enlisting, return_exceptions=True)
 
     def rolling(
         self,
