@@ -6,8 +6,8 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.commands import ListDoubts
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control.coordinator import Coordinator
-from rollbook.protocol.control.stakes import Permissions
 from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.stakes import Permissions
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.pauses import commit
