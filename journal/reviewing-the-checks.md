@@ -61,6 +61,7 @@ Each came with the tracing of a violation at 100,000 rollouts. Someone who wrote
 | Rule | It allowed | Now | The forgery that passed |
 | --- | --- | --- | --- |
 | Near a fault | Every call, for as long as any worker was lost | That worker's calls. Others' only in the first 30 s, which is the longest that a call may wait, and around its return | A call is kept from the model for a minute, 100 s after another worker went |
+| A timed run fails if a checkpoint is refused with no fault near | Any refusal after a rack's loss | The same 30 s | A pause outlasts its limit 40 s after a host went |
 | Unread, with no times of faults | Everything | Only if its worker took in no later reply, or this one came after the commit had answered, as before `bf5daaed` | A worker holds a later reply, and sends this one with it |
 | Unread by a busy worker | Any delay, if the worker read anything else | A second more than that worker was late with the others | One reply lies for 60 s while others are read at once |
 | After a cancel or a retry | The worst delay of any call, twice over | The same until the ledger has answered it, and then 4 s under any load: a permission's 3.5 s, and the packet's way | A reply comes 7 s after its cancel was answered, while calls take 10 s |

@@ -12,11 +12,12 @@ from aiohttp.test_utils import RawTestServer
 from rollbook.drill import record
 from rollbook.drill.checks import History, check, continuous
 from rollbook.drill.cluster import free_ports
-from rollbook.drill.record import Link, Listing, Row, Start, Writer
+from rollbook.drill.record import Fault, Link, Listing, Row, Start, Writer
 from rollbook.drill.scale import clock, followed
 from rollbook.drill.scale.readings import as_changes
-from rollbook.drill.scale.session import judge
+from rollbook.drill.scale.session import judge, refusals_with_no_fault
 from rollbook.drill.traffic import lookout
+from tests.drill.story import Story
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
@@ -132,6 +133,13 @@ def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):
     result = judge(tmp_path)
     assert not result["passed"] and len(result["verdicts"]) == 6
     assert result["verdicts"][0].violations["phantom"]
+
+
+@pytest.mark.parametrize(("lost_s", "excused"), [(20, True), (40, False)])
+def test_a_host_that_stays_lost_excuses_refusals_only_at_first(lost_s, excused):
+    refused = (story := Story()).checkpoint(state="refused", reason="pause_limit")
+    story.record.faults.append(Fault("did not answer", refused.began - lost_s, 1000, frozen=["another"]))
+    assert (not [*refusals_with_no_fault(History(story.record))]) == excused
 
 
 @pytest.mark.parametrize("later", ["abcd", "bX", "", "abb"])

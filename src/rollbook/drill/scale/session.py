@@ -69,7 +69,7 @@ def judge(directory: Path) -> dict[str, Any]:
     print(told, file=sys.stderr, flush=True)
     (directory / CHRONICLE_FILE).write_text(told)
     failure = found.end.failure if found.end else "The run was interrupted."
-    failure = failure or next(followed.problems(found), None) or next(_refusals_with_no_fault(history), None)
+    failure = failure or next(followed.problems(found), None) or next(refusals_with_no_fault(history), None)
     checkers, room = [partial(check, history, PROMISES[some]) for some in CHECKERS], room_for_forks()
     waits = [in_a_fork(checker) for checker in checkers[:room]]
     measured = {name: round(value, 3) for name, value in figures.measure(history)}
@@ -87,7 +87,7 @@ def judge(directory: Path) -> dict[str, Any]:
     return result
 
 
-def _refusals_with_no_fault(history: History) -> Iterator[str]:
+def refusals_with_no_fault(history: History) -> Iterator[str]:
     for pause in history.record.pauses:
-        if pause.state != "committed" and history.slack_s(pause.began, pause.ended) is not None:
+        if pause.state != "committed" and not history.may_have_suffered((), pause.began, pause.ended):
             yield f"{pause.name} was {pause.state} with no fault near: {pause.reason}: {pause.detail}"
