@@ -2,7 +2,8 @@
 
 import asyncio
 import gc
-from itertools import count
+from functools import partial
+from itertools import chain, count, repeat
 from types import SimpleNamespace
 
 import pytest
@@ -51,14 +52,20 @@ async def test_a_restore_raises_the_threshold_for_a_while_and_starting_in_a_late
     assert gc.get_threshold() == OWN
 
 
-@pytest.mark.parametrize(("pause", "limit_mib"), [(False, 600), (True, 1000)])
-async def test_a_worker_collects_only_once_its_memory_has_grown(show, monkeypatch, pause, limit_mib):
-    sizes, collected_at = iter(range(400, 2000, 10)), asyncio.Future()
+@pytest.mark.parametrize(
+    ("pause", "calls_mib", "limit_mib"),
+    [(False, [0], 600), (True, [0], 1000), (False, [50], 600), (False, [50, 100, 350, 50], 900)],
+)
+async def test_a_worker_collects_only_once_its_memory_has_grown_by_more_than_its_calls_took(
+    show, monkeypatch, pause, calls_mib, limit_mib
+):
+    sizes, collected_at = count(400, 10), asyncio.Future()
+    held = chain(calls_mib, repeat(calls_mib[-1]))
     monkeypatch.setattr(collector, "WEIGH_S", 0)
     monkeypatch.setattr(collector, "resident_bytes", lambda: next(sizes) * 2**20)
     monkeypatch.setattr(gc, "collect", lambda: collected_at.done() or collected_at.set_result(next(sizes)))
     show(1, pause=pause)
-    collecting = asyncio.create_task(show.watcher.collect_by_memory())
+    collecting = asyncio.create_task(show.watcher.collect_by_memory(lambda: next(held) * 2**20))
     assert await collected_at == limit_mib + 20 and gc.get_threshold()[0] == collector.IN_A_CROWD
     collecting.cancel()
 
@@ -78,7 +85,7 @@ async def test_a_busy_process_keeps_its_free_memory_until_it_grows(
     monkeypatch.setattr(
         collector, "into_huge_pages", lambda: loop.call_soon_threadsafe(done.put_nowait, False)
     )
-    chores = [show.watcher.collect_by_memory] * is_worker + [show.watcher.give_back]
+    chores = [partial(show.watcher.collect_by_memory, int)] * is_worker + [show.watcher.give_back]
     tasks = [asyncio.create_task(chore()) for chore in chores]
     assert await done.get() == gives_back
     for task in tasks:

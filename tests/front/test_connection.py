@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import gzip
 import json
 import random
@@ -359,3 +360,26 @@ def test_the_bodies_of_a_run_of_refused_calls_are_dropped_unread(run, monkeypatc
             assert statuses(responses_in(await reader.read())) == [401, 200, 200]
 
     run(main())
+
+
+@pytest.mark.parametrize("rollout", ["r", "r" * 201])
+def test_a_closed_connection_is_freed_with_no_help_from_the_cycle_collector(rollout):
+    """The second id is refused on its head, before the body has come."""
+
+    def left():
+        return sum(type(each) is connection.Connection for each in gc.get_objects())
+
+    async def run():
+        async with site() as served:
+            request = post(rollout, body=body_of(50_000))
+            for _ in range(10):
+                answers = await converse(served, request[:1000], *[b""] * 10, request[1000:], LAST)
+                assert statuses(answers) == [200 if rollout == "r" else 400, 200]
+            return left()
+
+    gc.collect()
+    gc.disable()
+    try:
+        assert -left() + uvloop.run(run()) < 5  # A timer that calls share may keep the one that set it.
+    finally:
+        gc.enable()

@@ -9,6 +9,7 @@ See journal/collector.md.
 import asyncio
 import gc
 import time
+from collections.abc import Callable
 
 from rollbook.core.limits import MIB
 from rollbook.protocol.view import View
@@ -57,17 +58,24 @@ class Collector:
         self._in_a_crowd = False
         gc.set_threshold(self._usual)
 
-    async def collect_by_memory(self) -> None:
-        """For a worker. What its failed calls leave is few objects, which hold large bodies."""
-        self._usual, self._is_weighed, size = IN_A_CROWD, True, resident_bytes()
+    async def collect_by_memory(self, held_bytes: Callable[[], int]) -> None:
+        """For a worker. What its failed calls leave is few objects, which hold large bodies.
+
+        Memory that grows with `held_bytes`, as at a start, in a pause or after a restore, is no garbage.
+        """
+        self._usual, self._is_weighed = IN_A_CROWD, True
         gc.set_threshold(IN_A_CROWD)
         while True:
-            await asyncio.sleep(WEIGH_S)
-            growth = max(LEAST_GROWTH, size // 2) * (CROWDS_GROWTH if self._in_a_crowd else 1)
-            if resident_bytes() > size + growth:
-                gc.collect()
-                give_back_memory()
-                size = resident_bytes()
+            size, held = resident_bytes(), held_bytes()
+            most_held = held
+            while resident_bytes() <= size + self._growth(size) + most_held - held:
+                await asyncio.sleep(WEIGH_S)
+                most_held = max(most_held, held_bytes())
+            gc.collect()
+            give_back_memory()
+
+    def _growth(self, size: int) -> int:
+        return max(LEAST_GROWTH, size // 2) * (CROWDS_GROWTH if self._in_a_crowd else 1)
 
     async def give_back(self) -> None:
         """A busy process would soon need those pages again, and giving any back breaks up its huge ones."""
@@ -77,7 +85,7 @@ class Collector:
             await asyncio.sleep(GIVE_BACK_S)
             if self._in_a_crowd:
                 continue
-            may_keep = self._is_weighed or resident_bytes() < size + max(LEAST_GROWTH, size // 2)
+            may_keep = self._is_weighed or resident_bytes() < size + self._growth(size)
             if may_keep and time.thread_time() - spent_s > BUSY * GIVE_BACK_S:
                 await asyncio.to_thread(into_huge_pages)
             else:

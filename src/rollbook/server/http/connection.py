@@ -132,7 +132,7 @@ class Connection(asyncio.Protocol):
                 return data
         self._request = PlainRequest(head, self.transport)
         self._request.missing = missing
-        self._arrival = arrival.begin(self.transport, None)  # Or its wait would count for the next.
+        self._arrival = arrival.Arrival(timed, None)  # Or its wait would count for the next.
         self._linger(self._request)
         return data
 
@@ -208,10 +208,12 @@ class Connection(asyncio.Protocol):
         self._site.connections.discard(self)
         if self._timer:
             self._timer.cancel()
+            self._timer = None  # Its context has a request's arrival, which leads back here.
 
     def connection_lost(self, error: Exception | None) -> None:
         self._retire()
-        self._request = self._unencrypted = None  # Each leads back here, and a cycle is seldom collected.
+        # Each leads back here, and a cycle is seldom collected.
+        self._request = self._unencrypted = self._arrival = None
         self._later.clear()
         if self._task:
             self._task.cancel()
