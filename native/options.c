@@ -5,6 +5,7 @@ extern PyObject *PyExc_OSError;
 #endif
 PyObject *PyErr_SetFromErrno(PyObject *);
 int getsockopt(int, int, int, void *, unsigned *);
+int setsockopt(int, int, int, const void *, unsigned);
 
 static PyObject *socket_option(PyObject *module, PyObject *arguments) {
     int descriptor, level, name;
@@ -13,4 +14,11 @@ static PyObject *socket_option(PyObject *module, PyObject *arguments) {
     unsigned size = sizeof value;
     if (getsockopt(descriptor, level, name, value, &size)) return PyErr_SetFromErrno(PyExc_OSError);
     return PyBytes_FromStringAndSize(value, sizeof value);
+}
+
+static PyObject *set_socket_option(PyObject *module, PyObject *arguments) {
+    int descriptor, level, name, value;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "iiii", &descriptor, &level, &name, &value)) return NULL;
+    if (setsockopt(descriptor, level, name, &value, sizeof value)) return PyErr_SetFromErrno(PyExc_OSError);
+    return _Py_BuildValue_SizeT("");
 }

@@ -62,6 +62,10 @@ def test_a_sockets_option_is_the_kernels():
     with socket.socket() as sock:
         asked = socket.IPPROTO_TCP, socket.TCP_CONGESTION
         assert native.socket_option(sock.fileno(), *asked) == sock.getsockopt(*asked, 256).ljust(256, b"\0")
+        native.set_socket_option(sock.fileno(), socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1234)
+        assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 1234
+    with pytest.raises(OSError, match="Bad file descriptor"):
+        native.set_socket_option(-1, *asked, 0)
     with pytest.raises(OSError, match="Bad file descriptor"):
         native.socket_option(-1, *asked)
 

@@ -5,7 +5,6 @@ import random
 from hashlib import sha256
 
 import pytest
-from blake3 import blake3
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
@@ -133,12 +132,13 @@ def test_only_new_messages_are_read(place, turns_read, kind):
 
 def test_a_history_that_came_in_pieces_is_hashed_once(place, monkeypatch):
     hashed, pieces, messages = [], Pieces(Intake(), limits.MIB), [user("Hi" * 99)]
-    monkeypatch.setattr(transcript, "blake3", lambda text=b"": hashed.append(len(text)) or blake3(text))
+    real = transcript.tags_of
+    monkeypatch.setattr(transcript, "tags_of", lambda *given: hashed.append(given[3:]) or real(*given))
     for _ in range(5):
         resent = in_pieces(pieces, dumps({"messages": messages}), 50)
         understood(Chat, resent.body, place=place._replace(resent=resent))
         messages += assistant("Yes?"), user("More")
-    assert hashed == [0]
+    assert [bool(known) for (known,) in hashed] == [False, True, True, True, True]
 
 
 @pytest.mark.parametrize("refused_first", [False, True])
@@ -152,6 +152,18 @@ def test_one_changed_byte_anywhere_in_a_resent_history_is_noticed(refused_first)
             if is_read:
                 chat = understood(Chat, resent.body, place=place._replace(resent=resent))[1]
                 assert chat.fingerprint == ChatRequest({"messages": messages}).fingerprint
+
+
+def test_one_changed_byte_in_any_block_of_a_long_history_is_noticed(place):
+    for at in [*range(0, 30_000, 997), *range(8150, 8200), *range(29_960, 30_000)]:
+        messages = [user("a" * 20_000)]
+        for more in [assistant("Yes?"), user("a" * 10_000)], [assistant("So?"), user("More")]:
+            understood(Chat, {"messages": messages}, place=place)
+            messages += more
+        turn, at = (0, at) if at < 20_000 else (2, at - 20_000)
+        messages[turn] = user("a" * at + "b" + messages[turn]["content"][at + 1 :])
+        chat = understood(Chat, {"messages": messages}, place=place)[1]
+        assert chat.fingerprint == ChatRequest({"messages": messages}).fingerprint
 
 
 def test_limits_count_the_messages_behind_a_bookmark(place, monkeypatch):

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from blake3 import blake3
 
 from rollbook.core.basis import DIGEST_BYTES
+from rollbook.wire.tags import BLOCK_BYTES, covered_by, tags_of
 
 _STEP_BYTES = 2**15
 _STATE_BYTES = 2**11
@@ -41,3 +42,28 @@ class Hashed(NamedTuple):
 
     def memory(self) -> int:
         return len(self.text) + _STATE_BYTES * len(self.states)
+
+
+class LastPrompt:
+    """Where the hash stood near the end of a rollout's last prompt, for a next one that starts alike."""
+
+    __slots__ = ("_known",)
+
+    def __init__(self) -> None:
+        self._known: tuple[bytes, Any] = b"", None
+        """Tags, and the hash's state after their blocks. Another thread may replace both."""
+
+    def digests(self, text: bytes, sizes: list[int], kept: int) -> tuple[Any, dict[int, bytes]]:
+        """As `Hashed.digests`. The next prompt probably has the first `kept` bytes, which is a size too."""
+        kept -= kept % BLOCK_BYTES
+        tags, (known, state), sizes = tags_of(text, 0, kept), self._known, sorted(sizes)
+        if known and tags.startswith(known) and (start := covered_by(known)) <= sizes[0]:
+            running = state.copy()
+        else:
+            running, start = blake3(), 0
+        digests, view = {}, memoryview(text)
+        for size in sizes:
+            if start < kept <= size:
+                self._known, start = (tags, running.update(view[start:kept]).copy()), kept
+            digests[size], start = running.update(view[start:size]).digest(DIGEST_BYTES), size
+        return running, digests

@@ -6,43 +6,40 @@ either way, so nothing here bears on which call is the parent.
 """
 
 import json
-from collections.abc import Sequence
+import time
+from array import array
+from collections import OrderedDict
 from functools import lru_cache
 from operator import methodcaller
 from typing import Any, NamedTuple
 
+import _rollbook_native as native
 import msgspec
-from blake3 import blake3
 from cachetools import TTLCache
+from msgspec import Struct
 
 from rollbook.core import limits
 from rollbook.core.request import ToolMark
 from rollbook.wire import marks
 from rollbook.wire.fingerprints.canonical import History, Tools
 from rollbook.wire.fingerprints.chat_turns import PROSE, turn_of, without_billing_line
+from rollbook.wire.hashed import LastPrompt
 from rollbook.wire.parsing.bounds import check_shape, check_text
 from rollbook.wire.parsing.fields import Json, Malformed, invalid, read_body
 from rollbook.wire.parsing.jsontext import dumps_for_tokenizer
 from rollbook.wire.parsing.scanning import Items, ListField
+from rollbook.wire.tags import tags_of
 
 _REMEMBERED_BYTES = 16 * limits.MIB
 _TRANSLATED_BYTES = 64 * limits.MIB
 _REMEMBERED_S = 180
 """A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
-_SLICE_BYTES, _HASH_BYTES = 128, 2048
+_HASH_BYTES, _TAGS_KEPT = 2048, 3
+"""A prompt's ids are up to about twice as long as its messages, and have tags too."""
 _MESSAGES = ListField("messages", PROSE)
 
 _decode = msgspec.json.Decoder().decode
 _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-
-
-class _Progress(NamedTuple):
-    """How much of the messages' JSON was seen before."""
-
-    known: "_Bookmark | None"
-    running: blake3
-    hashed: int
-    """How many bytes `running` has had."""
 
 
 class _Unmarking(marks.Taken):
@@ -51,7 +48,7 @@ class _Unmarking(marks.Taken):
     def __init__(self, body: bytes, start: int, known: "_Bookmark | None" = None) -> None:
         super().__init__(known.marks if known else ())
         self._body, self._start = body, start
-        self.between = list(known.between) if known else []
+        self.places = array("I", known.marked if known else b"")
 
     def items(self, after: int) -> Items:
         return _MESSAGES.items(
@@ -61,33 +58,41 @@ class _Unmarking(marks.Taken):
     def _cut(self, id: str, start: int, end: int) -> str:
         if not (found := self.find(id)):
             return id
-        at, spelled = start + found[0], id[found[0] : found[0] + marks.SIZE]
+        at = start + found[0]
         if end - start != len(id):
+            spelled = id[found[0] : found[0] + marks.SIZE]
             if self._body.count(spelled.encode(), start, end) != id.count(spelled):
                 raise ValueError  # The mark itself is written with escapes.
             at = self._body.rindex(spelled.encode(), start, end)
-        self.between.append(slice(_after(self.between), at - self._start))
+        self.places.append(at - self._start)
         return self.take(id, *found)
 
 
-def _after(between: list[slice]) -> int:
-    return between[-1].stop + marks.SIZE if between else 0
-
-
-class Scanned(NamedTuple):
-    """A body's `messages`, as the client wrote them."""
+class Written(Struct, frozen=True, gc=False):
+    """Where a body has the JSON of its messages."""
 
     body: bytes
     start: int
     end: int
-    progress: _Progress
+    marked: bytes = b""
+    """Where that has each mark, in 32 bits."""
+
+    def between(self, head: bytes, tail: bytes) -> bytes:
+        """A copy, without the marks."""
+        return native.spliced(head, self.body, self.start, self.end, self.marked, marks.SIZE, tail)
+
+
+class Scanned(Struct, frozen=True, gc=False):
+    """A body's `messages`, as the client wrote them."""
+
+    written: Written
+    known: "_Bookmark | None"
+    """The rollout's bookmark, if they begin with its bytes."""
     new: list[Any]
     """Those past the bookmark."""
     values: int
     """How many JSON values all of them have."""
     marks: tuple[ToolMark, ...]
-    between: list[slice]
-    """The stretch of their JSON before each mark."""
 
 
 def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
@@ -95,7 +100,7 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
     check_text(text)
     try:
         messages = scan_messages(text, _MESSAGES.start(text), place)
-        fields = _MESSAGES.others(text, messages.start, messages.end, _decode_fields)
+        fields = _MESSAGES.others(text, messages.written.start, messages.written.end, _decode_fields)
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
         tools = fields.pop("tools", None) if as_written else None
         in_tools = _values_in_tools(bytes(memoryview(tools))) if tools else 0
@@ -109,12 +114,11 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
 
 def scan_messages(text: bytes, start: int, place: "Place | None") -> Scanned:
     """Of the list whose bracket is at `start`. Raises `ValueError` for what the scanner does not take."""
-    progress = _progress(text, start, place, scanned=True)
-    known = progress.known
+    known = _fitting_bookmark(text, start, place, scanned=True)
     ids = _Unmarking(text, start, known)
     new, end, values = ids.items(start + (known.size if known else 0))
     values += known.values if known else 0
-    return Scanned(text, start, end, progress, new, values, ids.marks, ids.between)
+    return Scanned(Written(text, start, end, ids.places.tobytes()), known, new, values, ids.marks)
 
 
 @lru_cache(maxsize=32)
@@ -125,11 +129,11 @@ def _values_in_tools(text: bytes) -> int:
     return check_shape({"tools": listed})
 
 
-class _Bookmark(NamedTuple):
+class _Bookmark(Struct, frozen=True, gc=False):
     size: int
     """Of the messages' JSON, without the closing bracket."""
-    running: blake3
-    """It has had those bytes, and is never changed."""
+    tags: bytes
+    """Of those bytes."""
     written_at: tuple[int, int] | None
     """The number of the `Resent` body that had them, and where."""
     tools: bytes
@@ -137,21 +141,29 @@ class _Bookmark(NamedTuple):
     messages: int
     values: int
     marks: tuple[ToolMark, ...]
-    between: list[slice]
+    marked: bytes
+    prompt: LastPrompt
+    memory: int
+    made_at: float
 
-    def memory(self) -> int:
-        return _HASH_BYTES + self.history.size + _SLICE_BYTES * len(self.between)
 
-
-class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
+class Bookmarks(OrderedDict[tuple[str, bool], _Bookmark]):
     """By rollout, and by whether the JSON was the client's own, since only then are its values counted."""
 
     def __init__(self) -> None:
-        super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=_Bookmark.memory)
+        self._memory = 0
         self.translations: TTLCache[tuple[str, str], Any] = TTLCache(
             _TRANSLATED_BYTES, _REMEMBERED_S, getsizeof=methodcaller("memory")
         )
         """For `dialects.translated`."""
+
+    def leave(self, key: tuple[str, bool], bookmark: _Bookmark) -> None:
+        if replaced := self.pop(key, None):
+            self._memory -= replaced.memory
+        self[key], stale = bookmark, bookmark.made_at - _REMEMBERED_S
+        self._memory += bookmark.memory
+        while self._memory > _REMEMBERED_BYTES or next(iter(self.values())).made_at < stale:
+            self._memory -= self.popitem(last=False)[1].memory
 
 
 class Resent(NamedTuple):
@@ -176,12 +188,12 @@ class Place(NamedTuple):
         return self.resent if self.resent and self.resent.body is body else None
 
 
-class Transcript(NamedTuple):
+class Transcript(Struct):
     history: History
     marks: tuple[ToolMark, ...]
-    text: Sequence[bytes | memoryview]
-    """The parts of the messages' JSON."""
-    for_engine: Sequence[bytes | memoryview]
+    text: Written
+    for_engine: Written
+    prompt: LastPrompt | None
     unquoted: list[Any] | None
     """The messages after the last assistant turn, if there is one."""
     has_first: bool
@@ -194,7 +206,7 @@ class Transcript(NamedTuple):
 def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = False) -> Transcript:
     """With `prefilled`, the model is to go on with the last message if that is an assistant's."""
     if isinstance(messages, Scanned):
-        if messages.progress.known or without_billing_line(messages.new) is messages.new:
+        if messages.known or without_billing_line(messages.new) is messages.new:
             return _read(messages, tools, place, prefilled)
         messages, taken = messages.new, marks.Taken(messages.marks)
     elif isinstance(messages, list) and messages:
@@ -203,33 +215,34 @@ def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = 
         raise invalid("`messages` must be a list of at least one message.")
     kept = without_billing_line(messages)
     text, for_engine = dumps_for_tokenizer(kept)
-    progress = _progress(text, 0, place, scanned=False)
-    new = kept[progress.known.messages :] if progress.known else kept
+    known = _fitting_bookmark(text, 0, place, scanned=False)
+    new = kept[known.messages :] if known else kept
     made = _read(
-        Scanned(text, 0, len(text), progress, new, 0, taken.marks, []), tools, place, prefilled, kept
+        Scanned(Written(text, 0, len(text)), known, new, 0, taken.marks), tools, place, prefilled, kept
     )
-    parts = [text]
-    seen = parts if for_engine is text else [for_engine]
-    return made._replace(text=parts, for_engine=seen, has_first=len(kept) == len(messages))
+    if for_engine is not text:
+        made.for_engine = Written(for_engine, 0, len(for_engine))
+    made.has_first = len(kept) == len(messages)
+    return made
 
 
-def _progress(body: bytes, start: int, place: Place | None, *, scanned: bool) -> _Progress:
+def _fitting_bookmark(body: bytes, start: int, place: Place | None, *, scanned: bool) -> _Bookmark | None:
     """The messages' JSON begins at `start`."""
     known = place.bookmarks.get((place.rollout, scanned)) if place else None
     if not place or not known or not body.startswith(b",", end := start + known.size):
-        return _Progress(None, blake3(), 0)
+        return None
     resent = place.resent_as(body)
     if resent and known.written_at == (resent.earlier, start) and end <= resent.shared_bytes:
-        return _Progress(known, known.running.copy(), known.size)
-    running = blake3(memoryview(body)[start:end])
-    return _Progress(known if running.digest() == known.running.digest() else None, running, known.size)
+        return known
+    return known if tags_of(body, start, known.size) == known.tags else None
 
 
 def _read(
     scan: Scanned, tools: Tools, place: Place | None, prefilled: bool, parsed: list[Any] | None = None
 ) -> Transcript:
     """`parsed` is all the messages, if the JSON is ours and not the client's."""
-    body, start, end, (known, running, hashed), new, values, taken, between = scan
+    text, known, new, taken = scan.written, scan.known, scan.new, scan.marks
+    body, start = text.body, text.start
     # The row needs every message since the last assistant turn.
     if known and (prefilled or tools.digest != known.tools or not any(map(_is_assistants, new))):
         known, new = None, parsed or _Unmarking(body, start).items(start).items
@@ -248,20 +261,20 @@ def _read(
         if turn.role == "assistant":
             quoted = index + 1
 
-    text, size = memoryview(body)[start:end], end - start - 1
+    prompt = None
     if place and quoted < len(new):
-        running = running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])
-        at = (resent.number, start) if (resent := place.resent_as(body)) else None
-        bookmark = _Bookmark(
-            size, running, at, tools.digest, history, first + len(new), values, taken, between
-        )
-        if bookmark.memory() < _REMEMBERED_BYTES // 16:
-            place.bookmarks[place.rollout, not parsed] = bookmark
-    parts = [*map(text.__getitem__, between), text[_after(between) :]]
+        key, size = (place.rollout, not parsed), text.end - start - 1
+        prompt = earlier.prompt if (earlier := place.bookmarks.get(key)) else LastPrompt()
+        tags = tags_of(body, start, size, scan.known.tags if scan.known else b"")
+        memory = _HASH_BYTES + history.size + _TAGS_KEPT * len(tags) + len(text.marked)
+        if memory < _REMEMBERED_BYTES // 16:
+            at = (resent.number, start) if (resent := place.resent_as(body)) else None
+            read = tools.digest, history, first + len(new), scan.values, taken, text.marked
+            place.bookmarks.leave(key, _Bookmark(size, tags, at, *read, prompt, memory, time.monotonic()))
     if prefilled and history.before_last_turn():
         *before, _ = turn_ends(new)
-        return Transcript(history, taken, parts, parts, new[before[-1] :], True, len(before) - 1)
-    return Transcript(history, taken, parts, parts, new[quoted:] if quoted else None, True)
+        return Transcript(history, taken, text, text, prompt, new[before[-1] :], True, len(before) - 1)
+    return Transcript(history, taken, text, text, prompt, new[quoted:] if quoted else None, True)
 
 
 def turn_ends(messages: list[Any]) -> list[int]:
