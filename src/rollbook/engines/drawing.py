@@ -1,7 +1,5 @@
 """The `Drawing` of the call that a task is generating for."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from contextvars import ContextVar
 
 from rollbook.core.worker.drawing import Drawing
@@ -9,13 +7,20 @@ from rollbook.core.worker.drawing import Drawing
 _drawing: ContextVar[Drawing | None] = ContextVar("drawing", default=None)
 
 
-@contextmanager
-def drawing_for(drawing: Drawing) -> Iterator[None]:
-    token = _drawing.set(drawing)
-    try:
-        yield
-    finally:
-        _drawing.reset(token)
+class _DrawingFor:
+    __slots__ = ("_drawing", "_token")
+
+    def __init__(self, drawing: Drawing) -> None:
+        self._drawing = drawing
+
+    def __enter__(self) -> None:
+        self._token = _drawing.set(self._drawing)
+
+    def __exit__(self, *_: object) -> None:
+        _drawing.reset(self._token)
+
+
+drawing_for = _DrawingFor
 
 
 def present_drawing() -> Drawing:

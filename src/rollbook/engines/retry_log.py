@@ -1,8 +1,8 @@
 """The record of a worker's tries at a generation, so that none is thrown away in silence."""
 
 import logging
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from typing import Self
 
 from cachetools import TTLCache
 
@@ -86,26 +86,27 @@ class RetryLog:
         self.restarts += 1
         self._tally.restarted(server, self._rollout, why)
 
-    @contextmanager
-    def at(self, server: str) -> Iterator[None]:
+    def at(self, server: str) -> Self:
         """Goes around a try."""
-        try:
-            yield
-        except Unreached:
+        self._server = server
+        return self
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if error is None:
+            self._tally.count("reply")
+        elif isinstance(error, Unreached):
             self._tally.count("unreached")
-            raise
-        except Setback as setback:
-            if setback.loses_tokens and not self._tokens():
-                if isinstance(setback, Aborted):
-                    self.restart(server, "unsupported")
+        elif isinstance(error, Setback):
+            if error.loses_tokens and not self._tokens():
+                if isinstance(error, Aborted):
+                    self.restart(self._server, "unsupported")
                 else:
                     self.restarts += 1
-            self._tally.failed(server, self._rollout, setback.outcome, setback)
-            raise
-        except ApiError as error:
-            if error.status < 500:
-                self._tally.count(error.code)
-            else:
-                self._tally.failed(server, self._rollout, error.code, error.message)
-            raise
-        self._tally.count("reply")
+            self._tally.failed(self._server, self._rollout, error.outcome, error)
+        elif isinstance(error, ApiError) and error.status < 500:
+            self._tally.count(error.code)
+        elif isinstance(error, ApiError):
+            self._tally.failed(self._server, self._rollout, error.code, error.message)

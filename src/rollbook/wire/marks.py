@@ -6,10 +6,12 @@ chain and the rows never have them. journal/marks.md has the reasons.
 
 import re
 import string
-import zlib
 from collections.abc import Iterable
 from functools import lru_cache
+from operator import mul
 from typing import Any
+
+from zlib_ng.zlib_ng import crc32
 
 from rollbook.core.request import ToolMark, mark_name
 from rollbook.wire.parsing.bounds import too_complex
@@ -21,29 +23,29 @@ _SEARCHED = 256
 _MOST_MISSES = 2**17
 """In one request. A random id has less than one."""
 _DIGITS = string.digits + string.ascii_letters
-_VALUES = {digit: value for value, digit in enumerate(_DIGITS)}
+_VALUES = bytes.maketrans(_DIGITS.encode(), bytes(range(62)))
+_WEIGHTS = [62**at for at in reversed(range(SIZE - 1))]
 _CHECK_BITS = 16
 _NAME = re.compile("[0-9a-f]{9}")
 _ID_LIMITS = 9, 40, 64
 """Clients check or shorten ids at these lengths."""
+_NO_ROOM = frozenset(limit - less for limit in _ID_LIMITS for less in range(SIZE))
 
 
 def _checked(payload: int) -> int:
-    return payload << _CHECK_BITS | zlib.crc32(payload.to_bytes(5)) % (1 << _CHECK_BITS)
+    return payload << _CHECK_BITS | crc32(payload.to_bytes(5)) % (1 << _CHECK_BITS)
 
 
 def _spelled(name: str, *, last: bool) -> str:
     number = _checked(int(name, 16) << 1 | last)
-    return "R" + "".join([_DIGITS[number // 62**at % 62] for at in reversed(range(SIZE - 1))])
+    return "R" + "".join([_DIGITS[number // weight % 62] for weight in _WEIGHTS])
 
 
 @lru_cache(maxsize=4096)
 def _read(digits: str) -> ToolMark | None:
     if not (digits.isascii() and digits.isalnum()):
         return None
-    number = 0
-    for digit in digits:
-        number = number * 62 + _VALUES[digit]
+    number = sum(map(mul, digits.encode().translate(_VALUES), _WEIGHTS))
     payload = number >> _CHECK_BITS
     sound = number == _checked(payload) and payload < 2**37
     return ToolMark(f"{payload >> 1:09x}", bool(payload & 1)) if sound else None
@@ -55,8 +57,7 @@ def add(completion: dict[str, Any]) -> None:
     if not calls or not _NAME.fullmatch(name := mark_name(completion["id"])):
         return
     for call in calls:
-        size = len(call.get("id") or "")
-        if not any(size <= limit < size + SIZE for limit in _ID_LIMITS):
+        if len(call.get("id") or "") not in _NO_ROOM:
             call["id"] += _spelled(name, last=call is calls[-1])
 
 
@@ -70,7 +71,7 @@ class Taken:
     def find(self, id: str) -> tuple[int, ToolMark] | None:
         """The last mark in an id, and where it starts. A harness may have added to either end."""
         at = max(0, len(id) - SIZE + 1)
-        while (at := id.rfind("R", max(0, len(id) - _SEARCHED), at)) >= 0:
+        while (at := id.rfind("R", -_SEARCHED, at)) >= 0:
             if mark := _read(id[at + 1 : at + SIZE]):
                 return at, mark
             self._misses += 1

@@ -33,11 +33,15 @@ class CallIds:
         self._mistrals: Lately[Server, bool] = Lately(1024)
 
     def learn(self, server: Server, made: Generation) -> None:
-        match made.completion["choices"][0].get("message"):
-            case {"tool_calls": [{"id": str(id), "function": {"name": str(name)}}, *_]}:
-                form = id.rpartition(":")[0].removeprefix("functions.") == name, bool(_MISTRALS.fullmatch(id))
-                if form != (self._meaningful.get(server), self._mistrals.get(server)):
-                    self._meaningful[server], self._mistrals[server] = form
+        try:
+            first = made.completion["choices"][0]["message"]["tool_calls"][0]
+            id, name = first["id"], first["function"]["name"]
+        except (LookupError, TypeError):
+            return
+        if isinstance(id, str) and isinstance(name, str):
+            form = id.rpartition(":")[0].removeprefix("functions.") == name, bool(_MISTRALS.fullmatch(id))
+            if form != (self._meaningful.get(server), self._mistrals.get(server)):
+                self._meaningful[server], self._mistrals[server] = form
 
     async def given(
         self, server: Server, model: Any, tokens: list[int], calls: list[ToolCall]

@@ -54,4 +54,4 @@ def timeline_in(text: str | None) -> int | None:
 
 
 def whole_number(text: str) -> int | None:
-    return int(found[1]) if (found := _NUMBER.fullmatch(text)) else None
+    return int(found[1]) if text and (found := _NUMBER.fullmatch(text)) else None

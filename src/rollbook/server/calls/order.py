@@ -26,7 +26,7 @@ class Place:
     def __init__(self, rollouts: dict[str, list["Place"]], rollout: str, arrival: Arrival) -> None:
         self._rollouts, self._rollout, self._arrival = rollouts, rollout, arrival
         self._places = places = rollouts.setdefault(rollout, [])
-        self.left: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._left: asyncio.Future[None] | None = None
         # Within a tick, the order of reading says more than the kernel's clock does.
         last = places[-1]._at if places else 0.0
         self._least = last if last < arrival.reached + TICK_S else 0.0
@@ -37,7 +37,8 @@ class Place:
 
     def __exit__(self, *_: object) -> None:
         self._places.remove(self)
-        resolve(self.left)
+        if self._left:
+            resolve(self._left)
         if not self._places:
             del self._rollouts[self._rollout]
 
@@ -49,7 +50,8 @@ class Place:
         """Returns once no earlier request is left. An upload that waits for its sender is not earlier."""
         await self._arrival.earlier_ones_begun()
         while len(self._places) > 1 and (ahead := self._next_ahead()):
-            await asyncio.wait([ahead.left], timeout=None if ahead._arrival.whole else _LOOK_AGAIN_S)
+            ahead._left = ahead._left or asyncio.get_running_loop().create_future()
+            await asyncio.wait([ahead._left], timeout=None if ahead._arrival.whole else _LOOK_AGAIN_S)
 
     def _next_ahead(self) -> "Place | None":
         at, passed = self._at, False

@@ -6,8 +6,9 @@ misses that, and would wait out its own timeout. See journal/paused-clients.md.
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+
+from msgspec import Struct
 
 from rollbook.adapters.net.client_socket import ClientSocket
 from rollbook.protocol.waiting import now
@@ -42,17 +43,12 @@ class PausedClients:
         self._timer: asyncio.TimerHandle | None = None
         self._excused_at = -math.inf
 
-    @contextmanager
-    def watching(self, socket: ClientSocket) -> Iterator[None]:
+    def watching(self, socket: ClientSocket) -> "_Watch":
         """Goes around a call."""
         socket.bear_silence()
         socket.may_be_paused = self._unguarded
-        self._sockets[socket] = -math.inf
         self._timer = self._timer or asyncio.get_running_loop().call_later(_LOOK_S, self._look)
-        try:
-            yield
-        finally:
-            del self._sockets[socket]
+        return _Watch(self._sockets, socket)
 
     def _look(self) -> None:
         """Only the shards know who is held, and a hold lasts any time while its call is generating."""
@@ -67,3 +63,14 @@ class PausedClients:
                 socket.bear_silence(limit_s)
             elif now() >= self._excused_at + SILENCE_S:
                 socket.hang_up()
+
+
+class _Watch(Struct):
+    sockets: dict[ClientSocket, float]
+    socket: ClientSocket
+
+    def __enter__(self) -> None:
+        self.sockets[self.socket] = -math.inf
+
+    def __exit__(self, *_: object) -> None:
+        del self.sockets[self.socket]

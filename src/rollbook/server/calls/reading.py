@@ -92,7 +92,8 @@ class Reader:
         self, kind: type[Dialect], text: bytes, place: Place, seat: Seat, parsing: Parsing, parent: str | None
     ) -> tuple[Dialect, ModelRequest]:
         """Parses a request, and fetches from the ledger any earlier calls that it refers to."""
-        rollout, earlier = place.rollout, list[bytes]()
+        rollout = place.rollout
+        earlier: list[bytes] = []
         completions: dict[str, bytes] = {}
         while True:  # Again for a request that names earlier calls: a parsed body is too large to wait.
             unread = None

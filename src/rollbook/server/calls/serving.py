@@ -13,6 +13,7 @@ from rollbook.engines.upstream import Rejected
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.lateness import Lateness
 from rollbook.protocol.workers.shard_client import Fenced
+from rollbook.server.auth import Key
 from rollbook.server.calls import receipts
 from rollbook.server.calls.caller import HttpCaller
 from rollbook.server.calls.headers import is_fetch, named_parent, patience_s, whole_number
@@ -21,7 +22,6 @@ from rollbook.server.calls.ports import PointAway, Worker
 from rollbook.server.calls.reading import Http, Reader
 from rollbook.server.calls.refusals import refusal_in
 from rollbook.server.calls.relay import Relay
-from rollbook.server.calls.rollout_routes import authorize
 from rollbook.server.calls.signpost import Redirect
 from rollbook.server.http import arrival
 from rollbook.server.http.intake import Intake, Try
@@ -43,7 +43,6 @@ class Calls:
     room: Intake
     paused: PausedClients
     relay: Relay
-    token: str
     keep_alive_s: float
     marks: bool
     lateness: Lateness | None
@@ -54,10 +53,12 @@ class Calls:
     point_away: PointAway
     turn_away: Callable[[Http], Awaitable[None]]
 
-    async def call(self, kind: type[Dialect], http: Http, rollout: str, timeline: int | None) -> bool:
+    async def call(
+        self, kind: type[Dialect], http: Http, rollout: str, timeline: int | None, api_key: Key | None
+    ) -> bool:
         """Writes the reply, and says whether the connection may be used again."""
         try:
-            return await self._seated_call(kind, http, rollout, timeline)
+            return await self._seated_call(kind, http, rollout, timeline, api_key)
         except (Elsewhere, Fenced) as error:
             if isinstance(error, Elsewhere):
                 await self.turn_away(http)
@@ -66,18 +67,15 @@ class Calls:
                 raise  # The ledger may have this try, so the next must come with a higher count.
             raise away or error from None
 
-    async def _seated_call(self, kind: type[Dialect], http: Http, rollout: str, timeline: int | None) -> bool:
-        """Serves one model call: checks its key, takes it in, and hands it to the protocol as a
-        `CallRequest`.
-        """
+    async def _seated_call(
+        self, kind: type[Dialect], http: Http, rollout: str, timeline: int | None, api_key: Key | None
+    ) -> bool:
+        """Takes the request in, and hands it to the protocol as a `CallRequest`."""
         key = http.headers.get("idempotency-key")
         retry = whole_number(http.headers.get("x-stainless-retry-count", ""))
         read = receipts.parse(header := http.headers.get(receipts.HEADER))
         by_receipt, direct = receipts.parse_delivery(http.headers.get(receipts.DELIVERY), http.transport)
-        parent, api_key = (
-            named_parent(http.headers),
-            authorize(http.headers, http.raw_path, self.token, rollout),
-        )
+        parent = named_parent(http.headers)
         socket = self.relay.socket_for(http.headers, http.transport)
         with self.paused.watching(socket), self.room.seat_call(rollout, Try(retry or 0, key)) as seat:
             dialect, chat = await self.reader.take_in(kind, http, rollout, seat, parent)

@@ -23,6 +23,7 @@ from aiohttp import web
 from aiohttp.http import RawRequestMessage
 
 from rollbook.adapters.net.client_tls import ClientTls
+from rollbook.protocol.waiting import now
 from rollbook.server.http.idle_connections import IdleConnections
 from rollbook.server.http.plain import HEAD_BYTES
 
@@ -74,13 +75,13 @@ class Arrival:
 
     def served(self) -> AbstractContextManager[None]:
         """Goes around its handler."""
-        return self._connection.idlers.serving(self._connection)
+        return self._connection
 
     async def earlier_ones_begun(self) -> None:
         """Returns once the requests that reached the host before this one are in their handlers."""
         if self._newcomers and not self._newcomers.done():
             await asyncio.shield(self._newcomers)
-        elif asyncio.get_running_loop().time() - self.reached > TICK_S:
+        elif now() - self.reached > TICK_S:
             await asyncio.sleep(0)  # For those that were read in the same turn.
 
     def end(self) -> None:
@@ -105,6 +106,13 @@ class Timed(asyncio.BufferedProtocol):
         self.reached = self._now()
         self.wary: Callable[[], object] = bool
         """Whether what comes next may well be refused, so that only enough for a head should be read."""
+
+    def __enter__(self) -> None:
+        """It is not idle meanwhile."""
+        self.idlers.begin_serving(self)
+
+    def __exit__(self, *_: object) -> None:
+        self.idlers.end_serving(self)
 
     def drop(self, most: int) -> int:
         """Has the kernel discard that much of what has come, with no copy. Returns how much there was."""
@@ -147,12 +155,12 @@ class Timed(asyncio.BufferedProtocol):
         return float(_since_data_ms(info)[0] / 1000)
 
     def buffer_updated(self, nbytes: int) -> None:
-        now = self._now()
-        came = max(now - (self._idle_s() if self._unread_s is None else self._unread_s), self.read_at)
+        moment = self._now()
+        came = max(moment - (self._idle_s() if self._unread_s is None else self._unread_s), self.read_at)
         if came > self.read_at + _SENDER_IDLE_S:
             self._kept_back_s = 0.0
-        self._kept_back_s += now - came
-        self.read_at, self.reached = now, now - self._kept_back_s
+        self._kept_back_s += moment - came
+        self.read_at, self.reached = moment, moment - self._kept_back_s
         self._above.data_received(_received[:nbytes])  # type: ignore[arg-type]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

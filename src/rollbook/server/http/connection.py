@@ -121,7 +121,7 @@ class Connection(asyncio.Protocol):
         """Returns what is left of `data`. If all of the body has come, nothing is kept of the request."""
         self._site.wary_heads, missing = _WARY_HEADS, head.length
         timed = self._unencrypted or arrival.timed(self.transport)
-        with timed.idlers.serving(timed):  # Or it would seem long idle, and be closed while in use.
+        with timed:  # Or it would seem long idle, and be closed while in use.
             self._refuse(refusal, keep_alive=head.keep_alive)
         if self._unencrypted and missing > len(data):
             missing -= len(data) + self._unencrypted.drop(missing - len(data))

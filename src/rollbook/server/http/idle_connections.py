@@ -3,8 +3,6 @@
 import asyncio
 import resource
 from collections import OrderedDict
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Protocol
 
 _SHARE = 4
@@ -46,17 +44,15 @@ class IdleConnections:
         self._excused.discard(connection)
         self._since.pop(connection, None)
 
-    @contextmanager
-    def serving(self, connection: IdleConnection) -> Iterator[None]:
+    def begin_serving(self, connection: IdleConnection) -> None:
         self._since.pop(connection, None)
         self._excused.discard(connection)
-        try:
-            yield
-        finally:
-            if connection in self._open:
-                self._since[connection] = self._now()
-                if self.unwelcome:  # In the next turn, by when its answer has been written.
-                    asyncio.get_running_loop().call_soon(self._dismiss, connection)
+
+    def end_serving(self, connection: IdleConnection) -> None:
+        if connection in self._open:
+            self._since[connection] = self._now()
+            if self.unwelcome:  # In the next turn, by when its answer has been written.
+                asyncio.get_running_loop().call_soon(self._dismiss, connection)
 
     def dismiss_all(self) -> None:
         self.unwelcome = True

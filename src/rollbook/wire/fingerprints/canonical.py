@@ -8,10 +8,10 @@ are stored in the ledger: any change to what is fed needs a new `_VERSION`.
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 from typing import Any
-from zlib import crc32
 
 from msgspec import Struct
 from msgspec.structs import replace
+from zlib_ng.zlib_ng import crc32
 
 from rollbook.common.text import utf8
 from rollbook.core import limits
@@ -129,7 +129,8 @@ class History:
         self._steps = bytearray(step("tools", self._chain.digest()))
         self._ids = sha256()
         self._thoughts = sha256()
-        self._positions: dict[str, bytes] = {}
+        self._positions: dict[str, int] = {}
+        """By id, the number of each tool call among all of them."""
         self._called: dict[str | int, str] = {}
         """The tool of each call in the last assistant turn, by id and by its result's turn number."""
         self._call_count = 0
@@ -170,15 +171,14 @@ class History:
         return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
 
     def history_digest(self, reply: Turn, stop: str = "", *, may_tidy: bool = True) -> HistoryDigest:
-        """What a later request quotes if it goes on from the turns so far and `reply`.
+        """What a later request quotes if it goes on from the turns so far and `reply`, an assistant's.
 
         `stop` is a stop string that the engine trimmed from the reply, and that a harness may put back.
         """
-        history_digest = self._ending_with(reply)._quote()
+        history_digest = self._ending_with(reply)._quote(self._outline(reply))
         assert history_digest is not None
-        history_digest = replace(history_digest, outline=self._outline(reply))
         if not stop:
-            calls = tuple(replace(call, arguments=tidied(call.arguments)) for call in reply.calls)
+            calls = tuple([ToolCall(call.id, call.name, tidied(call.arguments)) for call in reply.calls])
             if not may_tidy or calls == reply.calls or not all(call.id for call in calls):
                 return history_digest
             edited = self._ending_with(replace(reply, calls=calls))._quote()
@@ -190,8 +190,8 @@ class History:
 
     def _outline(self, reply: Turn) -> bytes:
         """A tool call is cut off whole, or not at all."""
-        prefill = _content([part for turn in self._open for part in turn.parts])[1]
-        calls = b"".join(sha256(utf8(call.name + call.arguments)).digest() for call in reply.calls)
+        prefill = _content([part for turn in self._open for part in turn.parts])[1] if self._open else b""
+        calls = b"".join([sha256(utf8(call.name + call.arguments)).digest() for call in reply.calls])
         return shortening.sketch(
             prefill + self._steps[-STEP_BYTES:], _content(reply.parts)[1] + calls, self._last_turn
         )
@@ -201,19 +201,25 @@ class History:
         return self._quote() if self._open else None
 
     def copy(self) -> "History":
+        copy = self._without_positions()
+        copy._positions = self._positions.copy()
+        return copy
+
+    def _without_positions(self) -> "History":
+        """A copy that may take no tool's result."""
         copy = History.__new__(History)
         copy._defaults, copy._quoted, copy.size = self._defaults, self._quoted, self.size
         copy._call_count, copy._turn_count, copy.echoes = self._call_count, self._turn_count, self.echoes
         copy._called, copy._grown, copy.quoted_bytes = self._called, self._grown, self.quoted_bytes
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
-        copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
+        copy._steps, copy._positions, copy._open = self._steps[:], {}, self._open[:]
         copy._last_turn = self._last_turn
         return copy
 
     def _ending_with(self, *turns: Turn) -> "History":
         if not turns and not self._open:
             return self
-        end = self.copy()
+        end = self._without_positions()
         for turn in turns:
             end.add(turn)
         if end._open:
@@ -228,11 +234,11 @@ class History:
         self._thoughts.update(b"%d/%d:%b" % (self._turn_count, len(reasoning), reasoning))
         self._quoted = chain, reasoning
 
-    def _quote(self) -> HistoryDigest | None:
+    def _quote(self, outline: bytes = b"") -> HistoryDigest | None:
         if not self._quoted:
             return None
         (chain, reasoning), ids = self._quoted, self._ids.digest()[:_TIE_BREAK_BYTES]
-        return HistoryDigest(chain, ids, reasoning, whole=self.echoes[-1:])
+        return HistoryDigest(chain, ids, reasoning, whole=self.echoes[-1:], outline=outline)
 
     def _feed(self, turn: Turn) -> bytes:
         """Returns the chain's value after it."""
@@ -244,34 +250,40 @@ class History:
         if turn.name or turn.tools:
             self._note_asides(turn)
         if turn.answers is not None:
-            head += self._positions.get(turn.answers) or _field(b"U", utf8(turn.answers))
+            position = self._positions.get(turn.answers)
+            head += _field(b"U", utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position)
         # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
         fields, text = (b"", b"") if turn.calls and all(map(_is_blank, parts)) else _content(parts)
         chain.update(b"%b%bT%d:" % (head, fields, len(text)))
         chain.update(text)
         self._last_turn = crc32(text[-_CHECKED_BYTES:], len(fields) + len(text))
-        calls, ids = list[bytes](), list[bytes]()
-        for call in turn.calls:
-            calls += _field(b"C", utf8(call.name)), _arguments(call.arguments, self._defaults.get(call.name))
-            self._grown += max(0, len(calls[-1]) - len(call.arguments))
-            if self._grown > limits.BODY_BYTES:
-                raise too_complex(f"{limits.BODY_BYTES} bytes of digits in the numbers of its tool arguments")
-            ids.append(_field(b"I", utf8(call.id)))
-            self._positions[call.id] = _field(b"P", b"%d" % self._call_count)
-            self._call_count += 1
-            self.size += _ENTRY_BYTES + 4 * len(call.id)
-        if calls:
-            chain.update(b"".join(calls))
-            self._ids.update(b"".join(ids))
         if turn.role == "assistant":
-            self.quoted_bytes, numbered = len(text), enumerate(turn.calls, self._turn_count + 1)
-            self._called = {key: call.name for number, call in numbered for key in (number, call.id) if key}
-            alone = sha256(b"".join((fields, _field(b"T", text.strip()), *calls))).digest()[:ECHO_BYTES]
+            self.quoted_bytes, self._called, text = len(text), {}, text.strip()
+            calls = self._feed_calls(turn.calls) if turn.calls else b""
+            alone = sha256(b"%bT%d:%b%b" % (fields, len(text), text, calls)).digest()[:ECHO_BYTES]
             self.echoes = *self.echoes[1 - _ECHOED_TURNS :], alone
         digest = chain.digest()
         self._steps += step(turn.role, digest)
         self.size += STEP_BYTES
         return digest
+
+    def _feed_calls(self, calls: tuple[ToolCall, ...]) -> bytes:
+        """Returns what the chain got."""
+        fields: list[bytes] = []
+        for number, call in enumerate(calls, self._turn_count + 1):
+            arguments = _arguments(call.arguments, self._defaults.get(call.name))
+            fields += _field(b"C", utf8(call.name)), arguments
+            self._grown += max(0, len(arguments) - len(call.arguments))
+            if self._grown > limits.BODY_BYTES:
+                raise too_complex(f"{limits.BODY_BYTES} bytes of digits in the numbers of its tool arguments")
+            self._ids.update(_field(b"I", utf8(call.id)))
+            self._positions[call.id], self._called[number] = self._call_count, call.name
+            if call.id:
+                self._called[call.id] = call.name
+            self._call_count += 1
+            self.size += _ENTRY_BYTES + 4 * len(call.id)
+        self._chain.update(fed := b"".join(fields))
+        return fed
 
     def _note_asides(self, turn: Turn) -> None:
         """A result may repeat the name of the tool that was called."""

@@ -15,10 +15,13 @@ def _without_end_spaces(text: str) -> str:
 
 
 _EDITS = {"command": _without_cd, "content": _without_end_spaces, "new_string": _without_end_spaces}
+_MAY_CHANGE = re.compile(r'"cd |"content"|"new_string"|\\u')
 
 
 def tidied(arguments: str) -> str:
     """The same text, if nothing changes."""
+    if not _MAY_CHANGE.search(arguments):
+        return arguments
     try:
         if not isinstance(given := loads(utf8(arguments)), dict):
             return arguments

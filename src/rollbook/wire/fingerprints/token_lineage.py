@@ -57,7 +57,8 @@ def with_tokens(own: HistoryDigest, generation: Generation, basis: bytes) -> His
     """A prompt of ids may go on from a chat call, even after its rollout has only a tombstone."""
     if own.size or not generation.token_ids:
         return own
-    return replace(own, size=_size(generation), tokens=rows.tokens_digest_of(basis))
+    whole = rows.whole_prefix(basis)
+    return replace(own, size=whole.size, tokens=whole.digest)
 
 
 def _size(generation: Generation) -> int:

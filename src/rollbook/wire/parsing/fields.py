@@ -1,7 +1,6 @@
 """Reading the fields of a request, with a 400 that names the one at fault. Null is the same as absent."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 from rollbook.core.errors import ApiError
@@ -24,15 +23,20 @@ def unsupported(message: str) -> ApiError:
     return invalid(message, "unsupported_parameter")
 
 
-@contextmanager
-def bad_input() -> Iterator[None]:
+class _BadInput:
     """Goes around all reading of a request."""
-    try:
-        yield
-    except Malformed as error:
-        raise invalid(f"The request {error}.") from None
-    except RecursionError:
-        raise too_deep() from None
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if isinstance(error, Malformed):
+            raise invalid(f"The request {error}.") from None
+        if isinstance(error, RecursionError):
+            raise too_deep() from None
+
+
+bad_input = _BadInput
 
 
 def read_body(text: bytes) -> Json:

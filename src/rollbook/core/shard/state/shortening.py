@@ -8,23 +8,25 @@ sixteenth may go uncompared.
 
 import struct
 from bisect import bisect_right
-from itertools import accumulate, pairwise, starmap
-from zlib import crc32
+from itertools import accumulate
+
+from zlib_ng.zlib_ng import crc32
 
 _PROMPT, _WHOLE = 4, 48
 _HEAD = struct.Struct(f">IIII{_WHOLE}s")
 _ENDS = [*accumulate(range(400), lambda at, _: at + at // 16, initial=_WHOLE)]
 """The last is beyond any reply."""
-_STEPS = [*starmap(slice, pairwise(_ENDS))]
+_STEPS = [slice(_WHOLE, end) for end in _ENDS[1:]]
 
 
 def sketch(prompt: bytes, reply: bytes, last_turn: int = 0) -> bytes:
     """`prompt` is anything that is equal for equal prompts, and `last_turn` likewise."""
-    text, at, checksum = reply.lstrip(), _WHOLE, 0
+    text, at = reply.lstrip(), _WHOLE
     length = 2 * len(text) + (len(text) < len(reply))  # Stripping is a cut too.
     head = _HEAD.pack(crc32(prompt), last_turn, length, crc32(text[:-at]), text[-at:]) + text[:at]
     steps = _STEPS[: bisect_right(_ENDS, len(text), 1) - 1]
-    return head + bytes([(checksum := crc32(text[step], checksum)) & 0xFF for step in steps])
+    checksums = map(crc32, map(memoryview(text).__getitem__, steps))
+    return head + struct.pack(f"<{len(steps)}I", *checksums)[::4]
 
 
 def prompt_of(sketch: bytes) -> bytes:
