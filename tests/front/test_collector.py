@@ -29,6 +29,7 @@ def show(monkeypatch):
     show.watcher = watcher
     yield show
     gc.set_threshold(*before)
+    gc.enable()
 
 
 async def test_a_process_gets_its_own_threshold_back_after_the_last_of_several_pauses(show):
@@ -66,7 +67,7 @@ async def test_a_worker_collects_only_once_its_memory_has_grown_by_more_than_its
     monkeypatch.setattr(gc, "collect", lambda: collected_at.done() or collected_at.set_result(next(sizes)))
     show(1, pause=pause)
     collecting = asyncio.create_task(show.watcher.collect_by_memory(lambda: next(held) * 2**20))
-    assert await collected_at == limit_mib + 20 and gc.get_threshold()[0] == collector.IN_A_CROWD
+    assert await collected_at == limit_mib + 20 and not gc.isenabled()
     collecting.cancel()
 
 

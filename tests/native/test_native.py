@@ -115,3 +115,14 @@ def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
 def test_arguments_cannot_take_it_out_of_the_text_or_the_stack(at, levels):
     with pytest.raises(ValueError, match="out of range"):
         native.items(b"1]", at, levels, 9, {}, 9, print, int)
+
+
+def test_a_short_list_of_numbers_is_taken_only_if_it_is_json():
+    rng, taken = random.Random(0), 0
+    for _ in range(20_000):
+        items = rng.choices([b"0", b"7", b"10", b"255", b"", b"01", b"-1", b" 2"], [9] * 4 + [1] * 4, k=20)
+        text = b'{"b":[%b],"a":1}]%b' % (b",".join(items[: rng.randrange(21)]), b" " * rng.randrange(50))
+        got = reference._outcome(native.column, text, 0, 1, b"a")
+        assert got == reference._outcome(reference.column, text, 0, 1, b"a"), text
+        taken += got is not None
+    assert 5000 < taken < 15_000

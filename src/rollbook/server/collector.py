@@ -17,7 +17,7 @@ from rollbook.protocol.waiting import running_loop
 from rollbook.system.memory import give_back_memory, into_huge_pages, resident_bytes
 
 IN_A_CROWD = 300_000
-"""The threshold meanwhile, which still bounds the garbage."""
+"""A keeper's threshold meanwhile, which still bounds the garbage."""
 AFTER_PAUSE_S, AFTER_RESTORE_S = 3.0, 12.0
 LONGEST_CROWD_S = 60.0
 """Pauses may follow one another so closely that there is no calm between them."""
@@ -63,8 +63,8 @@ class Collector:
 
         Memory that grows with `held_bytes`, as at a start, in a pause or after a restore, is no garbage.
         """
-        self._usual, self._is_weighed = IN_A_CROWD, True
-        gc.set_threshold(IN_A_CROWD)
+        self._is_weighed = True
+        gc.disable()
         while True:
             size, held = resident_bytes(), held_bytes()
             most_held = held
