@@ -1,4 +1,4 @@
-"""The real relay of `rollbook exec` for each of many rollouts, all in one process.
+"""The real relay of `rollbook exec` for each of several rollouts, in one process.
 
 It reads the token and each rollout's URL as JSON, and prints the port of each one's relay.
 """
