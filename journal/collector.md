@@ -27,3 +27,22 @@ They found next to nothing. With one worker at its share of 40,000, twelve colle
 The connection's cycle is broken too. The same cold start and two pauses now have two collections, both as memory first grows.
 
 Keepers are unchanged. Their heap is larger, so a full collection could be long enough to cost a lead, and their stops are a quarter as long.
+
+## Growth that calls explain
+
+At 100,000 rollouts each worker still stopped for 140 ms, about once in 45 s. With one worker at that share, every such collection fell where memory grew for a good reason: at the start, in a first pause, and as pieces were kept.
+The three in a cold start took 16, 45 and 95 ms, and freed 152, 24 and 24 objects. One that we forced after two minutes took 130 ms for 88,000 live objects.
+
+| | Why not |
+| --- | --- |
+| Collect the young often, and freeze the survivors | A call outlives any short period, so its garbage would be frozen for good. Argued only |
+| Collect a slice of the heap at a time | CPython 3.11 collects only a generation with all younger ones. Argued only |
+| **Count only the growth that open calls and kept pieces do not explain** | Chosen. The worker's buffer already counts their bytes |
+
+The allowance is twice the most that open calls have had since the last collection, 64 KB for each of them, and the pieces. So garbage may take what a pause once took, and half as much again as the worker had.
+The backstop of 300,000 objects is gone: garbage shows in memory anyway, and a pause had 190,000 live ones.
+
+We then listed every cycle that the collector found, in that rig and in a drill with pauses, a restore and clients that leave. A call that succeeds leaves none, and four calls of the whole drill, which failed or left, had one.
+Two kinds were frequent, and are broken: a connection whose request was refused on its head, as each redirect is, and a lost connection to a keeper.
+
+The same cold start, pause and two minutes then had no collection. A forced one found 72 objects, all from the start.

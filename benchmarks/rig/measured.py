@@ -25,7 +25,7 @@ START = 1000.0
 BEGIN, END = -1.0, -2.0
 """The ruler sends these in place of a time, around the calls that count."""
 ROLE = contextvars.ContextVar("role", default="threads")
-clock, counts, functions = START, Counter(), Counter()
+clock, counts, functions, begun = START, Counter(), Counter(), False
 
 
 class Selector(selectors.DefaultSelector):
@@ -38,12 +38,13 @@ class Selector(selectors.DefaultSelector):
         return sorted(ready, key=lambda each: each[0].fd)
 
     def _wait(self, until):
-        global clock
+        global clock, begun
         os.write(0, MOMENT.pack(until))
         while (told := MOMENT.unpack(os.read(0, MOMENT.size))[0]) < 0:
             if told == BEGIN:
                 counts.clear()
-                gc.disable()  # Collections come at no fixed call. This starts `trace` too.
+                gc.disable()  # Collections come at no fixed call.
+                begun = True
             else:
                 Path(sys.argv[1], "counts.json").write_text(json.dumps([counts.copy(), functions.copy()]))
         clock = told
@@ -81,7 +82,7 @@ def _stepper(role, code):
 
 def trace(frame, event, argument):
     """A resumption counts as a call."""
-    if not gc.isenabled() and (step := _stepper(role := ROLE.get(), frame.f_code)):
+    if begun and (step := _stepper(role := ROLE.get(), frame.f_code)):
         counts[f"{role} Python calls"] += 1
         frame.f_trace, frame.f_trace_lines, frame.f_trace_opcodes = step, False, True
         return step

@@ -1,8 +1,8 @@
 """Keeping the upkeep of memory out of a checkpoint's rounds, and out of the crowd after a restore.
 
-Python's cycle collector runs when the count of objects has grown by its threshold, and stops the loop
-while it walks the young ones. In a worker those are all the open calls, which leave hardly any garbage.
-A round waits for the slowest worker, so among a hundred it would nearly always meet such a stop.
+Python's cycle collector stops the loop while it walks the objects. In a worker those are all the open calls,
+which leave hardly any garbage. A round waits for the slowest worker, so among a hundred it would nearly
+always meet such a stop. So a worker collects only when it has memory that its calls do not explain.
 See journal/collector.md.
 """
 
