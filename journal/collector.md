@@ -39,7 +39,8 @@ The three in a cold start took 16, 45 and 95 ms, and freed 152, 24 and 24 object
 | Collect a slice of the heap at a time | CPython 3.11 collects only a generation with all younger ones. Argued only |
 | **Count only the growth that open calls and kept pieces do not explain** | Chosen. The worker's buffer already counts their bytes |
 
-The allowance is twice the most that open calls have had since the last collection, 64 KB for each of them, and the pieces. So garbage may take what a pause once took, and half as much again as the worker had.
+They explain twice the open calls' bytes, 64 KB for each, and the pieces, at their most since the last collection. The rule of a half then goes by that size.
+At first it went by the size at the last collection, and holes in the heap set off one of 194 ms in the fifth minute, which freed 165 objects.
 The backstop of 300,000 objects is gone: garbage shows in memory anyway, and a pause had 190,000 live ones.
 
 We then listed every cycle that the collector found, in that rig and in a drill with pauses, a restore and clients that leave. A call that succeeds leaves none, and four calls of the whole drill, which failed or left, had one.

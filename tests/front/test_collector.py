@@ -55,7 +55,7 @@ async def test_a_restore_raises_the_threshold_for_a_while_and_starting_in_a_late
 
 @pytest.mark.parametrize(
     ("pause", "calls_mib", "limit_mib"),
-    [(False, [0], 600), (True, [0], 1000), (False, [50], 600), (False, [50, 100, 350, 50], 900)],
+    [(False, [0], 600), (True, [0], 1000), (False, [50], 600), (False, [50, 100, 350, 50], 1050)],
 )
 async def test_a_worker_collects_only_once_its_memory_has_grown_by_more_than_its_calls_took(
     show, monkeypatch, pause, calls_mib, limit_mib

@@ -66,11 +66,11 @@ class Collector:
         self._is_weighed = True
         gc.disable()
         while True:
-            size, held = resident_bytes(), held_bytes()
-            most_held = held
-            while resident_bytes() <= size + self._growth(size) + most_held - held:
+            size = resident_bytes()
+            rest = size - held_bytes()
+            while resident_bytes() <= size + self._growth(size):
                 await asyncio.sleep(WEIGH_S)
-                most_held = max(most_held, held_bytes())
+                size = max(size, rest + held_bytes())
             gc.collect()
             give_back_memory()
 
