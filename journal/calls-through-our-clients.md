@@ -1,6 +1,6 @@
 # What a call costs through our clients
 
-**The aim:** a call of 128,000 tokens costs at most 1.5 times one of 8,000, less its trip to the engine. **The cluster's CPU meets it, and did before.** With the relay's own CPU it is missed.
+**The aim:** a call of 128,000 tokens costs at most 1.5 times one of 8,000, less its trip to the engine. **The cluster's CPU meets it, and did before.** With the relay's own CPU it seemed to be missed, [until the rig was mended](#a-p99-of-seconds-was-the-rigs).
 
 We set out to skip bytes, and found more in the small requests around a call. No rig had those, since the cheap agents give no receipts and probe no worker.
 `benchmarks/beside.py --sending exec` now puts the real relay before each of them.
@@ -44,3 +44,21 @@ A worker's 1.8 ms more at 128,000 tokens, by the shares of one profile:
 | Searches for control tokens, and the rest | 0.5 | A bookmark would have to remember what its history had, for each model |
 
 The relay cuts and hashes each request whole, which costs an agent's machine some ms for a generation of seconds.
+
+## A p99 of seconds was the rig's
+
+One run with `--sending exec` had shown a p99 of 10.9 s. It came back in all three runs at 128,000 tokens, at 3.8 to 15.1 s, while the same calls without relays took 42 to 159 ms.
+The rig had all 368 relays in one process, where they waited for Python's lock. It also started them after the warm-up had begun, which made the next clusters' first calls late.
+With 12 relays a process, started beforehand, p99 is 43 to 95 ms. We changed both at once, and ran four clusters in place of eight.
+
+The same command with `--seconds 14`, after [tags](second-sight.md), in three runs:
+
+| | Tokens | In all | The worker | The trip | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Pieces alone | 8,000 | 9.2, 11.4, 9.7 | 4.7, 5.8, 4.9 | 0.12, 0.16, 0.11 | 18, 26, 19 |
+| | 128,000 | 11.0, 13.4, 11.3 | 6.0, 7.5, 6.3 | 0.38, 0.60, 0.36 | 52, 56, 39 |
+| `rollbook exec` | 8,000 | 9.9, 12.4, 10.5 | 5.4, 6.8, 5.7 | 0.15, 0.21, 0.13 | 21, 40, 23 |
+| | 128,000 | 11.5, 14.7, 11.7 | 6.7, 8.6, 6.9 | 0.38, 0.53, 0.36 | 95, 57, 43 |
+
+Without the trip, the long call costs the cluster 1.14 to 1.17 times the short one with pieces alone, and 1.10 to 1.16 through `exec`. For the worker alone that is 1.21 to 1.24, and 1.16 to 1.22.
+**With the relays and the rig's own load it is 1.31 to 1.38, so the aim is met.** Those take 8 to 10 ms for a short call and 13 to 16 for a long one, their idling included. The rig used to miss the time of threads that had ended.

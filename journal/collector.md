@@ -46,4 +46,11 @@ The backstop of 300,000 objects is gone: garbage shows in memory anyway, and a p
 We then listed every cycle that the collector found, in that rig and in a drill with pauses, a restore and clients that leave. A call that succeeds leaves none, and four calls of the whole drill, which failed or left, had one.
 Two kinds were frequent, and are broken: a connection whose request was refused on its head, as each redirect is, and a lost connection to a keeper.
 
-The same cold start, pause and two minutes then had no collection. A forced one found 72 objects, all from the start.
+**A cold start, a pause of 12 s and seven minutes at 97 calls a second then had no collection.** A forced one at the end found 72 objects, as one after two minutes had.
+With room for 256 MiB of pieces, memory was 653 MiB after the pause, 809 at 215 s, and 829 at 440 s. We put the last 2.5% down to holes in the heap, and ran no longer.
+
+```sh
+python benchmarks/one_worker.py . --kind tools --sending ours --seconds 420 --hold 12 --first "import rollbook.core.limits as l; l.PIECES_SHARE = 8"
+```
+
+A worker that does make garbage still stops for as long, and so does one whose failed calls had 64 MiB in bodies of over 1 MiB. A restore was not run.

@@ -72,6 +72,18 @@ A profile by line found what one by function had hidden.
 | Checking a key twice | 15 |
 | Named tuples, copies of a history's call ids that nothing read, and a sketch's checksums in a loop | 10 to 20 each |
 
+## Beside Agent Lightning
+
+`benchmarks/cost.py --loads 128kb --callers 4 256` on Python 3.13, in turn with `55e4f30f`, before any change to the keepers. Ms a call in three rounds, of which the first lost time to the VM's neighbours:
+
+| | In all | Workers | Keepers |
+| --- | --- | --- | --- |
+| Now, with 24 shards | 4.89, 2.94, 3.11 | 2.83, 1.93, 2.08 | 2.03, 0.99, 1.01 |
+| `55e4f30f`, with 6 | 2.69, 2.69, 2.46 | 1.99, 2.04, 1.91 | 0.69, 0.64, 0.55 |
+| Agent Lightning | 16.89, 10.36, 12.05 | | |
+
+**That is 3.5 to 3.9 times, as it was.** [Earlier runs](one-worker-at-scale.md#beside-agent-lightning) had workers at 1.89 to 2.37, so this benchmark does not show the gain. It cannot resolve a tenth, and we did not run Python 3.13 side by side.
+
 ## Wrong guesses
 
 - That a crowd's steps would find their code in the cache if the passes over bytes were done apart from them. Requests of 8 KB had suggested up to 12%.
