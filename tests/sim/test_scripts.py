@@ -344,7 +344,9 @@ async def pause_for_a_second(stage):
     assert (await stage.requests.commit("next", prepared.epoch)).state == "committed"
 
 
-@script(Plant(Log._keep, "self._cached +=", "self.send_lost_at = -1e9; self._cached +="), "was sent while")
+@script(
+    Plant(Log._keep, "self._cached +=", "self.fold.send_lost_at = -1e9; self._cached +="), "was sent while"
+)
 async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     fence = await freeze_with_a_permission(stage, stage.workers[2])
     await fence()
@@ -353,7 +355,9 @@ async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     await pause_for_a_second(stage)
 
 
-@script(Plant(Leader.__init__, "self._waiters =", "log.send_lost_at = now(); self._waiters ="), "waited for")
+@script(
+    Plant(Leader.__init__, "self._waiters =", "log.fold.send_lost_at = now(); self._waiters ="), "waited for"
+)
 async def a_new_leader_does_not_wait_for_a_send_that_was_lost_long_ago(stage):
     fence = await freeze_with_a_permission(stage, stage.workers[2])
     await fence()

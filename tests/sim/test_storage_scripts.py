@@ -148,7 +148,7 @@ async def a_leader_is_deposed_while_its_compaction_waits(stage):
     await stage.health()
 
 
-@script(Plant(Janitor._snapshot_bytes.fget, "left < log.snapshot_rollouts", "False"), "keeps its waste")
+@script(Plant(Janitor._snapshot_bytes.fget, "left < log.fold.snapshot_rollouts", "False"), "keeps its waste")
 async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     log = log_on(stage, stage.leader)
     with patch.object(timing, "OFFLOAD_IDLE", 999), patch.object(timing, "OFFLOAD_ENDED", 999):
@@ -158,7 +158,7 @@ async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
             await stage.requests.delete_rollout(rollout)
         await trim_past(stage, log.end)
         busy, janitor.SEGMENT_SNAPSHOTS = log.segments[-1], 12  # `play` puts it back.
-        while log.end - busy < 4 * log.snapshot_bytes:
+        while log.end - busy < 4 * log.fold.snapshot_bytes:
             await stage.requests.pad_logs(100)
     await asyncio.sleep(10)
     assert log.first > busy, "It keeps its waste."
@@ -415,7 +415,7 @@ async def recovery_has_only_half_a_copy(stage):
 
 @script(
     Plant(
-        Replica.standing,
+        Replica._standing,
         "log.floor if log.whole",
         "log.floor if True",
         Plant(note_progress, "if reached != noted", "if False"),

@@ -420,10 +420,10 @@ async def sliced(path, *between):
     await append(log, lambda decision: upkeep.begin_snapshot(decision, log.terms))
     for fact in between:
         await append(log, lambda decision, fact=fact: decision.add(fact(log.book)))
-    assert log.book.uncarried and not log.indexed and log.resumable < log.segments[-1]
+    assert log.book.uncarried and not log.indexed and log.fold.resumable < log.segments[-1]
     while log.book.uncarried:
         await append(log, lambda decision: upkeep.carry_slice(decision, 99, 1))
-    assert log.indexed == log.segments[-1] <= log.resumable
+    assert log.indexed == log.segments[-1] <= log.fold.resumable
     return log
 
 

@@ -144,7 +144,7 @@ def check_books(world: World, cluster: Cluster) -> None:
     folds: dict[bytes, Fold] = {}
     for host, shard, log in copies(cluster):
         file, data = cluster.drives[host].files[shard], whole_log(cluster, host, shard)[: log.end]
-        if not log.whole or not 0 < log.end == log.durable == len(data):
+        if log.behind or not log.whole or not 0 < log.end == log.durable == len(data):
             continue
         if data not in folds:
             folds[data] = Fold(data)

@@ -76,7 +76,9 @@ class Candidate:
                 )
             replica.note_readiness()
             placement = process.view.placements[replica.shard]
-            if replica.leading or replica.log.backlogged or process.host not in placement.voters:
+            if replica.leading or process.host not in placement.voters:
+                continue
+            if replica.log.backlogged or replica.log.behind:
                 continue
             if replica.log.mishaps.recent(LEADING):
                 replica.stalled = "a bug has stopped it, and this host's log says why"

@@ -125,7 +125,8 @@ class _Examination:
                 return False
             if not self.wanted:
                 raise _Changed
-        return True
+        await log.folded()
+        return log.whole
 
     async def _pace(self, size: int) -> None:
         await self._examiner.spend(size / self._plan.bytes_per_s)
