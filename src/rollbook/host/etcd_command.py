@@ -16,6 +16,7 @@ TUNING = [
     "--auto-compaction-retention=5m",
     "--quota-backend-bytes=8589934592",  # A store that an earlier release filled to 2 GiB must still start.
     "--snapshot-count=10000",
+    "--max-wals=2",  # Of 64 MB each. It drops none that its latest snapshot needs, however many those are.
     "--max-txn-ops=4096",
     "--max-request-bytes=8388608",
     # This check wants five seconds of calm before each change. Ours commit only with the others' quorum.

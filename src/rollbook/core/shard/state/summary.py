@@ -1,6 +1,7 @@
 """What a shard knows beside its rollouts. It is small at any age. Field order is a stored format."""
 
 import zlib
+from bisect import bisect
 from collections import Counter
 from collections.abc import Iterable
 from itertools import accumulate
@@ -46,7 +47,10 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
 class Timeline(Struct, array_like=True):
     base: facts.Restored | None = None
     tallies: dict[Stamp, Tally] = {}
-    """Its delivered calls, by stamp, less those of the rollouts deleted in that epoch."""
+    """Its delivered calls, by stamp, less those of the rollouts deleted in that epoch.
+
+    Past epochs that have no seal may share a stamp.
+    """
     seals: dict[int, int] = {}
     """The log position of each epoch's seal, until that checkpoint is deleted."""
     dormant: bool = False
@@ -103,6 +107,17 @@ class Timeline(Struct, array_like=True):
         self.without.pop(epoch, None)
         self.without.pop(LOADING, None)
         self.released.add(epoch)
+        self._merge_tallies(epoch)
+
+    def _merge_tallies(self, until: int) -> None:
+        """Only a seal needs its epoch's tallies apart, so those between two seals become one."""
+        seals, between = sorted(self.seals), dict[int, list[Stamp]]()
+        for stamp in self.tallies:
+            if stamp.epoch <= until and stamp.epoch not in self.seals:
+                between.setdefault(bisect(seals, stamp.epoch), []).append(stamp)
+        for stamps in between.values():
+            total = sum(map(self.tallies.pop, stamps), Tally())
+            self.tallies[Stamp(max(stamp.epoch for stamp in stamps))] = total
 
     def resumable_in(self, epoch: int) -> list[int]:
         """Rising numbers, among which are those of all the checkpoint's unended rollouts."""
