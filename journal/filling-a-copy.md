@@ -34,7 +34,7 @@ In the next run at that size one host was slow throughout, and shards that it le
 A call's worker, its leader and the quicker follower must each run once for each round, so a round lasts as long as the longest of their stolen slices. A hedge avoids a slow follower, and nothing avoids a slow leader.
 A second leader for the same round would need another protocol. With `base_url` the worker is on the leader's host anyway, and is robbed with it.
 
-A leader that was really silent for a moment, and has entries that nobody got, still folds its book afresh. That takes seconds at this size.
+A leader that was really silent for a moment, and has entries that nobody got, still folds its book afresh. That takes seconds at this size, but [its copy now follows meanwhile](bugs/a-late-leaders-copy-stops-while-it-folds.md).
 
 ## The strains afterwards
 
