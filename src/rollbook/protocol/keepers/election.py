@@ -21,6 +21,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
+from rollbook.protocol.keepers.metronome import Metronome
 from rollbook.protocol.keepers.progress import require_recalled
 from rollbook.protocol.keepers.pulses import Pulses
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
@@ -47,9 +48,15 @@ def is_burdened(process: Process, replica: Replica) -> bool:
 
 class Candidate:
     def __init__(
-        self, process: Process, replica: Replica, pulses: Pulses, rebuild_after_s: float, workers: int
+        self,
+        process: Process,
+        replica: Replica,
+        pulses: Pulses,
+        metronome: Metronome,
+        rebuild_after_s: float,
+        workers: int,
     ) -> None:
-        self._pulses, self._workers = pulses, workers
+        self._pulses, self._metronome, self._workers = pulses, metronome, workers
         self._process = process
         self._replica = replica
         self._rebuild_after_s = rebuild_after_s
@@ -182,6 +189,7 @@ class Candidate:
                 won.term,
                 replica.log,
                 self._pulses,
+                self._metronome,
                 lambda: process.crew.spawn(replica.refold()),
             )
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))

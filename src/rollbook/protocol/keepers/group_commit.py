@@ -18,6 +18,8 @@ class GroupCommit:
         self.pushed = 0
         """It is on its way up to here."""
         self.last = -math.inf
+        self.awaits_a_beat = False
+        """Somebody has no deadline, since its owner is sure to `push` soon."""
         self._push = push
         self._due = math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -40,18 +42,18 @@ class GroupCommit:
         if due >= self._due:
             return
         if due - now() < 0.001:  # Loops round timers to the millisecond.
-            self._fire()
+            self.push()
         else:
             self._cancel()
-            self._due, self._timer = due, running_loop().call_at(due, self._fire)
+            self._due, self._timer = due, running_loop().call_at(due, self.push)
 
-    def _fire(self) -> None:
+    def push(self) -> None:
         self.last = now()
         self._push()
 
     def covers(self, end: int) -> None:
         """Note that all there is has been pushed."""
-        self.pushed = end
+        self.pushed, self.awaits_a_beat = end, False
         self._cancel()
 
     def _cancel(self) -> None:
@@ -63,7 +65,10 @@ class GroupCommit:
         """Gives `reply` once the log has the guarantee up to `end`, or else `NotLeader`."""
         waiter: Deferred[Reply] = Deferred()
         self._waiters.append((end, waiter, reply))
-        self.push_by(due)
+        if due == math.inf:
+            self.awaits_a_beat = True
+        else:
+            self.push_by(due)
         return waiter
 
     def reach(self, end: int) -> bool:
@@ -77,6 +82,7 @@ class GroupCommit:
         return woke
 
     def give_up(self) -> None:
+        self.awaits_a_beat = False
         self._cancel()
         while self._waiters:
             self._waiters.popleft()[1].give(NotLeader())
