@@ -60,6 +60,7 @@ A save now reads a long rollout 2,000 calls at a time, counting only those that 
 
 In one run each, at a load of 70 to 85, others waited 145 ms against 447 while it was saved live, and 125 against 537 once it had ended.
 Leaving memory is untouched, and took 697 and 826 ms. Only a record in pieces would cure that.
+`sim/test_long_rollouts.py` has the wait behind its entry, and is expected to fail. The simulator does not see the time that the loop takes.
 
 ## Several reads at once
 
