@@ -23,7 +23,8 @@ from rollbook.core.call import Incarnation
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.state.lookup import Wanted
 from rollbook.core.shard.storage import upkeep
-from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
+from rollbook.protocol.keepers.copy import Damaged, Unreadable
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.waiting import Crew
 from tests.independent.older import unpack

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from rollbook.protocol.keepers.log import Unreadable
+from rollbook.protocol.keepers.copy import Unreadable
 from rollbook.protocol.keepers.verify_copy import _Examination
 
 

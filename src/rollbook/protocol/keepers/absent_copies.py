@@ -6,7 +6,7 @@ from rollbook.core.call import Stored
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.storage import frames
 from rollbook.protocol import timing
-from rollbook.protocol.keepers.log import Lost
+from rollbook.protocol.keepers.copy import Lost
 from rollbook.protocol.messages import Fetched, Gauge, Gauged, Peek
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every

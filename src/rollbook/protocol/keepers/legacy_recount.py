@@ -6,7 +6,8 @@ from collections.abc import Awaitable, Callable
 
 from rollbook.core.shard.storage.legacy_shares import Residue
 from rollbook.protocol import timing
-from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.copy import Unreadable
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.quorum import Deposed
 from rollbook.protocol.keepers.rule_failures import RuleFailure
 from rollbook.protocol.waiting import Crew, now

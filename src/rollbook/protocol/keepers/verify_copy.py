@@ -17,7 +17,7 @@ from rollbook.core.shard.storage.census import MOST_NAMES, Recount, Roll, WrongI
 from rollbook.core.shard.storage.frames import BadFrame
 from rollbook.core.shard.storage.takeover import common_prefix
 from rollbook.protocol import timing
-from rollbook.protocol.keepers.log import Damaged, Unreadable
+from rollbook.protocol.keepers.copy import Damaged, Unreadable
 from rollbook.protocol.keepers.reading import next_sound, read_frames
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Declined, Examine, Examined, Plan, Reply, Wound, WoundState
