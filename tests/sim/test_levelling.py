@@ -190,7 +190,7 @@ async def a_home_takes_its_lead_back_with_all_that_a_slow_leader_has(stage):
     mend()
     await stage.health()
     old, loads = stage.cluster.replica(stage.leader, 0).log, []
-    old.load = lambda: loads.append(1) or Log.load(old)
+    old._begin_fold = lambda *given: loads.append(1) or Log._begin_fold(old, *given)
     stage.program(f"{stage.leader}/k")._process.quarantine_s = 0
     end = stage.faults.slow_link(f"{stage.leader}/k", 0.06)
     while stage.leader != home:

@@ -99,23 +99,24 @@ async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     host, name = stage.leader, keeper_name(stage.leader)
     keeper, reading = stage.program(name), []
     log, refolding = keeper.replicas[0].log, stage.cluster.lives[name].loop.create_future()
-    rows, size = log.rows, log._file.size
+    rows, read, book = log.rows, log._file.read, log.book
 
     async def slow_rows(wanted):
         reading.append(wanted)
         await refolding
         return await rows(wanted)
 
-    async def slow_size():
-        refolding.set_result(None)
-        await asyncio.sleep(0.1)
-        return await size()
+    async def slow_read(start, length):
+        if log.book is not book and not refolding.done():
+            refolding.set_result(None)
+            await asyncio.sleep(0.1)
+        return await read(start, length)
 
     def ask(command):
         sender = stage.program(stage.workers[0]).session.incarnation
         return stage.start(name, keeper.handle(Ask(0, sender, 1, 0, command)))
 
-    log.rows, log._file.size = slow_rows, slow_size
+    log.rows, log._file.read = slow_rows, slow_read
     listing = ask(commands.ListCalls(None, None, with_data=True))
     await stage.until(lambda: reading)
     heal = stage.faults.isolate(name)
