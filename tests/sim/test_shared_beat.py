@@ -10,6 +10,8 @@ from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.waiting import now
 from tests.sim.stage import perform
 
+SHAPE = {"latency_s": 0.0002, "sync_s": 0.001, "clock_skew": 0, "small_buffers": False, "churns": False}
+
 
 def beat_of(stage):
     return stage.program(stage.workers[0]).session.ledger._beat
@@ -83,6 +85,17 @@ async def an_ending_calls_in_an_outcome_that_waits_for_it(stage):
         assert not beat._waiting
 
 
+@pytest.mark.parametrize(("gap_s", "beats"), [(0.02, 1), (timing.WIDEST_GAP, 2)])
+def test_a_keepers_shards_make_their_rounds_in_step_for_a_busy_worker(gap_s, beats):
+    async def script(stage):
+        for worker in stage.workers:
+            stage.program(worker).session.ledger._slack.gap_s = lambda: gap_s
+        assert await rounds_per_s(stage, 1, 0.004) == pytest.approx(1 / timing.BEAT / beats, rel=0.1)
+        stage.world.scheduler.stopped = True
+
+    assert not perform(script, 1, shards=4, hosts=1, **SHAPE)
+
+
 @pytest.mark.parametrize(
     "script",
     [
@@ -93,5 +106,4 @@ async def an_ending_calls_in_an_outcome_that_waits_for_it(stage):
     ],
 )
 def test_script(script):
-    shape = {"latency_s": 0.0002, "sync_s": 0.001, "clock_skew": 0, "small_buffers": False, "churns": False}
-    assert not perform(script, 1, **shape)
+    assert not perform(script, 1, **SHAPE)
