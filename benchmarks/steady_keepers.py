@@ -10,7 +10,9 @@ Rollouts are deleted as they end, and the first ones begin part-way, with their 
 import argparse
 import asyncio
 import gc
+import os
 import shutil
+import signal
 import tempfile
 import time
 from collections import Counter
@@ -25,6 +27,7 @@ from rig import checkouts
 import rollbook
 from rollbook.config import load
 from rollbook.core import commands
+from rollbook.drill import processes
 from rollbook.drill.cluster import free_ports
 from rollbook.server.launch import open_process
 
@@ -69,6 +72,24 @@ def say(traffic, what):
     print(f"{what}; waits {p50:.1f} ms, p99 {p99:.1f}", flush=True)
 
 
+async def freeze_a_leader(nodes, view, traffic):
+    """The third copy is frozen next, so that calls wait until the late leader's follows."""
+
+    async def freeze(host, seconds):
+        (keeper,) = (each.pid for each in processes.family(nodes[host].pid) if each.kind == "keeper")
+        os.kill(keeper, signal.SIGSTOP)
+        await asyncio.sleep(seconds)
+        os.kill(keeper, signal.SIGCONT)
+
+    await freeze(late := view.placements[0].leader, 1.5)
+    (third,) = nodes.keys() - {late, view.placements[0].leader}
+    frozen, began = asyncio.create_task(freeze(third, 4)), time.monotonic()
+    await traffic.ledgers[0].ask(0, commands.ListDoubts(), 0)
+    print(f"A late leader's copy counted again after {time.monotonic() - began:.2f} s", flush=True)
+    await frozen
+    await asyncio.sleep(15)
+
+
 async def main(options):
     async with AsyncExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-keepers-")))
@@ -109,6 +130,8 @@ async def main(options):
             say(traffic, f"{1000 * cpu_s:.2f} ms of CPU and {size / 1000:.1f} KB of log a call, {disk}")
 
         offering = asyncio.create_task(traffic.offer(options.rate, 300))
+        for _ in range(options.freezes):
+            await freeze_a_leader(dict(zip(hosts, nodes, strict=True)), workers[0].view, traffic)
         await asyncio.to_thread(checkouts.kill, nodes[2])
         await asyncio.to_thread(shutil.rmtree, config.host_dir("h2") / "ledger")
         placements = workers[0].view.placements
@@ -133,5 +156,6 @@ if __name__ == "__main__":
     parser.add_argument("--warm", type=float, default=60)
     parser.add_argument("--seconds", type=float, default=40, help="of each span that is timed")
     parser.add_argument("--spans", type=int, default=3)
+    parser.add_argument("--freezes", type=int, default=0, help="of a leader, after the spans")
     gc.disable()  # Its pauses here would count as the keepers'.
     uvloop.run(main(parser.parse_args()))

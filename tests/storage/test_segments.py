@@ -8,6 +8,7 @@ import shutil
 import sqlite3
 import threading
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from unittest.mock import AsyncMock
 from zlib import crc32
@@ -447,6 +448,37 @@ async def test_a_snapshot_that_is_cut_short_gives_way_to_the_log_before_it(tmp_p
     again = await opened(tmp_path / "a")
     assert again.whole and again.book.uncarried and not again.indexed
     assert await listings(again) == LISTINGS
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+async def test_a_shortened_copy_takes_entries_at_once_and_ends_as_its_leaders(tmp_path, indexed):
+    """The entries that it drops have begun a segment, and so do those that it gets."""
+    if indexed:
+        leader = await offloaded(tmp_path / "leader")
+    else:
+        shutil.copytree(ONE_FILE, tmp_path / "leader", ignore=shutil.ignore_patterns("*.json"))
+        leader = await opened(tmp_path / "leader")
+    shutil.copytree(tmp_path / "leader", tmp_path / "late")
+    late, common = await opened(tmp_path / "late"), leader.end
+    for work in (
+        lambda decision: decision.add(facts.Swept(7)),
+        partial(upkeep.begin_snapshot, terms=late.terms),
+    ):
+        decision, _ = await decide(late, work)
+        late.append_own(late.terms[-1][0], common, decision.facts, b"".join(decision.rows))
+    leader.append_own(leader.terms[-1][0] + 1, 0, [], b"")
+    await roll(leader)
+    data = await leader.read(common)
+
+    assert late.can_shorten(common) and not late.can_shorten(common - 1)
+    await late.shorten(common, otherwise=pytest.fail)
+    late.append_copy(common, data)
+    assert late.behind and late.end == leader.end
+    await late.folded()
+    await late.drain()
+    for log in late, await opened(tmp_path / "late"):
+        assert (log.terms, log.segments, log.indexed) == (leader.terms, leader.segments, leader.indexed)
+        assert log.book.summary == leader.book.summary and await listings(log) == LISTINGS
 
 
 async def test_a_write_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
