@@ -12,4 +12,7 @@ With no traceback, we found the first by reading. It is the only use of a closed
 **Fix.** A thread gets a method of the open segment, which so stays open. Nothing else in the package hands a bare descriptor of a file that can be closed to a thread.
 A process that stops for an error which suggests a bug, and not a disk, logs its traceback.
 
+Four keepers on two hosts stopped in the same way in a benchmark of that size. Its logs do not say whether those hosts were filling copies.
+uvloop once closed a descriptor twice if a connect was cancelled. Those runs' release does not, and the package now needs that one.
+
 **Test.** `storage/test_descriptors.py`. The simulator has no descriptors.

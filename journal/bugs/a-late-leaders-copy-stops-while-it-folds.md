@@ -19,3 +19,4 @@ Until then it is not ready, answers no survey and does not stand. If a bug stops
 For those seconds the copy answers for entries that it has not folded, so a bug that trips only followers is not kept from being confirmed.
 
 **Test.** `sim/test_late_leaders.py`, with a fold of 10 s. The drill at that size was not run again for this.
+A quick machine does not show the 5 s. In `benchmarks/steady_keepers.py --freezes 3`, the copy counted again after 0.96, 0.03 and 0.04 s before, and 0.04, 0.41 and 0.34 s after. Not every freeze leaves entries to drop.
