@@ -5,7 +5,7 @@
 
 ## The problem
 
-A busy worker lets a shard's rounds be up to 50 ms apart, and each shard counted that from its own last round. A keeper leads eight, so it woke and wrote to its peers eight times as often as it had to.
+A busy worker lets a shard's rounds be up to 50 ms apart, and each shard counted that from its own last round. A keeper leads eight, so it woke and wrote to its peers up to eight times as often as it had to.
 The same calls cost the keepers 1.05 to 1.30 ms with 24 shards, and 0.54 with three.
 
 The beat is 25 or 50 ms, whichever is nearer to what the worker allows. A gap under 18 ms is kept as it was, and a pause has none. It goes by the Unix clock, so it is also the beat of [hosts that are short of CPU](shared-beat.md).
@@ -47,6 +47,6 @@ A worker takes 2.0 ms there, so even keepers at that bound would leave a call at
 | [The worker keeps its commands for the beat too](patches/busy-workers-on-the-beat.patch.gz) | 1.41 messages a call against 1.65. The keepers took 0.42 to 0.49 of a worker's CPU, against 0.40 to 0.50 with leaders alone and 0.47 to 0.52 with neither. Three calls a round, from three workers, make no batches |
 | A timer for each shard, all due at the same moment | That patch has it too. Appends rose to 0.72 a call, we think because a shard's two timers could fall a millisecond apart |
 | One thread writes all of a beat's files, and then syncs each | [For 16 files](experiments/syncing_together.c), 3.0 to 3.3 ms of CPU against 2.3 to 2.9 with a thread each, and it took 10 to 31 ms against 3 to 5 |
-| One synced file, and the shards' own unsynced | 1.0 to 3.0 ms there. At best that is 0.08 ms a call, for a second recovery path, so it was not built [again](keeper-cost.md#one-log-for-each-shard-or-one-for-each-keeper) |
+| One synced file, and the shards' own unsynced | 1.0 to 3.0 ms there. At best that saves about 0.1 ms a call, for a second recovery path, so it was not built [again](keeper-cost.md#one-log-for-each-shard-or-one-for-each-keeper) |
 
-We had guessed that the shards' separate syncs were most of what 24 of them cost. They are about a quarter.
+We had guessed that the shards' separate syncs were most of what 24 of them cost. By the threads' time, they are about a quarter.
