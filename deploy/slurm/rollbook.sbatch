@@ -56,8 +56,10 @@ done
 trainer=$!
 
 # Only steps get the notice, so a small one passes it on. A trainer that is a step has it already.
+# A `sleep` that outlived that step would keep the job from ending.
 if [[ ${1##*/} != srun ]]; then
     srun --overlap --quiet --nodes=1 --ntasks=1 --nodelist="$SLURMD_NODENAME" \
-        bash -c 'trap "kill -s $0 $1; exit 0" TERM; while :; do sleep 600 & wait; done' "${NOTICE_SIGNAL:-TERM}" "$trainer" &
+        bash -c 'trap "kill -s $0 $1; kill -s KILL \$! 2>/dev/null; exit 0" TERM; while :; do sleep 600 & wait; done' \
+        "${NOTICE_SIGNAL:-TERM}" "$trainer" &
 fi
 wait "$trainer"
