@@ -96,6 +96,13 @@ def test_only_its_own_workers_fault_excuses_a_reply_under_an_old_permit(frozen, 
     assert is_wrong(story) == wrong
 
 
+def test_nor_does_one_that_began_after_the_reply():
+    late = given_up(story := Story(), "cancel", late_s=8, cancel_s=0.6)
+    story.record.faults.append(Fault("frozen", late.arrived + 1, 1000, frozen=["w"]))
+    slow_call_in_a_pause(story, late, late_s=10)
+    assert is_wrong(story)
+
+
 def test_no_fault_excuses_a_reply_that_was_made_after_its_cancel_was_answered():
     given_up(story := Story(), "cancel", late_s=0.7, cancel_s=0.4)
     story.record.start.outside_faults = True

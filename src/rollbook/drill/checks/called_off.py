@@ -54,7 +54,7 @@ def _after_the_ledger_knew(history: History, attempt: Attempt) -> bool:
     if attempt.left == "cancel" and known < made and not history.may_be_replay(attempt):
         return True
     # A worker may be frozen between its last look at the clock and its write.
-    return known + _PERMIT_S < attempt.arrived and not history.was_struck(attempt)
+    return known + _PERMIT_S < attempt.arrived and not history.was_struck(attempt, after_s=0)
 
 
 def _known(history: History, attempt: Attempt) -> float:
