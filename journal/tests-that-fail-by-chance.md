@@ -104,6 +104,8 @@ Two tests in `host/test_etcd_member` slept 0.5 s for etcd's own commit, and now 
 | `a_call_ends_the_wait_at_once` | With 10 ms a hop it failed for 13 of 23 seeds, before any change too, and its own three had been lucky. It now has at most 2 ms a hop, and passes 90 of 90 |
 | A rewind got 503 `sending` in a calm seed | The oracle excused that only while a socket was open, but a commit waits up to 10 s more for a receipt. It now allows that long, for a send that lacks its receipt |
 | An outside forgery, `serve_a_child_whose_fork_is_undone`, went unnoticed | The check's. That fork had begun 35 ms before the checkpoint opened, so it was not judged. The checkpoint's own list now says whether such a fork came after it |
+| A Slurm job never ended | The example's. The notice killed the `sleep` of the step that passes it on, whose shell began another before its own signal came. That one was still running eight minutes later, with the step's output open. The shell now kills it |
+| SGLang's mask was not the six likeliest tokens | The test's, by reading. The third had a logprob of -17, and SGLang drops what follows once its float32 sum passes a `top_p` of 1. The same arithmetic cut 92 of 300 such rows, by at most 1.2e-7. Its mask may now lack tokens that together have under a millionth |
 | A replay that waits for slow disks | A sync's delay is drawn at random, and could be short. It is now its mean |
 
 ## The outside probes

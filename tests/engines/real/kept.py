@@ -18,6 +18,8 @@ TOP_K, TOP = 6, 3
 SAMPLED = STORY | {"temperature": 1, "top_k": TOP_K, "top_p": 1, "min_p": 0, "ignore_eos": True}
 BOTH = "sampling_mask", f"top_logprobs:{TOP}"
 CLOSE = 0.01
+ROUNDING = 1e-6
+"""SGLang applies even a `top_p` of 1, and so drops the tokens after its float32 sum has passed that."""
 
 
 def likeliest(server, made):
@@ -41,7 +43,9 @@ def check(server, made, record):
     assert bool(made.kept.top_logprobs) == bool(record)
     for at, (mask, theirs) in enumerate(zip(masks, likeliest(server, made), strict=True)):
         ranked = sorted(theirs.values(), reverse=True)
-        assert sorted((theirs[id] for id in mask), reverse=True) == pytest.approx(ranked[:TOP_K], abs=CLOSE)
+        found, cut = sorted((theirs[id] for id in mask), reverse=True), ranked[len(mask) : TOP_K]
+        assert found == pytest.approx(ranked[: min(len(mask), TOP_K)], abs=CLOSE), (found, ranked)
+        assert not cut or (server.name == "sglang" and numpy.exp(cut).sum() < ROUNDING), (found, ranked)
         mass = math.log(numpy.exp(ranked[:TOP_K]).sum())
         shift = mass if server.name == "vllm" else 0
         assert made.logprobs[at] == pytest.approx(theirs[made.token_ids[at]] - shift, abs=CLOSE)
