@@ -107,3 +107,8 @@ Someone who wrote none of them read each change to a test, an oracle or a check 
 | The drill judges a reply after an answered cancel near a fault (`b88babe3`) | Stricter, but for one corner: a fault of its own worker up to 10 s after the reply now spares it the 4 s rule, and leaves it to the older one |
 | A fork that races its checkpoint is judged by that checkpoint's listing (`b88259d1`) | Stricter. Such a child was not judged, so a forgery went unnoticed |
 | `older_kinds --later` acks the reply that must be trained on | The check was wrong: since proofs, a last reply that nothing proves is left out. It failed four expectations on each release that has proofs, also when that release opened its own data |
+
+## The clocks at 100,000
+
+One run gave `clock_error_ms` as 5,894. Each machine takes the quickest exchange with the trainer in every 5 s, and in one such span even that took 11.8 s, so a loop was blocked. The drill used its offset all the same, which could move that machine's times near that moment by seconds. Every rule that compares a client's time with a pause's could then err either way. We do not know which machine it was, or when.
+An exchange is now dropped if another gives a closer bound, allowing a drift of 0.1%.

@@ -15,6 +15,8 @@ import msgspec
 ASK_EVERY_S = 0.05
 WINDOW_S = 5
 """Clocks drift, so the quickest exchange of each such span counts."""
+MOST_DRIFT = 0.001
+"""Seconds in a second between two clocks, each of which NTP slews by half of that at most."""
 
 
 class _Datagram(msgspec.Struct):
@@ -90,7 +92,8 @@ class Asker(_Endpoint):
         """From this machine's times to the trainer's, and how wrong that may be. Zero stays zero."""
         import numpy as np
 
-        # The first and the last window may have had a single slow exchange.
-        exchanges = list(self._best.values())
-        errors_s, times, offsets_s = map(np.array, zip(*exchanges[1:-1] or exchanges, strict=True))
-        return lambda at: at and at + float(np.interp(at, times, offsets_s)), float(errors_s.max())
+        errors_s, times, offsets_s = map(np.array, zip(*self._best.values(), strict=True))
+        # If either loop was blocked for a whole window, its exchange is wrong by seconds. Others say more.
+        bounds_s = np.array([(errors_s + MOST_DRIFT * abs(times - at)).min() for at in times])
+        times, offsets_s = times[errors_s <= bounds_s], offsets_s[errors_s <= bounds_s]
+        return lambda at: at and at + float(np.interp(at, times, offsets_s)), float(bounds_s.max())
