@@ -11,6 +11,6 @@ A first version also made a rack stand aside when the others were killed, which 
 If all other racks go silent, the last still stands aside. It could serve no shard then.
 A rack with two voters of any shard keeps its own witnesses. Without that, a model testing the fix stopped a sound cluster by adding two racks that were still off.
 
-Hosts that name no rack can still be cut off in pairs. Asking for a majority was argued: a cluster that has lost half its hosts would then serve nothing.
+Hosts that name no rack could still be cut off in pairs, until [the smaller side of a split](../splits.md) stood aside.
 
-**Test.** `tests/sim/test_blocked_moves.py`, of two hosts. The case with no racks is expected to fail.
+**Test.** `tests/sim/test_blocked_moves.py`, of two hosts.

@@ -197,10 +197,7 @@ def test_a_rack_that_has_all_the_copies_serves_though_added_racks_are_silent():
     play(script, shards=1, racks="aaabc")
 
 
-UNNAMED = pytest.mark.xfail(strict=True, reason="Each of the two is the other's witness.")
-
-
-@pytest.mark.parametrize("racks", ["abbcc", pytest.param("", marks=UNNAMED)])
+@pytest.mark.parametrize("racks", ["abbcc", ""])
 def test_two_hosts_that_reach_only_each_other_and_the_control_store_stand_aside(racks):
     async def script(stage):
         inside, store = [*stage.cluster.on("h3"), *stage.cluster.on("h4")], stage.cluster.store
@@ -213,3 +210,41 @@ def test_two_hosts_that_reach_only_each_other_and_the_control_store_stand_aside(
         return [end]
 
     play(script, shards=2, racks=racks)
+
+
+@pytest.mark.parametrize(
+    ("count", "apart", "racks"),
+    [
+        (4, "23", ""),
+        (7, "35", ""),
+        (7, "456", ""),
+        (9, "3456", ""),
+        (6, "35", "aabbcc"),
+    ],
+)
+def test_the_smaller_side_of_a_split_stands_aside_until_it_heals(count, apart, racks):
+    async def script(stage):
+        inside = [process for number in apart for process in stage.cluster.on(f"h{number}")]
+        links = [(a, b) for a in inside for b in stage.cluster.processes if b not in inside]
+        end, store = stage.faults._cut([*links, *(link[::-1] for link in links)]), stage.cluster.store
+        await asyncio.sleep(40)
+        stage.cluster.kill(restarted := f"h{apart[-1]}/w0")  # It has seen nobody join.
+        stage.cluster.start(restarted)
+        await asyncio.sleep(40)
+        roster = store.run.roster
+        await asyncio.sleep(15)
+        assert (store.run.roster, set(roster)) == (roster, set(stage.workers) - set(inside))
+        return [end]
+
+    play(script, hosts=count, shards=2, racks=racks)
+
+
+def test_a_smaller_side_whose_others_are_only_switched_off_serves():
+    async def script(stage):
+        ends = [stage.faults.host_off(f"h{number}") for number in range(3, 7)]
+        await asyncio.sleep(30)
+        assert sorted(stage.cluster.store.run.roster) == stage.workers[:3]
+        await stage.call(ASKED)
+        return ends
+
+    play(script, hosts=7, shards=1)

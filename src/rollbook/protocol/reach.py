@@ -20,6 +20,7 @@ from random import Random
 from rollbook.common.racks import ENOUGH, Racks
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.split import Split
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
 from rollbook.protocol.ports import Network, Obstacle, Unreachable
@@ -81,6 +82,7 @@ class Reach:
         self._chosen_among: object = None
         self._refused_since = 0
         """The run's serial when the other racks began to refuse its knocks, if they do."""
+        self._split = Split(name)
         self._streaks: Counter[str] = Counter()
         self._reports: dict[str, tuple[float, str]] = {}
 
@@ -110,7 +112,8 @@ class Reach:
                     self._crew.spawn(self._round(witness))
             elif ticks == _USUAL_TICKS:
                 self._crew.spawn(self._round(usual[turn // _USUAL_TICKS % len(usual)]))
-            if self._outward.ticks > _USUAL_TICKS + 1:  # Both may be down, with many other hosts running.
+            # Both may be down, with many other hosts running. And in a split, each side has to be counted.
+            if self._outward.ticks > _USUAL_TICKS + 1 or self._split.is_suspected(self._view.run):
                 for witness in self._random.sample(others, min(_WITNESSES, len(others))):
                     self._crew.spawn(self._knock(witness))
             await asyncio.sleep(until_tick(timing.PING))
@@ -120,6 +123,7 @@ class Reach:
 
         A rack that can serve no shard by itself may be cut off as one. So its hosts are witnesses for it only
         while the other racks seem to be down: they refuse connections, and no worker of theirs joins.
+        Nor are the hosts on its own side of a split witnesses, if that side is the smaller.
         """
         run, here = self._view.run, host_of(self._name)
         if hosts.stands_alone(run, self._view.placements, here):
@@ -128,12 +132,16 @@ class Reach:
         since = self._refused_since
         alone = since and not any(n > since and self._is_abroad(each) for each, n in run.roster.items())
         alone = alone or bool(run.racks and self._serves_a_shard())
-        if (among := (run.hosts, run.racks, run.draining, bool(alone))) != self._chosen_among:
+        larger = self._split.larger_side(run)
+        if (among := (run.hosts, run.racks, run.draining, bool(alone), larger)) != self._chosen_among:
             self._chosen_among = among
             racks = Racks(run.hosts, run.racks)
             ring = racks.mixed(reversed(racks.after(here) or run.hosts))
-            if len(hosts.racks(run).groups) >= ENOUGH and not alone:
+            if larger:
+                ring = [host for host in ring if host in larger]
+            elif len(hosts.racks(run).groups) >= ENOUGH and not alone:
                 ring = list(filter(self._is_abroad, ring))
+                self._split.keep_only(ring)
             # Many hosts may have been added that do not run yet, or be about to stop.
             holders = {host for each in self._view.placements for host in each.voters}
             ring.sort(key=lambda host: host in run.draining or host not in holders)
@@ -177,6 +185,7 @@ class Reach:
             obstacle = await self._network.knock(witness)
         except Unreachable:
             return False
+        self._split.note_knock(host_of(witness), self._view.run, silent=obstacle == "silent")
         if self._view.run.racks and self._is_abroad(witness):
             if not obstacle:
                 self._refused_since = 0
