@@ -10,6 +10,10 @@ So was one that quoted that reply, once the restored agent had made an equal req
 **Fix.** One rule: the call was asked for again on the way to this life. The shard follows restores and rewinds back, each to its epoch. Thinning keeps discarded calls.
 An archive does not say which lives led to it, unless its own cluster restores it. Otherwise any life counts up to its epoch, since a wrong refusal ends a rollout and a wrong excuse only adds a masked row.
 
+**One more.** A tombstone has an echo of every reply. So if the cluster had buried the rollout and then loaded its own checkpoint, an agent that had gone on from its first draw got 410.
+An archive's echoes now include a *withdrawal* of that reply's, and a load removes those from the tombstone's. An earlier reader takes it for an echo that nothing matches, so the format is the same. Archives from before this lack it.
+Leaving the echo out of the tombstone was rejected: which checkpoint will be loaded is not known then.
+
 **Rejected.** The quote's guess for marks too: it refuses an agent whose second draw failed. A list of such calls in each branch: it needs new formats, and the past lives already say it.
 
-**Test.** `tests/core/test_lookalikes.py`, from `test_so_is_its_mark` to `test_a_long_rollout_remembers_that_a_reply_was_asked_for_again`.
+**Test.** `tests/core/test_lookalikes.py`, from `test_so_is_its_mark` to `test_a_long_rollout_remembers_that_a_reply_was_asked_for_again`, and the file's last.

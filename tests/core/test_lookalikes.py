@@ -9,6 +9,7 @@ from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import Scope
 from rollbook.core.request import Receipt, Sender, ToolMark, mark_name
 from rollbook.core.shard.storage import branch_pool
+from tests.core import lives
 from tests.core.shard import LOADS, Run
 
 SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
@@ -92,8 +93,8 @@ def test_so_is_its_mark():
 
 
 def rewind(run, scope):
-    lives = {"r": run.book.branch("r").life}
-    run.ask(commands.Rewind(scope, str(run.epoch), lives, refuse_old_keys=False))
+    present = {"r": run.book.branch("r").life}
+    run.ask(commands.Rewind(scope, str(run.epoch), present, refuse_old_keys=False))
 
 
 def reload(run, scope):
@@ -376,3 +377,30 @@ def test_equal_draws_with_a_verified_and_an_ambiguous_link_keep_the_line_before_
     run.call("next", after="b")
     run.declare(ending="finished", ack="next")
     assert run.trained() == {"first", "next"}
+
+
+@pytest.mark.parametrize("buried_by", ["a deletion", "a restore"])
+@pytest.mark.parametrize("shows", ["mark", "quote", "header"])
+@pytest.mark.parametrize("has_second_draw", [False, True])
+def test_a_tombstone_refuses_a_first_draw_unless_the_loaded_checkpoint_has_the_second(
+    buried_by, shows, has_second_draw
+):
+    shard = lives.Shard()
+    shard.call_id = "call-{:016x}-1-1-f"
+    early = shard.save(empty := shard.checkpoint()), empty.epoch
+    first = shard.call("r", event=RESET)
+    shard.restore(shard.checkpoint())
+    second, _ = shard.arrive("r", like=first)
+    shard.record(second, Stamp(shard.run.epoch))
+    shard.settle(second)
+    late = shard.save(scope := shard.checkpoint()), scope.epoch
+    shard.restore(empty) if buried_by == "a restore" else shard.delete("r", 1)
+    shard.checkpoint()
+    for each in list(shard.seals):
+        shard.forget(each)
+    shard.offload()
+    assert shard.book.tombstone("r")
+    shard.restore(shard.load(*late if has_second_draw else early))
+    signs = {"mark": {"marks": (ToolMark(mark_name(first)),)}, "quote": {"after": first}}
+    _, answer = shard.arrive("r", **signs.get(shows, {"parent": first}))
+    assert isinstance(answer, commands.Generate) if has_second_draw else answer == commands.DISCARDED_HISTORY

@@ -56,6 +56,11 @@ def echoes_of(calls: Iterable[Call]) -> set[bytes]:
     return echoes
 
 
+def withdrawal(of: bytes) -> bytes:
+    """Among an archive's echoes, it says that its agent may have this one's reply, though no call has it."""
+    return echo(b"withdrawn " + of)
+
+
 def packed(echoes: set[bytes]) -> bytes:
     return b"".join(sorted(echoes))
 
@@ -80,7 +85,9 @@ def tombstone_of(rollout: Rollout, dormant: set[int], echoes: bytes | None = Non
 def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:
     """What an archive has of its tombstone."""
     if saved.echoes:
-        rollout.echoes = packed(echoes_in(rollout.echoes) | echoes_in(saved.echoes))
+        given = echoes_in(saved.echoes)
+        own = {each for each in echoes_in(rollout.echoes) - given if withdrawal(each) not in given}
+        rollout.echoes = packed(own | given)
     if saved.deleted_in:
         rollout.branches[timeline] = Branch(ended=saved.ended, deleted_in=saved.deleted_in)
 
