@@ -34,14 +34,16 @@ Real processes then ran side by side on a 32-core VM, with a worker's share of 4
 | Sealing by shard, in the same two runs | 8 | 352 | 79 | 186 | 188 | 275 |
 | The same, in all three | 12 | 410 | 88 | 196 | 204 | 338 |
 | That, and both followers | 12 | 399 | 69 | 198 | 214 | 318 |
-| That, and short turns in their place | 12 | 386 | 73 | 156 | 249 | 364 |
+| Sealing by shard, and short turns | 12 | 386 | 73 | 156 | 249 | 364 |
 
 All differences but those of the last row's two waits are within the noise. The new code also gathers the witnesses' answers with callbacks and not tasks, which saves about four turns of the coordinator's loop. It was not measured by itself.
 
-## What lost
+## Short turns
 
-**Short turns** ([patch](patches/short-turns.patch.gz)). While held replies are unwritten, a worker starts 4 queued calls a turn and not 24, so that the commit's last rounds overlap those starts.
-The last held reply came 40 ms sooner, and the last queued call 45 ms later. On separate hosts the stall ends with the busiest host's last call, so that would only move the wait.
+While held replies are unwritten, or a checkpoint's step waits, a worker starts 4 queued calls a turn and not 24. The last held reply came 40 ms sooner, at the median, and the last queued call 45 ms later.
+
+**We first dropped that,** in the belief that it only moved the wait. Then the 16 VMs' figures came, from the code before these changes. At 40,000 the last queued call took 278 ms, the last held reply 526 and the commit 724. At 4,000 they were 137, 180 and 275.
+So the queue has time to spare, and the commit has none. The median worker there needed 45 to 65 ms for its permissions at 4,000, where a round of its shard takes 7 to 20. It has not been measured on those VMs.
 
 ## The wave at 40,000
 

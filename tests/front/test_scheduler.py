@@ -196,12 +196,21 @@ async def test_at_a_reopening_the_queue_and_the_held_replies_go_before_anything_
     shared.reopen([held], [partial(started.append, number) for number in range(200)])
     new = asyncio.gather(shared.for_reply(), shared.for_request(retry=True))
     await pass_turns(1)
-    assert len(started) == scheduler.MOST_PER_TURN
-    await pass_turns(30)
+    assert len(started) == scheduler.WOKEN_PER_TURN
+    await pass_turns(200 // scheduler.WOKEN_PER_TURN + 10)
     assert started == [*range(200)] and not new.done()
     held.set_result(None)
     await pass_turns(10)
     assert new.done()
+
+
+async def test_with_no_held_reply_to_write_the_queue_starts_in_long_turns():
+    shared, started = Scheduler(lambda: 0), []
+    shared.reopen([], [partial(started.append, number) for number in range(200)])
+    await pass_turns(1)
+    assert len(started) == scheduler.MOST_PER_TURN
+    await pass_turns(30)
+    assert started == [*range(200)]
 
 
 async def test_new_work_goes_on_while_held_replies_wait_for_the_network():
