@@ -51,6 +51,11 @@ We sampled workers from the release until their vote, with about 230 held replie
 Writing held replies and watching their sockets took 50, and the rest was mostly the agents' next requests.
 Replies are already rendered in the hold, and requests parsed. What is left of a start depends on its moment: the weights' version, and which server is well.
 
+## On 64 hosts
+
+Before these changes, an idle checkpoint on 64 VMs with 1,024 workers took 440 ms at the median, and 190 when the trainer went on. In two commits that we read, the slowest host's permissions took 135 and 102 ms, and the seals then 74 and 72.
+The median host took under 20 for each. With no call open those two rounds now run side by side. That was not measured, and would still leave a plain checkpoint well above its 200 ms.
+
 ## Argued, and not built
 
 | Idea | Why not |
