@@ -236,3 +236,22 @@ The drill's stalls are longer than [the rig's](where-the-time-goes.md#with-a-pre
 
 **The question.** Does the run still pass once the drill's two looser rules are strict again? Why did 101 rollouts get no answer after a restore in the rig, and does a client now keep to one coordinator?
 All three showed only at 100,000 rollouts, which need 32 hosts. The same machines then make 64 idle hosts, whose barrier has not been timed since it lost its rounds.
+
+**It failed,** at `69f3de80`, with the same command and faults. Five promises held over 5,454,801 replies. Six calls of 5.9 million waited 30.2 to 34.1 s, and the five that were listed all came after the rack's loss.
+So the seventh run's pass did not carry over. These VMs also lost more time, and we cannot say how much of the failure is theirs and how much the stricter rules'.
+
+| What it showed | Since |
+| --- | --- |
+| Prepares took 0.17 to 0.27 s, and the run's first 0.52, against 0.4 or more and 2.6. The client kept to one coordinator | |
+| Six keepers stopped with "Bad file descriptor" while they filled new copies | A thread used a segment's descriptor after it was closed. Fixed in `7b7589c0` |
+| Without the rack, four pauses outlasted their limit and one prepare was refused. The two that committed stalled for 11 s | One reopening in four went to the lost rack, and the wait for quiet rollouts never ended beside a slow worker. Both were found by reading, and fixed in `e0441347` |
+| Two calls lay 0.8 and 1.5 s unread, and reached the model 29.3 s after that | See the next run |
+| 67,409 requests got `ledger_busy`. About 45 of 64 shards had two voters, and each burst matches one surviving host that fell 5 s behind | Open. The survivors were 80% busy, and one had 41% of its time stolen |
+| The refused pauses made the run three minutes longer, so the hosts' disks filled, and 85,727 requests got `disk_full` | The drill deletes no checkpoint |
+
+**The 101 rollouts were late, not lost.** The rig now waits longer, and names what each late rollout waits for. In a restore of 100,000 none went unanswered. But 647 had no reply after 19 s.
+In each that we read, the model had ended the reply 16 to 18 s in, as the rig ends all generations, and the reply came 1 to 5 s later from one of a few slow hosts. The last first call took 14 s, and the median host's 2.9.
+
+An idle checkpoint on 64 hosts of 16 workers took 440 ms at the median of 12, and 190 for a trainer that does not wait for the commit.
+
+**Our own waste.** A search through the record hung for ten minutes, in which all 67 machines stood idle.
