@@ -104,9 +104,42 @@ That is a whole week's saves and 32,256 rollouts in one cluster, on three hosts 
 
 The keepers' growth was not the ids. It went on once they were retired, and we suspected the decoder, since that had made the objects. They were garbage in cycles: with a pause every second, [the collector's threshold](collector.md) never came down. It now does within a minute.
 
+That left two things growing: etcd's disk, and a keeper by 10 MB.
+
+## Three weeks
+
+We traced both in a shorter run, by listing etcd's keys and files, and by weighing each minute all that a keeper's objects refer to.
+
+| What grew | Why | Now |
+| --- | --- | --- |
+| etcd's log | It gains a file of 64 MB every 700 saves or so, and kept five and a spare. That is a bound, of 384 MB | It keeps two and a spare. A third stays until etcd's next snapshot |
+| etcd's database | Its keys take about 12 KB. The rest is up to ten minutes of their history, which here is 500 saves and in a real run one | The same |
+| A shard's tallies | **A leak.** Each epoch left its own, and each restore copied them all to the new timeline. So they grew with epochs times restores, in every snapshot too | Those between two kept checkpoints become one: `core/test_summary.py` |
+| A keeper's heap | Holes, which rose from 5 MB to 17 and stayed there | The same |
+
+```sh
+python benchmarks/week.py --steps 3024 --day 144 --days-a-cluster 21 --rollouts 6 --shards 3 --keep-released 60
+```
+
+One run, on two cores of a busy machine. It has fewer rollouts than the last, so that it could have three times the saves.
+
+| Step | 72 | 504 | 1,008 | 1,512 | 2,016 | 2,520 | 2,952 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Ledger | 18 | 13 | 15 | 19 | 18 | 12 | 6 |
+| Archive | 0.7 | 0.8 | 1.2 | 1.1 | 1.2 | 1.6 | 1.7 |
+| Its files | 36 | 77 | 118 | 140 | 167 | 220 | 266 |
+| etcd's disk | 133 | 162 | 238 | 246 | 258 | 258 | 259 |
+| etcd's memory | 77 | 124 | 150 | 151 | 178 | 168 | 164 |
+| A keeper's | 78 | 87 | 90 | 91 | 92 | 94 | 96 |
+| A worker's | 91 | 137 | 135 | 138 | 141 | 145 | 146 |
+| A save, in s | 0.49 | 0.49 | 0.38 | 0.36 | 0.56 | 0.47 | 0.55 |
+
+etcd's disk took its one step near save 750, and was 64 MB larger for a moment at two later looks. From save 1,872 on it otherwise gained 3 MB.
+
 What still grows:
 
-- etcd's log, by files of 64 MB, until it has the five that etcd keeps. The run reached two and a spare.
-- Each host's `node.log`, by 2.6 MB a week here.
-- The archive's small files: one for each restore, and a few notes.
-- A keeper, by 10 MB in the week. That was not traced. A shard's summary keeps a few numbers for each epoch.
+- The run's record, by about 300 bytes for each restore. etcd's history has it thousands of times over, which is most of the rise from 238 to 259 MB.
+- A shard's set of deleted checkpoints' epochs, which tells a deleted one from a lost one. That is 1 MB of this keeper after three weeks, and would be 8 with 24 shards. To store it as ranges would change the snapshot's format.
+- A keeper's memory in all, by about 3 MB a week after the first, and a worker's by 5. We did not trace the rest of the one, or the other.
+- Each host's `node.log`, by 2.5 MB a week here.
+- The archive's small files, by about 70 a week.
