@@ -7,6 +7,7 @@ upload, and can never change a request.
 
 import asyncio
 import json
+import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 
@@ -32,7 +33,8 @@ _MOST_WAITING = 128
 """A row costs more CPU than an upload. So in a larger crowd the rest use the agents' link meanwhile."""
 _ROW_BYTES_A_PIECE = 2 * PIECE_BYTES
 """A row has its text's tokens too."""
-_PYTHONS_OWN = b'"role": "'
+_MESSAGES = b'"messages":'
+_PYTHONS_OWN = re.compile(rb'\s*\[\s*\{\s*"\w+": ').match
 """A first row has its messages as they were written. With that space, the client escapes all but ASCII."""
 
 
@@ -75,10 +77,10 @@ def _texts_in(stored: list[bytes]) -> Iterator[bytes]:
         if (room := room - rows.opened_size(row)) < 0:  # A small row may hold a huge text.
             break
         request, reply = rows.texts_of(row)
-        if b'"messages":' in request:
+        if (at := request.find(_MESSAGES)) >= 0:
             yield request
             replies.append(reply)
-            escaped = escaped or _PYTHONS_OWN in request
+            escaped = escaped or bool(_PYTHONS_OWN(request, at + len(_MESSAGES)))
         else:
             of_tokens.append(row)
     for reply in replies:
