@@ -26,7 +26,7 @@ A profile of the wave found nothing large in the workers but ordinary calls, and
 | Each copy of a shard copies a rollout's calls from the checkpoint at its first use | 19% of the keepers' time | Nothing |
 
 **Copying them while the sandboxes start lost** ([patch](patches/branch-before-the-wave.patch)). The last call went from 2.8 to 2.6 s and the median from 1.4 to 1.5, both within the noise, and the request from 93 to 129 ms.
-These rollouts had few stored calls. With hundreds each it may yet win, but so would a branch that points to its base.
+These rollouts had few stored calls. [With real histories](#real-histories-and-old-checkpoints) it takes more.
 
 ## Replies that pass first calls
 
@@ -43,6 +43,45 @@ One worker with 625 rollouts and whole requests, on three cores of a quiet VM. T
 It gains 13% on the slow worker, and should gain more the longer a wave is. Early replies wait longer by as much. When the run ended, 21 first calls had no reply yet in those six runs, against 6.
 
 The fleet's rate of calls in the wave stays below its steady rate. That is no hidden limit: each agent has one call, so a wait can only lower the rate.
+
+## The rollouts that had no answer
+
+After one restore of 100,000, 101 had no answer 16 s later. After one of 4,000, 16 had none. **Both were the rig's.**
+
+| | Cause | Now |
+| --- | --- | --- |
+| The 101 | The rig learns of an admission only from its reply. It ended every generation within 2 s, which is a wave of its own, and stopped a second later | Agents wait 8 s more, and `show` says what each late one waited for. In the next run of 100,000, 647 were late and none unanswered. 626 of them were at four hosts |
+| The 16 | After a restart its agents named workers by address, and not as the cluster's file did. So a quarantined worker gave them 503 in place of a redirect, and they never moved | They keep the name, and with pieces they leave a worker as our clients do. `--sending ours` adds receipts and probes |
+
+## Real histories and old checkpoints
+
+The rig made up each history, so a rollout had about four calls in the ledger, where a real one has 17. And it restored a checkpoint of seconds ago. After minutes, most of a checkpoint's rollouts have ended and left memory.
+`--real 1` and `--offload 1` do away with both. Each first call then read its rollout's record and sent it to the other copies, and every copy decoded it and derived its branch.
+
+In [a patch](patches/ready-before-the-wave.patch.gz), the leader brings those rollouts back after a restore, and every copy derives the branches, while the sandboxes start. It leaves out those that were idle before the checkpoint, long ones, and any past 4,000 a shard.
+
+| CPU for a rollout, on all three keepers, by a sampling profile, ms | Before, in two runs | After, in one |
+| --- | --- | --- |
+| Deriving branches in the wave | 0.72, 0.84 | Under 0.2 |
+| All of the keepers' work in the wave | 2.7, 5.1 | 1.3 |
+
+**Those runs were on an overloaded machine, and both earlier ones were disturbed,** by a keeper's restart and by a fenced worker. So only the first row is firm, and the gain in the wave's time was not measured.
+The work is moved, not saved: 1.2 ms a rollout now comes before the wave. With sandboxes that start at once there can be no gain.
+It passed the simulator's seeds and its scripts for storage, and was not run against the tests of real clusters. **It is not merged** until a quiet machine shows a gain: on 32 VMs, with short histories, the keepers slept through half of the wave.
+
+A worker then spends 3.4 ms on a first call, of which 1.5 is reading the history afresh. [Working that out ahead](histories-from-the-ledger.md#why-first-calls-still-missed) is still the largest step left on an ordinary host.
+
+## Slow hosts
+
+At 100,000 rollouts on 32 VMs, half of the hosts were done in 2.9 s, nine in ten in 4.6, and the last in 13.4. That one had a third of its time stolen. Why it took three times as long as its speed explains was not traced. 3,870 restored histories missed in that run.
+A worker that is far later than the others redirects SDKs, and asks our own clients to move by a header on a reply. But in this wave they are all waiting for their first reply.
+
+**Turning them away lost** ([patch](patches/turn-first-calls-away.patch.gz)). For 20 s from the first queue after a restore, such a worker answered our clients' first tries with 503 `worker_busy`, so that they went to another. It did so only if its requests waited over 0.5 s, and four times as long as the others'.
+
+With 600 rollouts on three hosts of a busy machine, and one worker left 12% of a core (`--starve worker --stolen 0.88`), its last first call took 9.2 and 11.6 s, against 5.7 and 7.7. Those two runs had the other patch too.
+Only 37 and 18 calls were turned away, and the slow worker still served nearly all of its 200 first calls. Neither that nor the slowdown was traced. The next step is to find where those calls wait, since `send_away` did not reach them.
+
+Comparing forecasts of each queue could move calls before the other hosts have finished. It was not built: it needs a new field in the workers' messages, and a moved call still loads the slow host's keeper.
 
 ## Broken connections
 

@@ -48,6 +48,18 @@ With a random worker for each new connection, in one run each, the worse stall w
 
 Pieces are only in memory. Restarted workers and other clusters now [find them in the ledger](histories-from-the-ledger.md).
 
+## Misses around a pause
+
+At 40,000 rollouts, about 8,800 calls lacked pieces in each cycle of 21 s. The rig now gives each miss its cause, and we found none that is the worker's own.
+
+| Cause | |
+| --- | --- |
+| The rig replaces one waiting agent in 100, each second of a hold, by one with a made-up history that no ledger has. By that rate, about 3,000 a cycle | The rig's. It now sends such a history whole, as a real first call is sent. With `--real 1` there were none |
+| The rollout has moved to another worker, because its own was behind or had failed. It misses again when it returns | The price of a move. The new worker reads the ledger first, and asks for the rest |
+| At the worker that served its last call | None, in a run of 100,000 on 32 hosts or in any on one machine |
+
+In that run of 100,000, all 2,375 misses in a pause and its reopening were at another worker, and so were all 1,647 in the seven seconds before it. So a pause adds none. The earlier run recorded no causes, so the rest of its 8,800 can only be put down to moves.
+
 ## What it does not gain
 
 **We expected the worker to spend less CPU. It spends up to 3% more.** In five runs of `beside.py rate --kind tools --rate 50`, on loopback and without TLS:
