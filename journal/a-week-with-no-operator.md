@@ -123,16 +123,16 @@ python benchmarks/week.py --steps 3024 --day 144 --days-a-cluster 21 --rollouts 
 
 One run, on two cores of a busy machine. It has fewer rollouts than the last, so that it could have three times the saves.
 
-| Step | 72 | 504 | 1,008 | 1,512 | 2,016 | 2,520 | 2,952 |
+| Step | 72 | 504 | 1,008 | 1,512 | 2,016 | 2,520 | 3,024 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Ledger | 18 | 13 | 15 | 19 | 18 | 12 | 6 |
-| Archive | 0.7 | 0.8 | 1.2 | 1.1 | 1.2 | 1.6 | 1.7 |
-| Its files | 36 | 77 | 118 | 140 | 167 | 220 | 266 |
+| Ledger | 18 | 13 | 15 | 19 | 18 | 12 | 16 |
+| Archive | 0.7 | 0.8 | 1.2 | 1.1 | 1.2 | 1.6 | 1.5 |
+| Its files | 36 | 77 | 118 | 140 | 167 | 220 | 255 |
 | etcd's disk | 133 | 162 | 238 | 246 | 258 | 258 | 259 |
-| etcd's memory | 77 | 124 | 150 | 151 | 178 | 168 | 164 |
+| etcd's memory | 77 | 124 | 150 | 151 | 178 | 168 | 183 |
 | A keeper's | 78 | 87 | 90 | 91 | 92 | 94 | 96 |
 | A worker's | 91 | 137 | 135 | 138 | 141 | 145 | 146 |
-| A save, in s | 0.49 | 0.49 | 0.38 | 0.36 | 0.56 | 0.47 | 0.55 |
+| A save, in s | 0.49 | 0.49 | 0.38 | 0.36 | 0.56 | 0.47 | 0.47 |
 
 etcd's disk took its one step near save 750, and was 64 MB larger for a moment at two later looks. From save 1,872 on it otherwise gained 3 MB.
 
