@@ -5,6 +5,7 @@ import hmac
 import json
 import os
 import random
+import re
 import secrets
 import shutil
 import signal
@@ -188,11 +189,16 @@ class Cluster:
             return self.ask_as_given(method, path + present, body, listing)
         return answer
 
+    def first_to_ask(self, path):
+        """Half of the checkpoints keep to one worker, as the Python client's do. Its commit has shortcuts."""
+        step = re.match(r"/v1/checkpoints/([^/]+)/(prepare|reopen|commit)", path)
+        draw = random.Random(step[1]) if step else random
+        return (draw if draw.random() < 0.5 else random).choice(self.urls)
+
     def ask_as_given(self, method, path, body=None, listing=False):
         """Repeat a control request on any worker until it has a definite answer."""
-        deadline = time.time() + 150
+        deadline, url = time.time() + 150, self.first_to_ask(path)
         while time.time() < deadline:
-            url = random.choice(self.urls)
             answer = Exchange(url, method, path, self.token, body)
             while not answer.wait(1) and time.time() < deadline and self.health(url).status:
                 pass
@@ -202,6 +208,7 @@ class Cluster:
             ):
                 return answer
             time.sleep(0.1)
+            url = random.choice(self.urls)
         raise Stuck(
             f"{method} {path}: no definite answer in 150 s, last {answer.status} {answer.body[-300:]}"
         )

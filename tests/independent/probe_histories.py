@@ -70,3 +70,30 @@ def restored(b):
                 b.equal(answer.code, "discarded_history", "a discarded history")
             _, _, share = goes_on(b, b.fresh(), [*turns, b.fresh()], None)
             b.equal(share > 0.99, True, f"it sent {share:.0%} of another rollout's history")
+
+
+def swapped(text, at, size):
+    return text[:at] + text[at + size : at + 2 * size] + text[at : at + size] + text[at + 2 * size :]
+
+
+@probe("histories: a worker that knows a long history notices any small change to it")
+def edited(b):
+    def send(rollout, turns, pieces):
+        if pieces:
+            return in_pieces(b, rollout, turns)[0].reply
+        return b.send(rollout, turns, url=b.cluster.urls[0]).done().reply
+
+    edits = [(at, size) for size in (1, 4, 8, 32, 8192) for at in (100, 8150, 40_000, 80_000)]
+    for number, (at, size) in enumerate(edits):
+        rollout, pieces, turns = b.fresh(), number % 3 == 0, []
+        for _ in range(2):
+            call, text = send(rollout, turns := turn(b, *turns), pieces)
+            turns.append(text)
+        changed, which = [*turns, b.fresh()], 2 * (number % 2)
+        changed[which] = swapped(turns[which], at, size)
+        for history, linked in (changed, changed[:-1] == turns), ([*turns, b.fresh()], True):
+            row = b.row(rollout, send(rollout, history, pieces)[0])
+            what = f"{size} bytes at {at} of message {which}, {'kept' if linked else 'swapped'}"
+            b.equal(row["parent"]["id"], call if linked else None, f"the parent, with {what}")
+            sent = [message["content"] for message in b.model.requests[history[-1]][0]["messages"]]
+            b.equal(sent == history, True, f"what the model was sent, with {what}")
