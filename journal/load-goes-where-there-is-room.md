@@ -24,7 +24,7 @@ If that is over 80% and its timers have been 10 ms late for 3 s, it asks each vo
 The taker counts each accepted lead at once, so several givers cannot swamp it, and neither moves that lead again for 30 s.
 
 **Background work has one budget in each process** (`protocol/budget.py`). Saves, compaction and new copies book their bytes, and the time for a byte grows with the lateness of the process's timers: nothing at 3 ms, and 4 MiB a second from 30 ms.
-A save books at its worker and at the shard's leader, and a new copy at both ends. What only keeps up with the log is free, so no job is outrun. A shard that lacks a copy books an eighth. With no calls, or in a pause, nothing is booked.
+A save books at its worker and at the shard's leader, and a new copy at both ends. What only keeps up with the log is free, so no job is outrun. A shard that lacks a copy books an eighth. With no calls, nothing is booked. Nor was it in a pause, [at first](bugs/background-work-ignores-the-calls-of-a-pause.md).
 
 | Not chosen. None was built | Why |
 | --- | --- |

@@ -7,6 +7,7 @@ import pytest
 from rollbook.protocol import budget
 from rollbook.protocol.budget import Budget
 from rollbook.protocol.control import hosts
+from rollbook.protocol.messages import Reopen
 from rollbook.protocol.waiting import now
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
@@ -36,7 +37,7 @@ async def test_all_jobs_share_one_rate_that_falls_to_a_floor_as_the_loop_runs_la
     assert least < sum(steps) / 10 < most and abs(steps[0] - steps[1]) <= 2 and tasks
 
 
-def saves_and_calls(with_calls):
+def saves_and_calls(with_calls, *, paused=False):
     """How many steps of 1 MiB three workers' saves take in 3 s, from a leader that runs late."""
     steps = []
 
@@ -47,14 +48,26 @@ def saves_and_calls(with_calls):
                 steps.append(stage.world.now)
                 await asyncio.sleep(0.01)
 
+        def caller():
+            if prepared:  # As with `each`, whose rollouts go on one by one.
+                prompt = first_prompt()
+                stage.fleet.first_prompt = lambda: prompt
+                reopen = Reopen(view.run, [prompt.rollout], admit=True)
+                stage.start(stage.workers[0], stage.program(stage.workers[0]).handle(reopen))
+            return stage.workers[0]
+
         await asyncio.sleep(3)
+        first_prompt, view = stage.fleet.first_prompt, stage.program(stage.workers[0]).process.view
+        prepared = paused and await stage.prepare(stage.workers[0], "c")
         mend = stage.faults.short_cpu(f"{stage.leader}/k", 0.002)
         for worker in stage.workers:
             stage.start(worker, save(worker))
-        calls = await offer(stage, 30, 5, lambda: stage.workers[0]) if with_calls else []
+        calls = await offer(stage, 30, 5, caller) if with_calls else []
         await (p99_s(calls) if calls else asyncio.sleep(5))
         steps[:] = [sum(stage.world.now - 3 < each for each in steps)]
         mend()
+        if prepared:
+            await stage.requests.commit("c", prepared.epoch)
 
     return script, steps
 
@@ -64,6 +77,13 @@ def test_saves_yield_to_a_late_leaders_calls_only(with_calls, plant, yields):
     script, steps = saves_and_calls(with_calls)
     assert perform_with_rows(script, 0, plant=plant) is None
     assert 10 < steps[0] < 25 if yields else steps[0] > 50
+
+
+@pytest.mark.parametrize("with_calls", [True, False])
+def test_saves_yield_to_the_calls_that_a_pause_has_let_go_on(with_calls):
+    script, steps = saves_and_calls(with_calls, paused=True)
+    assert perform_with_rows(script, 0) is None
+    assert 10 < steps[0] < 25 if with_calls else steps[0] > 50
 
 
 @pytest.mark.parametrize(
