@@ -82,8 +82,11 @@ Each cell has twelve pauses: the median and worst stall, the median p99 of the n
 | At 50 to 80% in turn, and one at 0.6 of that | 0.82, 1.17; 1.51 | 0.81, 1.09; 0.73, 5.2% | 0.81, 1.05; 0.76 | 0.79, 1.04; 0.72 |
 | One at 40% | 1.13, 1.16; 3.67 | **0.67, 0.77; 0.48,** 3.8% | 0.68, 0.76; 0.68 | 0.77, 0.84; 0.78 |
 
-**They share a cause.** Deeper slow spells take the stall from 0.69 to 0.97 s with no shedding at all, and the redirects from 4 to 15% with it. Shedding itself moves the median stall by -3 to +7% there, shortens the waits in every case, and takes 40% off the stall of a host that stays slow.
-The real runs redirected about 1.3% of their calls. Keeping it out of waves gains nothing, since a wave already starts no shedding, and it loses where a host stays slow. So the rule is unchanged, and `sim/test_shedding.py` now holds it to this.
+**In the model they share a cause.** Deeper slow spells take the stall from 0.69 to 0.97 s with no shedding at all, and the redirects from 4 to 15% with it. Shedding itself moves the median stall by -3 to +7% there, shortens the waits in every case, and takes 40% off the stall of a host that stays slow.
+The real runs redirected about 1.3% of their calls. Keeping it out of waves gains nothing, since a wave already starts no shedding, and it loses where a host stays slow. `sim/test_shedding.py` holds the rule to this.
+
+**Real machines did not agree.** On the same 16 VMs, in turn, six plain pauses at 40,000 stalled for 882 ms at the median and 1,673 at worst, with 1,208 redirects in their reopenings. With `quarantine_s = 0` that was 653 and 745, and the steady p99 rose from 298 to 511 ms.
+That is one run each, and the setting also stops keepers from handing over leads, which the model lacks. So either rule may cost the stall a third. **This is open,** and the rule is unchanged: the next run must turn off one of them at a time.
 
 ## What stands in the way
 
