@@ -680,3 +680,39 @@ The likely cause is that the slow worker got no prompt answer when it asked the 
 It has since been [traced and fixed](bugs/a-question-at-a-change-of-weights-goes-unanswered.md).
 
 Not checked from outside: separate machines, S3, real engines, real sandboxes at a notice, and the 1,024 ranges that may be retired.
+
+## Sealing by shard, tags and cut pages
+
+A model that wrote none of the product listed what the manual had come to promise since `7ff6d210`, and what had been rebuilt under the old promises.
+
+| Promise | Check |
+| --- | --- |
+| A checkpoint is exact when each shard seals by itself | That needs one worker for `prepare` and `commit`, which the records' trainer met only by chance. Half of its checkpoints now keep to one |
+| A link is never wrong, though a worker knows a long history again by tags | `histories`: 20 swaps of 1 to 8,192 bytes in a history that the worker has read, whole and in pieces |
+| A reader that stalls gets each ending once | `batches`: two ranks. Their pages were cut from 9 endings to 4 |
+| `Rollbook-Progress` changes nothing that is read | `batches` |
+| Under `rollbook exec`, signals are the agent's own, in a container too | `test_exec_signals.py`, and 16 signals by hand |
+| A deposed leader follows on; a split's smaller side stands aside; a keyed retry of token ids keeps its link | Only by the records' freezes, cuts and dropped calls. No probe stages them |
+
+| Found | Outcome |
+| --- | --- |
+| In a container, a real-time signal killed an agent that handled it, and `SIGTSTP` stopped one | New in `16f91313`, and fixed in `e7fcb468` |
+| With keepers alone running 3% of the time, 363 calls got `ledger_unavailable` and none `ledger_busy` (`2c896a86`) | It fails its probe, and breaks no promise. In a second run, which passed, all 48 such errors were finished replies. So the slow shard seems to pass for stalled, and its queue is emptied. It is a known issue |
+| With workers that slow too, 53 clients had no answer in 90 s | The known issue. No call waited over 28.2 s for the model or an error |
+
+### What had not been run lately
+
+These ran from `7ff6d210` to `6f021861`, on four cores of a busy machine.
+
+| Run | Result |
+| --- | --- |
+| 30 unchanged mini-swe-agents under CRIU, through a save, a kill, a resume elsewhere, three deaths, a fork and a lost host | 32 of 32 rollouts were exact. The disk had no room for 100 |
+| 33 scripts that each showed a bug at `55e4f30f`: archives, adapters, stores, links, a lab's loop, leads and racks | None shows it. Six had to follow a step in the changelog: they name a timeline, or make a rollout's key before they finish it |
+| Two more, of slow rounds and stray rollouts | They show nothing, since four cores were overloaded before their faults began |
+
+Not run: those that need a real engine, verl or Slurm, and those for the sandbox recipes that `InSandbox` replaced.
+
+**Two of nine parts failed at `2270244e`, when six at once shared four cores.** The checker, which is also the model server, stalled for up to 7 s at a time.
+In `churn` (seed 81101), ten calls waited 31 to 51 s for the model, and seven rows had only a bound for their version. Wherever such a wait ended in a reply, the row shows that the worker had sent the call on within 0.1 s.
+In `mixed` (81112), a roll took 26 s after a rack's loss, of which the commit was 0.6 s. The record does not time its holds, so the rest is not traced.
+The likely cause is that Linux shares CPU among sessions: each host has its own, and the six checkers had one between them. Later runs gave each checker a session, and no check was changed.

@@ -104,8 +104,14 @@ Someone who wrote none of them read each change to a test, an oracle or a check 
 | A paused SGLang, and a sample that is slow to build (`ac1b9ed3`, `543e2234`) | The first old test asked for a wrong answer. The second is now two halves, and the old whole passed 3 runs of 3 on the fix |
 | A starved worker's deadline is 18 to 19 s, and was 22 to 23 (`b4606d44`) | It follows the new rule, and a new test holds the 30 s on such a loop. A busy worker's is still 29.5 s |
 | The faulty proxy's violations are scripted, and a damaged frame is given time (`a481cc16`, `dca4e6e8`) | The same assertions. The first must now hold for the scripted agents alone too |
-| The drill judges a reply after an answered cancel near a fault (`b88babe3`) | Stricter, but for one corner: a fault of its own worker up to 10 s after the reply now spares it the 4 s rule, and leaves it to the older one |
+| The drill judges a reply after an answered cancel near a fault (`b88babe3`) | Stricter, but for one corner: a fault of its own worker up to 10 s after the reply spared it the 4 s rule. `1e937701` closed that |
 | A fork that races its checkpoint is judged by that checkpoint's listing (`b88259d1`) | Stricter. Such a child was not judged, so a forgery went unnoticed |
+| A file off loopback must choose `https` (`88543dba`) | The requirement changed on purpose. A cluster from an earlier `init --no-https` now needs a line in its file |
+| The oracle skips a copy whose book is being folded again (`9d1afc0f`) | Looser in principle. In 251 seeds it skipped none of 3,050 copies |
+| Two scripts see a new fold elsewhere (`eb9fdb39`), and a plant's text follows its code (`c78f839e`) | The same assertions, seeds and symptoms |
+| SGLang's mask may lack its last tokens (`9c3588a1`) | **Looser,** by tokens whose probabilities sum to under a millionth. The cause is inferred from SGLang's source, and was not reproduced on it |
+| A reopening starts 4 calls a turn while held replies are unwritten (`28f2bb23`) | It follows the new rule. The order is still required, and the old count has its own test |
+| Retries that waited 40 s for a reply that was already begun | **Refused as proposed,** since it counted them as within 30 s, which the record cannot show. One that meets two pauses is now counted as not judged, and any other is still a violation |
 | `older_kinds --later` acks the reply that must be trained on | The check was wrong: since proofs, a last reply that nothing proves is left out. It failed four expectations on each release that has proofs, also when that release opened its own data |
 
 ## The clocks at 100,000
