@@ -50,6 +50,8 @@ def _check_long_wait(history: History, attempt: Attempt, verdict: Verdict) -> No
         verdict.excuse("long waits for lost packets", story)
     elif (part_s := history.longer_part_s(attempt)) is not None and part_s <= LONGEST_WAIT_S:
         verdict.excuse("failed calls that reached the model in time by their rows", story)
+    elif history.spans_two_pauses_as_a_replay(attempt):
+        verdict.pass_over("retries that waited across two pauses")
     else:
         verdict.violate("waited too long", story)
 
