@@ -76,7 +76,7 @@ One old rule stays out: that a worker which holds a later reply must hold an ear
 | Test | What had changed | Measured | Now |
 | --- | --- | --- | --- |
 | Pauses and slow spells do not wear the shares down | At most 20% of calls moved, where it had been 12% (`998dee16`) | Over 20 seeds, the last 12 s moved 4.7 to 15.9%, and seed 0 was the worst. The rule before that commit moves 3.8 to 13.2% in today's model, so one seed cannot carry that limit. The mean over all four pauses did rise, from 7.0 to 8.8%, at the same p99 | The mean of five seeds must be under 12%, and each under 20% |
-| A slow keeper hands leads over | It was five times as slow, where it had been four (`972b3356`) | That is harder on the product, and easier for the planted bug. At four, p99 over six seeds is 0.08 to 0.23 s, and with no hand-over 0.21 to 1.17, which overlap. At five it is 0.08 to 0.26 against 0.98 to 1.50 | Both run, and the slow keeper must have lost a lead. One seed in six is over the limit of 0.25 s at five, so a new deal may fail it |
+| A slow keeper hands leads over | It was five times as slow, where it had been four (`972b3356`) | That is harder on the product, and easier for the planted bug. At four, p99 over six seeds is 0.08 to 0.23 s, and with no hand-over 0.21 to 1.17, which overlap. At five it is 0.08 to 0.26 against 0.98 to 1.50 | Both run. One seed in six is over the limit of 0.25 s at five, so a new deal may fail it |
 | A worker that was just killed closes no gate | It went with the roll call that it tested (`6016d264`) | It held only after a failed checkpoint. Now a look follows that at once, and a kill after any look closes the gates until the worker is evicted: a prepare is refused within 0.22 to 0.57 s | A worker killed before that look closes no gate, with the old plant. One killed after it may close them for under 1 s. That much is lost, for [a prepare of one round](standing-watch.md) |
 
 ## Five changes that nobody else had read
@@ -118,3 +118,8 @@ Someone who wrote none of them read each change to a test, an oracle or a check 
 
 One run gave `clock_error_ms` as 5,894. Each machine takes the quickest exchange with the trainer in every 5 s, and in one such span even that took 11.8 s, so a loop was blocked. The drill used its offset all the same, which could move that machine's times near that moment by seconds. Every rule that compares a client's time with a pause's could then err either way. We do not know which machine it was, or when.
 An exchange is now dropped if another gives a closer bound, allowing a drift of 0.1%.
+
+## Retries that needed no model
+
+Two of that run's six waits of over 30 s were retries whose replies had been begun for an earlier try. Each was sent as a pause began, and got its reply 40 s later. The drill splits a long wait at the generation, but cannot if that began before the request.
+I first gave them only the part after the model, which would have passed both. A reviewer refused that, since no time shows that they were not queued at the gate. Now one that met two pauses is counted as not judged. The other met one pause, and stays a violation. That run failed the rule that it was run under.

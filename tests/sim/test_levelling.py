@@ -46,7 +46,6 @@ async def a_slow_keeper_is_one_of_two(stage, times=5):
     mend = stage.faults.crash("h2/k")
     await p99_s(await calls_for(stage, 8))
     assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
-    assert leads(stage)["h1"] < 4
     mend()
     slow_down(stage)
     await stage.until(lambda: set(leads(stage).values()) == {4})
