@@ -50,7 +50,7 @@ A script's seeds are fixed, so it never fails on a rerun. But it may fail for wh
 | A host that answers in 80 ms keeps its calls | 1 of 8 | It was quarantined, though the bar is 100 ms |
 | A new copy yields to a late learner | 1 of 8 | It took 9.92 s, and must take 10. Not changed: how much there is to copy is itself drawn |
 
-A second deal failed nine, which were not traced for want of time: four in `test_readiness`, and one each in `test_held_replies`, `test_batches`, `test_blocked_moves`, `test_bad_hosts` and `test_levelling`. The last was an assertion of mine, now gone: a slow keeper may inherit leads, and give away only those. **In `test_blocked_moves` it was the oracle:** as a move ended, one of three voters lacked a reply that was 9 s old. That host had been drained, cut off from the control store and added again. `ROLLBOOK_TEST_DEAL=2` shows it at `36a3bf8c`.
+A second deal failed nine, which were not traced for want of time: four in `test_readiness`, and one each in `test_held_replies`, `test_batches`, `test_blocked_moves`, `test_bad_hosts` and `test_levelling`. The last was an assertion of mine, now gone: a slow keeper may inherit leads, and give away only those. **In `test_blocked_moves` it was the oracle:** as a move ended, one of three voters lacked a reply that was 9 s old. That host had been drained, cut off from the control store and added again. It was promoted, and then removed its copy, as its old placement told it to. It does so only once two other voters have all of that copy, so nothing was lost, but the shard had one copy fewer than it seemed to. `ROLLBOOK_TEST_DEAL=2` shows it at `36a3bf8c`.
 
 ## The drill
 
