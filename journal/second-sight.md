@@ -82,7 +82,24 @@ A profile by line found what one by function had hidden.
 | `55e4f30f`, with 6 | 2.69, 2.69, 2.46 | 1.99, 2.04, 1.91 | 0.69, 0.64, 0.55 |
 | Agent Lightning | 16.89, 10.36, 12.05 | | |
 
-**That is 3.5 to 3.9 times, as it was.** [Earlier runs](one-worker-at-scale.md#beside-agent-lightning) had workers at 1.89 to 2.37, so this benchmark does not show the gain. It cannot resolve a tenth, and we did not run Python 3.13 side by side.
+**That is 3.5 to 3.9 times, as it was.** [Earlier runs](one-worker-at-scale.md#beside-agent-lightning) had workers at 1.89 to 2.37, so this benchmark does not show the gain. It cannot resolve a tenth.
+Side by side on Python 3.13 and four busy cores, a saturated worker went from 3.52, 2.54 and 2.49 ms to 3.23, 2.32 and 2.05.
+
+At `36a3bf8c`, with the keepers' rounds in step, on another idle VM:
+
+| | 128 KB | 4 KB |
+| --- | --- | --- |
+| Rollbook, with 256 callers | 3.15, 2.87, 2.40 | 2.82, 2.08, 2.51 |
+| Of that, workers | 2.15, 1.98, 1.66 | 1.81, 1.35, 1.65 |
+| Agent Lightning, with 4 | 13.23, 11.01, 11.24 | 2.94, 3.49, 3.14 |
+| Its cost over rollbook's | **4.2, 3.8, 4.7** | **1.0, 1.7, 1.3** |
+
+At 4 KB rollbook took 1.57 ms at `13a646c`. That had not been run since, and we did not trace the rise.
+
+| `beside.py --warm 8 --seconds 12`, both modes at once | `36a3bf8c` | `55e4f30f`, in turn |
+| --- | --- | --- |
+| `rate --tls` | 6.61, 7.44, 6.64 | 8.34, 7.26, 7.44 |
+| `saturated`, with 24 shards and with 6 | 3.41, 3.75, 3.44 | 3.88, 3.25, 3.38 |
 
 ## Wrong guesses
 
