@@ -213,3 +213,8 @@ With pieces, about 8,800 calls lacked some in each cycle of 21 s, against 335 in
 In the drill, with the command of the last one, all six promises held over 919,354 replies. Its four stalls were 403, 280, 429 and 485 ms, against 711 to 1,639. A steady call added 52 ms at the median and 355 at p99.
 Its cold start drew no `ledger_busy`, with a p99 of 352 ms. The restore's last first call, with whole requests, took 10.5 s. Its client kept to one coordinator throughout.
 On one machine, `rollbook drill run full-size` passed at the same commit.
+
+## One commit at every size
+
+**The question.** What are the stalls at 4,000, 40,000 and 100,000 on one commit, with [sealing by shard](sealing-by-shard.md) and workers that hardly collect, beside `55e4f30f`? Does the drill pass on it at each size?
+The three sizes take 16, 16 and 32 hosts. They run at once, which costs the same as in turn.
