@@ -15,8 +15,7 @@ In the simulator, with calls running and quarantine off, nine checkpoints took t
 
 The test below once took 0.45 s at 30 ms, where the host keeps its leads. So the quarantine saved a few tenths of a second every few minutes, and cost every open call its generation.
 
-**Fix.** Only a mean of over 0.1 s begins a quarantine. A worker near the bar is watched for 18 s, and one at twice the bar for 9 s as before.
-At first it was asked five times a second, and chance still took a mean of 80 ms over the bar in one simulated minute of eight. It is now asked fifteen times. The [exception for listings](a-worker-is-quarantined-for-a-listing.md) is no longer needed.
+**Fix.** Only a mean of over 0.1 s begins a quarantine. Fifteen answers vary too much to tell 80 ms from 100, so a worker near the bar is watched for 18 s, and one at twice the bar for 9 s as before. The [exception for listings](a-worker-is-quarantined-for-a-listing.md) is no longer needed.
 
 **Not chosen.** Keeping the low bar for a worker with no calls would have left every test as it was. But workers have none just before a run or a restore's wave, which is when two of these were taken out.
 

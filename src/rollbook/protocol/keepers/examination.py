@@ -16,8 +16,7 @@ from rollbook.protocol.messages import Effort, Feel, Relay
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every, now
 
-_QUESTIONS, _OF_A_SUSPECT = 15, 45
-"""With fewer of the second, chance would take a worker whose mean is 80 ms over `timing.LATE`."""
+_QUESTIONS = 15
 _OTHERS = 8
 _TIMES_USUAL = 5
 _WORKING = 0.3
@@ -107,12 +106,10 @@ async def examine(process: Process, suspects: Sequence[str]) -> Findings:
                 break
         chart.delays.append(now() - asked)
 
-    def times(count: int) -> list[float]:
-        """They are uneven, so that they cannot fall in step with a quota's period."""
-        return [timing.EXAMINATION / count * (step + process.random.random()) for step in range(count)]
-
-    often, seldom = times(_OF_A_SUSPECT), times(_QUESTIONS)
-    await every(feel(worker, at) for worker in charts for at in (often if worker in suspects else seldom))
+    # At uneven times, so that they cannot fall in step with a quota's period.
+    gap_s = timing.EXAMINATION / _QUESTIONS
+    times = [gap_s * (step + process.random.random()) for step in range(_QUESTIONS)]
+    await every(feel(worker, after_s) for after_s in times for worker in charts)
     heard = [charts[worker] for worker in others if charts[worker].efforts]
     usual_s = median_high([chart.delay_s for chart in heard] or [math.inf])
     distance_s = median([min(chart.delays) for chart in heard] or [0])
