@@ -548,6 +548,34 @@ def test_where_it_stays_behind_its_signals_and_its_death_are_the_agents(own, con
     assert process.communicate(timeout=PATIENCE_S) == (f"{-last}\n", "")
 
 
+SUSPENDING_LAUNCHER = """
+import os, pty, signal, subprocess, sys, time
+
+stop, whom, *words = sys.argv[1:]
+command = subprocess.Popen(words, stdin=pty.openpty()[1], stdout=subprocess.PIPE, process_group=0)
+agent = int(command.stdout.readline())
+target = {"command": command.pid, "group": -command.pid, "agent": agent}[whom]
+os.kill(target, signal.Signals[stop])
+assert os.WIFSTOPPED(os.waitpid(command.pid, os.WUNTRACED)[1])
+while open(f"/proc/{agent}/stat").read().rpartition(") ")[2][0] != "T":
+    time.sleep(0.01)
+os.kill(target, signal.SIGCONT)
+command.terminate()
+print(command.wait())
+"""
+
+
+@pytest.mark.parametrize("whom", ["command", "group", "agent"])
+@pytest.mark.parametrize("stop", ["SIGSTOP", "SIGTSTP"])
+def test_on_a_containers_terminal_one_sigcont_ends_a_stop(own, container, stop, whom):
+    first = *container, "--mount-proc", sys.executable, "-c", SUSPENDING_LAUNCHER, stop, whom
+    process = run(own, sys.executable, "-c", SIGNALLED_AGENT, launcher=(*first, ROLLBOOK, "exec"))
+    try:
+        assert process.communicate(timeout=PATIENCE_S) == (f"{-signal.SIGTERM}\n", "")
+    finally:
+        process.kill()
+
+
 @pytest.mark.parametrize("closed", ["<&-", "<&- >&- 2>&-"])
 def test_it_needs_no_standard_streams(own, closed):
     agent = "import os, urllib.request as u; u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}')"

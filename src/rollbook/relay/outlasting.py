@@ -17,7 +17,7 @@ from rollbook.relay.messages import ready
 from rollbook.relay.retrying import FLUSH_S
 from rollbook.relay.workers import TICK_S
 
-AGENT_ENDED = b"\0"
+AGENT_ENDED, AGENT_STOPPED = b"\0", b"\xff"
 """Any other byte on the line is the number of a signal."""
 SIGNALS = {*signal.Signals, *range(getattr(signal, "SIGRTMIN", 1), getattr(signal, "SIGRTMAX", 1))}
 OF_JOB_CONTROL = {signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
@@ -46,19 +46,28 @@ def above_the_streams(sock: socket.socket) -> socket.socket:
         return socket.socket(fileno=fcntl.fcntl(sock.fileno(), fcntl.F_DUPFD_CLOEXEC, 3))
 
 
+def is_stopped(status_file: str) -> bool:
+    with open(status_file, "rb") as file:
+        return file.read().rpartition(b")")[2].startswith(b" T")
+
+
 class Parent:
-    """The process that has stayed behind, as the relay sees it."""
+    """The process that has stayed behind, as the relay sees it. It is made in the agent's process."""
 
     def __init__(self, line: socket.socket, status_file: str) -> None:
-        self.line, self._status_file = line, status_file
+        self.line, self._status_file, self._pid = line, status_file, os.getppid()
+        self._agents_status_file = os.path.realpath("/proc/self/stat")
 
     def pass_signals_on(self, agent: int) -> None:
         """Until the agent has ended. The two that no process can catch are seen from here."""
-        stopped = False
+        stopped, said = False, b""
         while True:
             with suppress(OSError):
                 if not ready({self.line: select.POLLIN}, TICK_S):
-                    if not stopped and self._is_stopped():
+                    if said == AGENT_STOPPED:  # The parent has only followed it, so it goes on with it too.
+                        if is_stopped(self._status_file) and not is_stopped(self._agents_status_file):
+                            os.kill(self._pid, signal.SIGCONT)
+                    elif not stopped and is_stopped(self._status_file):
                         stopped = True
                         os.kill(agent, signal.SIGSTOP)
                     continue
@@ -67,16 +76,14 @@ class Parent:
                     return
                 if not said:
                     break
+                if said == AGENT_STOPPED:
+                    continue
                 # The relay has had it too if it was sent to the whole group. Then so has the agent.
                 has_it = signal.sigtimedwait([said[0]], 0) and os.getpgid(agent) == os.getpgrp()
                 if not has_it or said[0] == signal.SIGCONT:
                     os.kill(agent, said[0])
         with suppress(OSError):
             os.kill(agent, signal.SIGKILL)
-
-    def _is_stopped(self) -> bool:
-        with open(self._status_file, "rb") as file:
-            return file.read().rpartition(b")")[2].startswith(b" T")
 
 
 def stay_behind() -> Parent:
@@ -114,6 +121,10 @@ def wait_for(agent: int, line: socket.socket, stops: "set[signal.Signals]") -> i
             if child == agent and not os.WIFSTOPPED(status):
                 return status
             if child == agent and os.WSTOPSIG(status) in stops:
+                if os.WSTOPSIG(status) == signal.SIGSTOP and signal.SIGCONT in {number, *signal.sigpending()}:
+                    continue  # The relay passed on our own stop, which is over.
+                with suppress(OSError):
+                    line.send(AGENT_STOPPED, socket.MSG_NOSIGNAL)
                 os.kill(os.getpid(), signal.SIGSTOP)
 
 
