@@ -17,7 +17,7 @@ A checksum shows damage, but not age. So each place below also says why what it 
 | What follows damage in a copy's latest segments | `Log._write` | The same | The bytes stay until a leader has sent what replaces them. Until then the copy counts as lost. A block that cannot be read counts as damage, and never as a torn write |
 | The same, after `rollbook recover` | `Candidate._take_over` | The operator's `--accept-loss` | No survivor is chosen while a keeper is starting, nor an empty one while a voter is silent. Every copy moves the confirmed segments that it gives up to `ledger/set-aside-*` |
 | Damaged bytes, written over | `Log._mend` | One peer's bytes | A frame must have its CRC, its position and the term that this copy knows for that position. A row must have the CRC from its record |
-| A whole copy that has moved | `Keeper._match_placements` | A placement with three other voters | A placement may be old, so two of those voters must also answer that their copies are whole and at least as new |
+| A whole copy that has moved | `Keeper._match_placements` | A placement with three other voters | A placement may be old. So it must be no older than [the last that a leader has fed this copy under](bugs/a-new-copy-is-removed-by-an-old-placement.md), and two of those voters must answer that their copies are whole and at least as new |
 | A whole copy that differs | `Keeper._remake` | `rollbook verify` | The other two copies have equal SHA-256 digests, and are healthy |
 | An index | `Log.load`, `Database._guarded` | A failed digest, or a mark that the log lacks | The log makes it again. A lost first segment, a full disk and a lack of descriptors are no reason to delete it |
 
