@@ -187,6 +187,32 @@ async def a_retry_in_a_pause_ends_the_wait_for_its_first_trys_receipt(stage):
     assert await client.generations() == 1 and retry.exchange.call == first.exchange.call
 
 
+async def replayed_in_a_commit(stage, **how):
+    """Returns the replay and the commit, once a receipt has said that one of the two tries was unread."""
+    client = Client(stage)
+    by_receipt(first := client.send()).leave("close")
+    await stage.until(lambda: first.exchange.settled_at < NEVER)
+    await (replay := by_receipt(client.send(), **how)).over
+    assert replay.exchange.call == first.exchange.call
+    await give_receipt(stage, replay, read=False)
+    commit = await prepare(stage)
+    return replay, asyncio.ensure_future(commit())
+
+
+@script(Plant(ReceiptWait.hear, "self._replay and not read", "False"), "no row")
+async def a_first_trys_late_receipt_does_not_end_the_wait_for_its_replays(stage):
+    replay, committing = await replayed_in_a_commit(stage)
+    await asyncio.sleep(2)
+    await give_receipt(stage, replay)
+    assert await committing == (1, 0), "It is no row."
+
+
+@script(Plant(ReceiptWait.look, " and not self._maybe_unread", ""), "is a row")
+async def a_replay_that_may_have_been_left_unread_does_not_pass_for_paused(stage):
+    _, committing = await replayed_in_a_commit(stage, tunnelled=False)
+    assert await committing == (0, 1), "It is a row."
+
+
 @script(Plant(ReceiptWait.look, "held or send", "send"), "no row")
 async def a_released_reply_is_a_row_of_its_roll_though_its_receipt_takes_seconds(stage):
     worker, may_answer = stage.workers[0], []

@@ -22,15 +22,20 @@ class ReceiptWait:
     stored: asyncio.Future[bool] | None = None
     """Once the receipt has come to this worker: whether it has reached the ledger, with the outcome."""
     _read: bool | None = None
+    _maybe_unread = False
+    """Some send of the reply was left unread, and the receipt does not say whether it was this one."""
     _taken_at = _wanted_at = math.inf
 
-    def __init__(self, send: Send, caller: Caller, *, direct: bool) -> None:
+    def __init__(self, send: Send, caller: Caller, *, direct: bool, replay: bool) -> None:
         """`direct` says that the socket's other end is the client's own."""
-        self._send, self._caller, self._direct = send, caller, direct
+        self._send, self._caller, self._direct, self._replay = send, caller, direct, replay
 
     def hear(self, *, read: bool, here: bool = False) -> None:
         """What does not come `here` comes from the shard, which has already acted on it."""
-        self._read = self._read or read
+        if self._replay and not read:  # It may be an earlier try's, so this send's may still come.
+            self._maybe_unread = True
+        else:
+            self._read = self._read or read
         if here:
             self.read_here |= read
             self.stored = self.stored or running_loop().create_future()
@@ -51,7 +56,7 @@ class ReceiptWait:
         self._taken_at = min(self._taken_at, now())
         counted = held or send.hurried_at < math.inf
         deadline = self._deadline(counted, paused)
-        if counted and self._direct and send.outcome is TAKEN:
+        if counted and self._direct and send.outcome is TAKEN and not self._maybe_unread:
             # A client says so if its agent leaves a reply unread. So if its own kernel has the reply, and
             # answers a probe after the receipt was due, the agent has stayed and is only paused.
             heard_at = now() - self._caller.quiet_s()
@@ -62,7 +67,7 @@ class ReceiptWait:
         if not send.called_off and (left_s := deadline - now()) > 0:
             return min(left_s, _LOOK_S)
         if send.outcome is TAKEN:
-            send.outcome, send.cause = UNKNOWN, NO_RECEIPT
+            send.outcome, send.cause = (RESET, UNREAD) if self._maybe_unread else (UNKNOWN, NO_RECEIPT)
         return None
 
     @property
