@@ -54,3 +54,17 @@ python benchmarks/one_worker.py . --kind tools --sending ours --seconds 420 --ho
 ```
 
 A worker that does make garbage still stops for as long, and so does one whose failed calls had 64 MiB in bodies of over 1 MiB. A restore was not run.
+
+## Small garbage needs a count after all
+
+Memory alone is no bound. Small cycles, as a client that leaves or a malformed request makes, lie among live objects, so their pages stay when they are collected. The next limit is then half as much again, for good.
+
+One worker of three hosts got 100,000 requests from 16 clients in about two minutes: eight in ten malformed, one left in mid-generation, and one answered. Each row is one run.
+
+| Collects by | MiB after 25,000 | 50,000 | 75,000 | 100,000 |
+| --- | --- | --- | --- | --- |
+| 300,000 objects, or memory | 136 | 142 | 141 | 142 |
+| Memory alone | 148 | 193 | 266 | 274 |
+| **Memory, or 300,000 objects and one for each 256 bytes that calls explain** | 143 | 150 | 153 | 153 |
+
+The second collected at 131, 194 and 282 MiB, and fell to no less than 131, 187 and 266. The allowance is for a pause's live objects, which the old backstop took for garbage.

@@ -71,6 +71,24 @@ async def test_a_worker_collects_only_once_its_memory_has_grown_by_more_than_its
     collecting.cancel()
 
 
+@pytest.mark.parametrize(("calls_mib", "limit"), [(0, 300_000), (50, 504_800)])
+async def test_small_garbage_is_collected_though_it_only_fills_the_holes_that_earlier_garbage_left(
+    show, monkeypatch, calls_mib, limit
+):
+    monkeypatch.setattr(collector, "WEIGH_S", 0)
+    monkeypatch.setattr(collector, "resident_bytes", lambda: 2**30)
+    gc.collect()
+    collecting = asyncio.create_task(show.watcher.collect_by_memory(lambda: calls_mib * 2**20))
+    most = 0
+    for _ in range(100):
+        await asyncio.sleep(0)
+        for _ in range(10_000):
+            (cycle := []).append(cycle)
+        most = max(most, gc.get_count()[0])
+    collecting.cancel()
+    assert limit < most < limit + 30_000
+
+
 @pytest.mark.parametrize(
     ("is_worker", "busy", "growth", "gives_back"),
     [(True, True, 0, False), (True, False, 0, True), (False, True, 0, False), (False, True, 2**30, True)],

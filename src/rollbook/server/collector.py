@@ -28,6 +28,8 @@ LEAST_GROWTH = 64 * MIB
 """Memory may grow by this much between a worker's collections, or by half if that is more."""
 CROWDS_GROWTH = 3
 """And by so many times that in a crowd."""
+SPARE_OBJECTS, BYTES_PER_OBJECT = 300_000, 256
+"""A worker may gain this many objects between collections, and one more for so many bytes that calls hold."""
 
 
 class Collector:
@@ -62,6 +64,8 @@ class Collector:
         """For a worker. What its failed calls leave is few objects, which hold large bodies.
 
         Memory that grows with `held_bytes`, as at a start, in a pause or after a restore, is no garbage.
+        Objects are counted too: small ones leave holes, so memory does not fall when they are collected,
+        and each limit would be half as much again as the last.
         """
         self._is_weighed = True
         gc.disable()
@@ -70,7 +74,9 @@ class Collector:
             rest = size - held_bytes()
             while resident_bytes() <= size + self._growth(size):
                 await asyncio.sleep(WEIGH_S)
-                size = max(size, rest + held_bytes())
+                size = max(size, rest + (held := held_bytes()))
+                if gc.get_count()[0] > SPARE_OBJECTS + held // BYTES_PER_OBJECT:
+                    break
             gc.collect()
             give_back_memory()
 
