@@ -115,3 +115,14 @@ Two tests in `host/test_etcd_member` slept 0.5 s for etcd's own commit, and now 
 CI runs three of them, and the rest had fallen behind the product in three ways: workers that die twice are quarantined, a change must name its timeline after a restore, and a quote of a discarded equal reply is ambiguous.
 `--probes` now runs all, in 945 s on three busy cores and 635 s of CPU. One still failed there: in "a ledger that is too slow", some clients that stayed got no reply.
 I guessed that they had used up their 20 tries. They had waited the probe's 90 s, which began before the probe let the model answer, and a reply may wait 75 s to be stored. The 90 s now begin once the model may answer.
+
+## Left open
+
+The first two and the last have failed CI once each. None has an expected-to-fail test.
+
+| What | What is known |
+| --- | --- |
+| A worker that answers in 80 ms is quarantined | One deal in eight. Asking a suspect three times as often was meant to cure it, and was reverted: calls beside a slow keeper then waited 0.93 s |
+| `test_reach`, with large packets dropped one way | At `5beff884`, seed 1, a close took 1.15 s, so a call waited 1.75 s. The likely cause is that small pings pass, so the coordinator sends the close directly |
+| A copy fills below its pace | Reported at `b5c543c8`, seed 700243, and not rerun: it closed its gap at 2 KB/s of a pace of 5, while the log grew 28 times as fast as the pace |
+| `test_where_it_stays_behind_its_signals_and_its_death_are_the_agents` hangs | The parent and the agent were both stopped, and the relay had a SIGCONT pending that the parent had never passed on. By reading: the group's SIGCONT discards the relay's pending SIGTSTP, so the relay takes that for the parent's alone, and stops the agent again. The parent follows it. Another SIGCONT should end that |
