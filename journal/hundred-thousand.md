@@ -245,7 +245,8 @@ So the seventh run's pass did not carry over. These VMs also lost more time, and
 | Prepares took 0.17 to 0.27 s, and the run's first 0.52, against 0.4 or more and 2.6. The client kept to one coordinator | |
 | Six keepers stopped with "Bad file descriptor" while they filled new copies | A thread used a segment's descriptor after it was closed. Fixed in `7b7589c0` |
 | Without the rack, four pauses outlasted their limit and one prepare was refused. The two that committed stalled for 11 s | One reopening in four went to the lost rack, and the wait for quiet rollouts never ended beside a slow worker. Both were found by reading, and fixed in `e0441347` |
-| Two calls lay 0.8 and 1.5 s unread, and reached the model 29.3 s after that | See the next run |
+| Two calls reached the model 29.3 s after their worker read them, and were sent 0.8 and 1.5 s before that | Open. One machine's clock was then off by up to 5.9 s, through a fault of the drill that is mended (`5beff884`), so those two are uncertain |
+| Two retries got their replies after 40 s, across two pauses in a row. Neither waited for the model | The drill now counts such retries as not judged (`72f4c6aa`). This run failed by the rule that it had |
 | 67,409 requests got `ledger_busy`. About 45 of 64 shards had two voters, and each burst matches one surviving host that fell 5 s behind | Open. The survivors were 80% busy, and one had 41% of its time stolen |
 | The refused pauses made the run three minutes longer, so the hosts' disks filled, and 85,727 requests got `disk_full` | The drill deletes no checkpoint |
 
@@ -255,3 +256,21 @@ In each that we read, the model had ended the reply 16 to 18 s in, as the rig en
 An idle checkpoint on 64 hosts of 16 workers took 440 ms at the median of 12, and 190 for a trainer that does not wait for the commit.
 
 **Our own waste.** A search through the record hung for ten minutes, in which all 67 machines stood idle.
+
+## A ninth run
+
+**The question.** Does it pass with those fixes? It ran at `fe2b1c2e`, with the same command, while 58 more of our machines timed [the smaller sizes](where-the-time-goes.md#one-commit-at-every-size).
+
+**It failed, and never reached its roll.** The hosts had far less CPU than the load needs: the median one lost a third as much time as it ran, and three lost more than they ran. In the first run those figures were 9% and 58%.
+The p99 was 8 s before any pause or fault. The first checkpoint stalled for 27 s, and all ten tries at the next were refused.
+
+| Promise | Over 2,526,762 replies |
+| --- | --- |
+| Durable, continuous, never wrong, seen | Held, through a rewind, a restore and a power loss |
+| Exact | **Broken five times.** A reply was sent 2 to 12 s after its client's retry or cancel. In the four retries both tries got the same call. Each was read by its client, and four were on the two hosts that lost most time. The one checkpoint had no wrong row |
+| No wait over 30 s | **Broken 461 times.** The five that were listed were on the host that lost most. They reached the model within 1.1 s, and their finished replies then waited 34 to 40 s |
+
+No keeper crashed. Neither violation is traced, and neither has a test.
+
+**We cannot say that the new code had no part in it.** At 40,000, on machines as bad, it stalled for less than half as long as `55e4f30f`. But we did not run the eighth run's code beside it.
+Starting both groups of machines at once was a mistake: they may have taken time from each other, and no time was left for a run alone.
