@@ -135,7 +135,7 @@ Half of a call's time is the interpreter's, and [no function has 2% of it](batch
 | Two of 8 | 12,748 | 94% | 1.0 to 1.4 s |
 | One of 16 | 12,507 | 92%, against a target of 85% | 1.4 s |
 
-![Throughput against hosts](../docs/plots/throughput.svg)
+![Throughput against hosts](throughput.svg)
 
 The limit was the hosts' cores, of which the stub took about 40%.
 
@@ -489,3 +489,25 @@ and the drill's agents, which keep their URL, got 98% of the 503s from it.
 At 100,000, a host lost power during the roll, and then one of four racks was cut off for good. The plot, the latencies and the 503s include that time.
 Every checkpoint committed at its first try and was saved, in 26 to 100 s. The two pauses without the rack stalled for 16 and 10 s. Before the faults, readers were at most 3.1 s behind,
 and a rewind of 2,000 rollouts took 0.7 s. [The drill failed](hundred-thousand.md#the-whole-run) for one reply that was read and recorded as unconfirmed, and for 63 waits of over 30 s.
+
+## While 0.4.0 was made
+
+[Where the time goes](where-the-time-goes.md) has the stalls, and [Second sight](second-sight.md) the other gateways.
+
+### CPU beside an earlier release
+
+[`benchmarks/beside.py`](../docs/contributing/rigs.md) with `--warm 8 --seconds 12`, in turn with `1b8c8a4` on an idle 32-core VM. CPU is in ms a call, as the median and range of three runs. The target was half.
+
+| Chat calls | `595eed4` | `1b8c8a4` |
+| --- | --- | --- |
+| `rate --tls`, 250 KB | **7.1** (6.7 to 7.5) | 7.9 (7.4 to 8.8) |
+| `saturated`, 128 KB | **2.8** (2.8 to 2.9) | 3.4 (3.3 to 3.9) |
+
+[Earlier runs](earlier-figures.md#cpu-a-call) put a token-in call at **1.4 to 1.9** times a chat call, against a target of 1.3, and timed single features.
+
+### Long runs
+
+`rollbook drill soak --duration 3600 --control etcd` passed at `72cd73b`, over 528,216 replies and 90 checkpoints. Memory rose by at most 3.4 MiB a process in the last quarter.
+
+The simulator ran 50,000 fresh seeds on the commits up to `71b3fa6`. [Eight still fail](simulator.md): two train on an unread reply under a listed [assumption](../docs/assumptions.md),
+three leave out a proven reply, one gets a needless 503, and two are gaps of the oracle.

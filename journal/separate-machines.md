@@ -35,7 +35,7 @@ No machine was destroyed in this run.
 
 ## The second run
 
-[Performance](../docs/performance.md#failover) has its figures. One host was destroyed, its
+[Another page](earlier-figures.md#failover) has its figures. One host was destroyed, its
 neighbour lost power 92 s later, and an etcd member came back from a power cut with an empty disk.
 
 **At first the cluster never started.** By now etcd needed TLS, and the supervisor that stands in for a member closed each

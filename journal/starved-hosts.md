@@ -100,6 +100,6 @@ Neither load nor a pause has a part in it. The rate fits the 62 of 1,411,770 at 
 
 **The question.** With the hand-over, what is the worst of 20 stalls at 4,000 and at 40,000 rollouts on 16 hosts? The stall of 35 s came only on VMs, and one machine cannot carry 40,000.
 
-At `96ce2f2`, the drill's worst of 20 was 1.4 s at 4,000 and 5.8 s at 40,000, with medians of 0.76 and 1.9. [Performance](../docs/performance.md#checkpoints-under-load) has the table.
+At `96ce2f2`, the drill's worst of 20 was 1.4 s at 4,000 and 5.8 s at 40,000, with medians of 0.76 and 1.9. [Another page](earlier-figures.md#checkpoints-under-load) has a table.
 The median host had 60% and 25% of stolen time. No older commit ran beside these, so they show neither a gain nor a loss, only that 35 s did not recur.
 The worst at 40,000 had a slow host as its coordinator, whose workers were quarantined during that pause. The drill's plain agents then tried them 218,032 times in three minutes.
