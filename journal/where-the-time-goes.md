@@ -229,9 +229,10 @@ The code was `fe2b1c2e`. [Performance](../docs/performance.md#checkpoints-under-
 | 4,000, `each`, not waiting | 53 | 25 | 22, 42, 79 | 178 | 20.6 |
 | 40,000, `55e4f30f` | 1,502 | 2,638 | | 3,370 | 10.2 |
 | 40,000, plain | 261 | 1,452 | 591, 747, 1,057 | 1,679 | 8.1 |
+| 40,000, `each`, not waiting | 84 | 63 | 143, 258, 594 | 368 | 8.4 |
 | 40,000, a restore | | | 2,723, 5,150, 8,205 | | |
 
 - **The model's gain for a plain pause did not show.** It had promised a fifth. At 4,000 the prepare is quicker than the earlier release's, and the commit is slower. The eighth run's code took 414 ms on other machines.
 - No worker stopped for a collection of over 5 ms, in 20 pauses or in the restore. Keepers' young collections still took up to 0.3 s.
 - At 40,000 the last host had lost 40% of its time or more in 13 of 20 commits. Each cold start that we could read in the rig drew 1,800 to 9,600 `ledger_busy`, and `55e4f30f`'s drew 2,700. The drill's drew none.
-- The first run with `each` at 40,000 shared the farm with the run at 100,000. Its first commit was refused for a host that lost over half of its time, and the rig stops there. We ran it again at the end.
+- The first run with `each` at 40,000 shared the farm with the run at 100,000. Its first commit was refused for a host that lost over half of its time, and the rig stops there. We ran it again at the end, and it took 0.16 of the earlier release's plain pause.
