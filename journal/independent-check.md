@@ -10,7 +10,7 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-[The latest round](#rolls-adoption-and-aborts) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+[The latest round](#the-record-at-0f92399e) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
 runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
 whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
@@ -716,3 +716,48 @@ Not run: those that need a real engine, verl or Slurm, and those for the sandbox
 In `churn` (seed 81101), ten calls waited 31 to 51 s for the model, and seven rows had only a bound for their version. Wherever such a wait ended in a reply, the row shows that the worker had sent the call on within 0.1 s.
 In `mixed` (81112), a roll took 26 s after a rack's loss, of which the commit was 0.6 s. The record does not time its holds, so the rest is not traced.
 The likely cause is that Linux shares CPU among sessions: each host has its own, and the six checkers had one between them. Later runs gave each checker a session, and no check was changed.
+
+### An overloaded record, which failed
+
+At `185f563d`, eleven parts at once shared eight cores, each with 10 to 26 processes waiting. **Six of the eight records that began so exited 1.** None had a lost or wrong row, link or sample.
+
+| Part and seed | What broke | Trace |
+| --- | --- | --- |
+| `mixed`, 91212 | Eleven calls waited 34 to 41 s, most for a 503, and their host was not quarantined in 60 s | **This breaks the fifth promise.** All were on the host that the fault lets run a tenth of the time, so it had about 1% of a core or less. It had been evicted as silent, and logged nothing |
+| `mixed`, 91213 | A roll took 20 s after a rack's loss | It opened in 1 s. The holds and snapshots took the rest, and the record does not time them |
+| `churn`, 91201 | No segment was dropped under load | The disk came back afterwards. The likely cause is that compaction yields to calls |
+| `churn`, 91202 | Leads were uneven after four changes of hosts | A keeper logged that it was starved, and rested, as the manual says |
+| `faults`, 91203 | One call had no answer for 38 s as all hosts restarted | Probably the checker's. Its agent was waiting for a cancel, and over TLS it sends a request only when it next reads |
+| `long`, 91210 | Seven rows' times left out their first pieces, and two holds of 5 s let their replies go after 7 and 8 s | Each of five that we read was a retry that started again from saved tokens, four of them beside a change of leader. The check allows that only beside a fault. The holds were not traced |
+
+Four more, at `d0a11d9c` and a lighter load, passed. So did every probe, on one commit or the other.
+
+### The record at `0f92399e`
+
+Every part of `everything` ran once, at about two cores for each record. The six that had failed kept their seeds, and the others had 92300 and up. **One record and one probe exited 1.**
+
+| Part | Runs | Requests | Faults | Cases broken |
+| --- | --- | --- | --- | --- |
+| `faults` with TLS, `early`, `starved` | 3 | 17,095 | 24 | 1, by the check's mistake |
+| `churn`, `growth` | 3 | 18,463 | 50 | 0 |
+| `rolls`, `long` | 4 | 16,662 | 22 | 0 |
+| `lives`, `mixed`, `forks` | 6 | 72,310 | 55 | 0 |
+| All records | 16 | 124,530 | 151 | 1 |
+
+The faults of `churn` and `growth` include the freezes in which a disk is copied. Both runs of `stories` passed, and all 784 forgeries were noticed. The probes, with `crowds`, met 6,934 of 6,935 expectations. One of them needs SQLite, which `everything` does not give it, and so ran by itself.
+
+**The one case** was a retry that a checkpoint lacked, in seed 91203. Its first try reached the model 7 ms before the `prepare` was sent. The retry reached its worker 37 ms after, was admitted in the next epoch, and adopted that generation.
+The check took the generation for the retry's own, since it began after the retry had connected. With [a patch](patches/adopted-generation.patch.gz) that asks for a generation which no earlier try could own, the same record breaks none of 33 cases, where it broke 1 of 35, and every forgery is still noticed. Nobody else has read that patch, so it is not applied.
+
+**The one expectation** is that no shard changes its term while 900 large calls meet a cluster on one core. Other parts shared that core. A keeper logged that it was starved, and handed two leads over.
+The checkpoint and the replies were exact. The probe is unchanged, and was not run again. It had passed at `2c896a86` and `d0a11d9c`.
+
+| Also at that commit | Result |
+| --- | --- |
+| Simulator seeds 923,000 to 924,999 | None failed |
+| Directories and archives written by `55e4f30f` and by `7ff6d210` | Each met 210 expectations on SQLite, 210 on etcd, and the 554 of `older_kinds`. The kept files of earlier releases opened too |
+| The programs of `55e4f30f`'s manual, by its own tests | 34 of 35 pass. The other runs `rollbook simulate`, which has left the wheel |
+| A wheel and a git URL, each in a new environment | The README's job ran twice, and `status` and `verify` passed |
+| The scripts of stray rollouts, slow rounds and a slow host, on ten cores | None shows its bug. With rounds of 0.2 s, 390 calls a second of 407 went on |
+
+Not checked from outside: separate machines, S3, real engines, and a sync that a disk ignores.
