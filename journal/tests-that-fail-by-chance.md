@@ -126,3 +126,10 @@ The first two and the last have failed CI once each. None has an expected-to-fai
 | `test_reach`, with large packets dropped one way | At `5beff884`, seed 1, a close took 1.15 s, so a call waited 1.75 s. The likely cause is that small pings pass, so the coordinator sends the close directly |
 | A copy fills below its pace | Reported at `b5c543c8`, seed 700243, and not rerun: it closed its gap at 2 KB/s of a pace of 5, while the log grew 28 times as fast as the pace |
 | `test_where_it_stays_behind_its_signals_and_its_death_are_the_agents` hangs | The parent and the agent were both stopped, and the relay had a SIGCONT pending that the parent had never passed on. By reading: the group's SIGCONT discards the relay's pending SIGTSTP, so the relay takes that for the parent's alone, and stops the agent again. The parent follows it. Another SIGCONT should end that |
+
+Two more failed once each, in a later run.
+
+| What | What is known |
+| --- | --- |
+| `test_a_run_that_begins_with_a_restore_keeps_its_first_steps_rollouts` finds debug lines in its log | `drill/rounds.py` leaves the timing logger at `DEBUG`, so the test fails after a drill in the same process |
+| `test_the_archive_keeps_what_folders_name_and_the_cluster_what_was_released` finds six checkpoints, not four | Thinning removed no more in the minute after the last save. Not traced |
