@@ -148,6 +148,17 @@ def nothing_missing(h):
                 yield kinds.get(call) == "delivered", (c["name"], "lacks inherited", call)
 
 
+def is_its_own(h, receipt, made):
+    """Then its start shows that the call was admitted. A retry may adopt an earlier try's in a pause."""
+
+    def awaits_one(a):
+        own = any(a["began"] < g["start"] < made["start"] for g in h.made[a["tag"]])
+        return a["began"] < receipt["began"] and made["start"] < a["ended"] and not own
+
+    earlier = (a for a in h.attempts if a["tag"] == receipt["tag"])
+    return made["start"] > receipt["began"] and not any(map(awaits_one, earlier))
+
+
 @check("1 exact: holds every held call whose client stayed")
 def held_kept(h):
     for c in h.committed:
@@ -160,7 +171,7 @@ def held_kept(h):
                 ready = (
                     ready and receipt["conduct"] != "read and reset"
                 )  # That send was not seen to be taken.
-                if ready and any(g["start"] > receipt["began"] for g in made):
+                if ready and any(is_its_own(h, receipt, g) for g in made):
                     yield kinds.get(call) == "held", (c["name"], kinds.get(call), receipt)
 
 
