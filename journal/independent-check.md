@@ -747,7 +747,7 @@ Every part of `everything` ran once, at about two cores for each record. The six
 The faults of `churn` and `growth` include the freezes in which a disk is copied. Both runs of `stories` passed, and all 784 forgeries were noticed. The probes, with `crowds`, met 6,934 of 6,935 expectations. One of them needs SQLite, which `everything` does not give it, and so ran by itself.
 
 **The one case** was a retry that a checkpoint lacked, in seed 91203. Its first try reached the model 7 ms before the `prepare` was sent. The retry reached its worker 37 ms after, was admitted in the next epoch, and adopted that generation.
-The check took the generation for the retry's own, since it began after the retry had connected. With [a patch](patches/adopted-generation.patch.gz) that asks for a generation which no earlier try could own, the same record breaks none of 33 cases, where it broke 1 of 35, and every forgery is still noticed. Nobody else has read that patch, so it is not applied.
+The check took the generation for the retry's own, since it began after the retry had connected. It now asks for a generation that no earlier try could own. The same record then breaks none of 33 cases, where it broke 1 of 35, and every forgery is still noticed. Two others read that change.
 
 **The one expectation** is that no shard changes its term while 900 large calls meet a cluster on one core. Other parts shared that core. A keeper logged that it was starved, and handed two leads over.
 The checkpoint and the replies were exact. The probe is unchanged, and was not run again. It had passed at `2c896a86` and `d0a11d9c`.
