@@ -80,10 +80,19 @@ class Parent:
                     continue
                 # The relay has had it too if it was sent to the whole group. Then so has the agent.
                 has_it = signal.sigtimedwait([said[0]], 0) and os.getpgid(agent) == os.getpgrp()
+                # Unless a SIGCONT to the group has since wiped it out, and it would stop the agent anew.
+                has_it = has_it or (said[0] in OF_JOB_CONTROL and self._has_stopped_since())
                 if not has_it or said[0] == signal.SIGCONT:
                     os.kill(agent, said[0])
         with suppress(OSError):
             os.kill(agent, signal.SIGKILL)
+
+    def _has_stopped_since(self) -> bool:
+        """Whether the parent has already said that the agent stopped, further down the line."""
+        try:
+            return AGENT_STOPPED in self.line.recv(4096, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return False
 
 
 def stay_behind() -> Parent:
