@@ -14,9 +14,11 @@ def collected(checkpoint: str, lines: list[str]) -> Iterator[None]:
         lines.extend([line] if ours else [])
         return not ours
 
+    level = _logger.level
     _logger.setLevel(logging.DEBUG)
     _logger.addFilter(keep)
     try:
         yield
     finally:
         _logger.removeFilter(keep)
+        _logger.setLevel(level)
