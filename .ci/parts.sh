@@ -5,11 +5,12 @@ names=()
 declare -A pids
 export PYTEST_ADDOPTS="--durations=25 ${PYTEST_ADDOPTS:-}"
 
-# part NAME COMMAND... runs beside the rest, unless the machine is so small that it would slow the clusters down.
+# part NAME COMMAND... runs beside the other parts of its turn.
 part() {
     local name=$1
     (
         set +e
+        [[ ! ${own_cores:-} ]] || taskset --pid --cpu-list "$own_cores" $BASHPID >/dev/null
         # pytest keeps the failed tests' files of its last three runs in one root, so each part has its own.
         mkdir -p "${PYTEST_DEBUG_TEMPROOT:=${TMPDIR:-/tmp}/ci-$name}" && export PYTEST_DEBUG_TEMPROOT
         TIMEFORMAT="began at $SECONDS s, took %0R s and %0U + %0S s of CPU"
@@ -21,7 +22,22 @@ part() {
         exit $status
     ) &
     names+=("$name") pids[$name]=$!
-    (($(nproc) >= 12)) || tail --pid $! -f /dev/null
+}
+
+# Waits for every part so far.
+end_turn() {
+    local name
+    for name in "${names[@]}"; do tail --pid "${pids[$name]}" -f /dev/null; done
+}
+
+# part_on_quarter N NAME COMMAND... has that quarter of the cores. If that is under eight, it has a turn of its own.
+part_on_quarter() {
+    local cores size own_cores=
+    read -ra cores <<<"$(python -c 'import os; print(*sorted(os.sched_getaffinity(0)))')"
+    size=$((${#cores[@]} / 4))
+    ((size < 8)) || own_cores=$(IFS=, && echo "${cores[*]:$1*size:size}")
+    part "${@:2}"
+    [[ $own_cores ]] || end_turn
 }
 
 # after NAME COMMAND... runs once that part has ended.

@@ -137,17 +137,10 @@ lint() {
     lint-imports >/dev/null || lint-imports
 }
 
-# Runs a command in Linux's idle class, which gives up a core the moment that any other process wants it.
-# A cluster takes a process that is starved for 3 s as failed, so work that reads no clock must never compete with one.
-on_spare_cores() {
-    if works chrt --idle 0 true; then chrt --idle 0 "$@"; else nice -n 19 "$@"; fi
-}
-
 # Arguments go to pytest. A runner and its clusters mostly wait, and use about 0.75 of a core, but in bursts.
 # Long tests are side by side, so idle runners must take them from busy ones.
 test_clusters() {
-    local cores runners
-    cores=$(nproc) runners=$((cores >= 24 ? cores * 3 / 4 : cores >= 12 ? cores * 5 / 8 : cores / 3))
+    local runners=$(($(nproc) * 5 / 8))
     pytest -n "$((runners < 1 ? 1 : runners > 24 ? 24 : runners))" --dist worksteal "$@"
 }
 
@@ -158,6 +151,6 @@ clockless=(tests/{sim,core,wire,fuzz,native})
 # test_clockless RUNNERS. The longest go first, and are dealt singly, so that all runners end together.
 test_clockless() {
     # shellcheck disable=SC2046
-    on_spare_cores pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{saved_tokens,overload,plants,seeds}.py \
+    pytest -n "$1" --dist load --maxschedchunk 1 tests/sim/test_{saved_tokens,overload,plants,seeds}.py \
         $(find "${clockless[@]}" -name 'test_*.py')
 }

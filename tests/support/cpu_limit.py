@@ -1,4 +1,4 @@
-"""A pytest plugin. Tests that read no clock get only spare cores, and may stand still for minutes.
+"""A pytest plugin. Tests that read no clock share their cores, and may stand still for minutes.
 
 So their time limit counts their own CPU, which no neighbour uses up.
 """

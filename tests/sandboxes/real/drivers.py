@@ -32,7 +32,9 @@ def podman(image):
         folders = [
             f"--{each}={home}/{each[:4]}" for each in ("root", "runroot", "tmpdir", "network-config-dir")
         ]
-        program = ["podman", *folders, "--cgroup-manager=cgroupfs", "--events-backend=none", "--runtime=runc"]
+        # When a container runs out of memory, podman's monitor leaves a file in its own working directory.
+        program = ["env", f"--chdir={home}", "podman", *folders]
+        program += ["--cgroup-manager=cgroupfs", "--events-backend=none", "--runtime=runc"]
         files = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 2**16)
         options = [
             f"--ulimit=nofile={files}",
