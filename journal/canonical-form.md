@@ -140,7 +140,7 @@ Unless a tool call's id, the reasoning, `previous_response_id` or `Rollbook-Pare
 | The history fits one call, but | That call's reply is |
 | --- | --- |
 | Another reply to its prompt begins the same and is longer, so the harness may have cut that one | Masked |
-| The agent has gone on from it before, and has since had the same turns at the end of a longer history that does not descend from it, whose start it may have dropped | Already proven |
+| The agent has gone on from it before, and has since had the same turns at the end of a longer history, whose start it may have dropped | Already proven |
 | A restore or a rewind discarded an equal call, and the request has neither a new key nor the timeline in its URL | Proven |
 
 If that call's send is in doubt, the request still makes it a row, provided that it has the key and the URL that the reply went to.

@@ -111,7 +111,6 @@ A mark in a tool call's id tells these apart. Otherwise send `Rollbook-Parent`.
 | Taken to be | Looks the same | Then | Tests |
 | --- | --- | --- | --- |
 | The agent goes on from that call | An edit other than a cut has made its history equal that call's whole prompt and reply | The link is `verified`, and that reply is trained on | `test_a_history_that_was_rewritten_to_equal_another_draw_is_not_verified_to_it` |
-| The agent goes on from a reply again, after a sub-agent that began there got an equal one | The sub-agent goes on, and has dropped the turns between the two | The link names the earlier call, whose reply it has too. The later is masked unless something else proves it | `test_a_window_that_comes_to_equal_its_own_earlier_history_is_not_verified_to_it` |
 | The agent read the shorter of two draws, with no acknowledgement | That one was lost, and it cut the longer to the same text | The lost reply is a row, though masked | `test_a_draw_in_doubt_with_which_a_longer_one_begins_is_a_row_just_if_it_was_read` |
 
 ### A prompt of token ids may hide a later reply

@@ -12,3 +12,5 @@ Dropping the rule for windows altogether would have been less code. But then not
 **Beside it.** A history that equals one draw was verified to it even if `Rollbook-Parent` named another, though the manual gave that header as the remedy. It is now `ambiguous`, and only the named reply is proven.
 
 **Tests.** In `tests/core/test_links.py`: `test_a_sub_agents_equal_reply_does_not_unlink_the_main_line`, which takes the place of a test that demanded the opposite for the same bytes, and `test_a_history_that_equals_another_draw_than_the_named_one_is_not_verified_to_it`.
+
+**Undone,** but for the part on `Rollbook-Parent`, since it [gave a wrong link](a-window-is-verified-to-its-own-earlier-call.md).

@@ -1,5 +1,6 @@
 """Which call a request goes on from, through the real fingerprints, when its harness changes the history."""
 
+from itertools import product
 from random import Random
 
 import pytest
@@ -478,6 +479,13 @@ def test_a_draw_that_no_cut_of_another_gives_is_verified(run, kind, draws):
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_window_that_comes_to_equal_an_earlier_history_is_not_verified_to_it(run, kind):
+    said(run, kind, "first", ["q"], "ls")
+    assert said(run, kind, "second", ["q", "ls", "one file"], "ls").id == "first"
+    assert said(run, kind, "third", ["q", "ls", "two files"], "pwd").link == "unresolved"
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
 def test_a_window_that_comes_to_equal_another_threads_history_is_not_verified_to_it(run, kind):
     said(run, kind, "first", ["q"], "ls")
     assert said(run, kind, "second", ["q", "ls", "one file"], "cat").id == "first"
@@ -502,15 +510,38 @@ def test_naming_an_ancestor_costs_no_link(run, kind):
 
 
 @pytest.mark.parametrize("restored", [False, True])
-def test_a_sub_agents_equal_reply_does_not_unlink_the_main_line(run, restored):
-    """A window over the sub-agent's history sends the same. It has the first reply too."""
+def test_a_sub_agents_equal_reply_splits_the_main_line_and_costs_it_no_turn(run, restored):
+    """A window over the sub-agent's history sends the same bytes, so the parent is unknown."""
     kind = "messages"
     said(run, kind, "first", ["q"], "OK.")
     assert said(run, kind, "sub-agent", ["q", "OK.", "Check the lint."], "OK.").id == "first"
     run.round_trip() if restored else run.seal()
-    assert said(run, kind, "next", ["q", "OK.", "The test's output."], "Done.").id == "first"
-    run.declare(ending="finished", ack="next")
-    assert run.trained() == {"first", "next"}
+    link = said(run, kind, "next", history := ["q", "OK.", "The test's output."], "Done.")
+    assert (link.reason, set(link.candidates)) == ("ambiguous", {"first", "sub-agent"})
+    assert said(run, kind, "last", [*history, "Done.", "Sure?"], "Yes.").id == "next"
+    run.declare(ending="finished", ack="last")
+    assert run.trained() == {"first", "next", "last"}
+
+
+@pytest.mark.parametrize(("named", "turns"), [("first", {"first"}), ("second", {"first", "second"})])
+def test_naming_the_parent_of_such_a_tie_trains_on_the_line_that_was_taken(run, named, turns):
+    said(run, "messages", "first", ["q"], "ls")
+    said(run, "messages", "second", ["q", "ls", "one file"], "ls")
+    link = said(run, "messages", "third", ["q", "ls", "two files"], "pwd", parent=named)
+    assert link.id == ("first" if named == "first" else None)
+    run.declare(ending="finished", ack="third")
+    assert run.trained() == {*turns, "third"}
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("window", [1, 2, 3])
+def test_no_window_over_any_run_of_two_replies_is_verified_to_another_than_its_last(kind, window):
+    for replies in product(["ls", "pwd"], repeat=window + 3):
+        run, turns = Run("ledger"), []
+        for n, reply in enumerate(replies):
+            link = said(run, kind, f"call {n}", ["q", *turns[-2 * window :]], reply)
+            assert link.id in (None, f"call {n - 1}"), (replies, n)
+            turns += [reply, "output"]
 
 
 @pytest.mark.parametrize("kind", ["messages", "ids"])
@@ -519,8 +550,7 @@ def test_a_step_back_after_a_repeated_reply_keeps_the_chain_of_proofs(run, kind)
     run.round_trip()
     said(run, kind, "second", history := ["q", "north", "A road."], "north")
     said(run, kind, "dropped", [*history, "north", "A road."], "north")
-    link = said(run, kind, "last", [*history, "north", "Think again."], "east")
-    assert link.id == ("second" if kind == "messages" else None)  # Token ids need `Rollbook-Parent` to fork.
+    assert said(run, kind, "last", [*history, "north", "Think again."], "east").link == "unresolved"
     run.declare(ending="finished", ack="last")
     assert run.trained() == {"first", "second", "last"}
 
@@ -537,13 +567,6 @@ def test_a_lookalike_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link
     assert link.id == ("a" if new_key else None)
     run.declare(ending="finished", ack="next")
     assert run.trained() == {"a", "next"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A main line after a sub-agent sends this.")
-def test_a_window_that_comes_to_equal_its_own_earlier_history_is_not_verified_to_it():
-    said(run := Run("ledger"), "messages", "first", ["q"], "ls")
-    said(run, "messages", "second", ["q", "ls", "one file"], "ls")
-    assert said(run, "messages", "third", ["q", "ls", "two files"], "pwd").id != "first"
 
 
 @pytest.mark.xfail(strict=True, reason="An agent that used the other draw sends the same.")

@@ -149,8 +149,8 @@ def _quotes_a_first_draw(book: Book, request: CallRequest, matches: list[Call], 
 def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[Call]:
     """The calls whose history would equal this one's, with the reply's end or the first turns cut off.
 
-    A window comes to equal only a history that its agent has already gone on from. A call that descends
-    from `match` is no look-alike: whoever has its reply has `match`'s too, and this history is exactly that.
+    A window comes to equal only a history that its agent has already gone on from. That includes its own
+    start, so a call that descends from `match` can be a look-alike too.
     """
     assert match.history_digest
     found = branch.longer_than(match.history_digest)
@@ -160,7 +160,7 @@ def _look_alikes(branch: Branch, fingerprint: Fingerprint, match: Call) -> list[
         )
         alike = (c for c in since if not c.beyond_restored_client and _ends_alike(branch, match, c))
         longer = (c for c in alike if _is_longer(branch, fingerprint, match.history_digest, c))
-        found += islice((c for c in longer if not _leads_to(branch, [c], match)), 1)
+        found += islice(longer, 1)
     return found and [call for call in found if _has_reasoning(fingerprint, call)]
 
 
