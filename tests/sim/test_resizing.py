@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 from itertools import count, islice
 from random import Random
 
@@ -21,6 +22,7 @@ from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.plants import Plant
 from rollbook.sim.run import simulate
 from tests.sim.stage import Scripts, perform
+from tests.sim.storage_steps import log_on, some_calls
 
 script = Scripts()
 FAULTS = (*shape.PROCESS_FAULTS, *shape.NETWORK_FAULTS, *shape.CONTROL_FAULTS, "slow_disk", "full_disk")
@@ -175,6 +177,43 @@ async def two_hosts_go_on_as_one_once_the_dead_one_is_drained(stage):
     await within(stage, 15, lambda: roster() == {"h0"}, "Its worker still counts.")
     await stage.health()
     await served(stage)
+
+
+async def rot_far_back(stage, host):
+    """In a place that the scrubber does not come to in time."""
+    for each in stage.cluster.hosts:
+        log_on(stage, each).scrub = partial(asyncio.sleep, 0)
+    await some_calls(stage, 3)
+    log, file = log_on(stage, host), stage.cluster.drives[host].files[0]
+    await asyncio.sleep(10)
+    while log.indexed <= log.first:
+        await stage.requests.pad_logs(10)
+        await asyncio.sleep(10)
+    file.flips = {log.first: 1}
+    return file
+
+
+UNREAD = Plant(membership._with_fewer, "_is_read_back(tending) and ", "")
+
+
+@script(UNREAD, "only copy is damaged", hosts=2, resizes=True, churns=True)
+async def the_last_copy_is_mended_before_the_other_is_dropped(stage):
+    file = await rot_far_back(stage, "h0")
+    await drain(stage, "h1")
+    await within(stage, 30, lambda: stage.cluster.store.placements[0].quorum == 1, "It still has two.")
+    assert not file.flips, "The only copy is damaged."
+
+
+@script(UNREAD, "was dropped", hosts=2, resizes=True, churns=True)
+async def a_damaged_last_copy_waits_for_the_silent_host_that_can_mend_it(stage):
+    file = await rot_far_back(stage, "h0")
+    switch_on = stage.faults.host_off("h1")
+    await drain(stage, "h1")
+    await asyncio.sleep(20)
+    assert stage.cluster.store.placements[0].quorum == 2, "The sound copy was dropped."
+    switch_on()
+    await within(stage, 30, lambda: stage.cluster.store.placements[0].quorum == 1, "It still has two.")
+    assert not file.flips
 
 
 @script.each()

@@ -87,16 +87,21 @@ class Copy:
             await self._require_own(found)
             return data
         self._require_settled(start, truncations)
+        failure: type[Unreadable] = Lost
         for peer in self.peers():
-            with suppress(BadFrame, Unreachable):
+            try:
                 data, found = await read_frames(peer, start, self.indexed)
                 await self._require_own(found)
                 self._require_settled(start, truncations)
                 # One leader writes each term, so a frame with this term at this position is the same frame.
                 if all(frame.term == self._term_at(frame.start) for frame in found):
                     return await self._mend(start, data, truncations)
+            except BadFrame:
+                continue
+            except Unreachable:
+                failure = Unreadable
         self.unmended = Unmended(start, partial(self.check, start))
-        raise Unreadable(f"The frame at {start} is damaged, and no other copy has supplied it.")
+        raise failure(f"The frame at {start} is damaged, and no other copy has supplied it.")
 
     async def scrub(self) -> None:
         """Check the file's next chunk, round and round."""

@@ -192,7 +192,7 @@ class Candidate:
                 self._metronome,
                 lambda: process.crew.spawn(replica.refold()),
             )
-            process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
+            process.crew.spawn(tend_copies(process, replica.leader, replica.log, self._rebuild_after_s))
             replica.leader.noted = reached
             Janitor(process, replica.leader, replica.log).start()
 

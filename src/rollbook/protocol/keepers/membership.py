@@ -13,7 +13,8 @@ count the one that goes. It confirms only what the two that stay both have, whic
 
 A cluster of one host confirms on one copy. Its leader goes to two in the same way: it begins to count the
 learner, waits until that has all that was confirmed before, and only then writes the record. Back to one, it
-counts both until the record is written. With under three active hosts, a draining voter is not replaced.
+first reads its own copy back, and counts both until the record is written. With under three active hosts, a
+draining voter is not replaced.
 
 A host becomes a voter only if its rack has room beside the voters that stay, and a learner never counts. So
 once three voters are in three racks, any two that confirm are in two, even while a copy moves or is rebuilt.
@@ -31,6 +32,8 @@ from rollbook.core.cluster.placement import COPIES, Placement, Unfitness
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.keepers.read_back import read_back
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.room import gauge
@@ -49,6 +52,7 @@ _HAND_OVER_S = timing.RETURN_HOME + timing.PEER
 class _Tending:
     process: Process
     leader: Leader
+    log: Log
     rebuild_after_s: float
     lately: int = 0
     """What was confirmed at the last look. Under load, the third copy is always a little behind."""
@@ -66,10 +70,12 @@ class _Tending:
     """The home that could take the lead from this leader, if any, and since when."""
     balanced: object = None
     """What was known when no move was due."""
+    reading: asyncio.Task[bool] | None = None
+    """The reading back of its own copy, while that is due to become the only one."""
 
 
-async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
-    tending = _Tending(process, leader, rebuild_after_s)
+async def tend_copies(process: Process, leader: Leader, log: Log, rebuild_after_s: float) -> None:
+    tending = _Tending(process, leader, log, rebuild_after_s)
     trouble = Trouble(logger, f"Changing the copies of shard {leader.shard}")
     for host, why in leader.placement.unfit.items():
         _pass_over(tending, host, why)
@@ -123,6 +129,14 @@ def _note_second_copy(tending: _Tending) -> None:
         if leader.needed != (2 if leader.joining else 1):
             leader.count()
             leader.confirm_by(now())
+
+
+def _is_read_back(tending: _Tending) -> bool:
+    """Whether this leader's own copy has been read back. The first question starts that."""
+    process = tending.process
+    if not (reading := tending.reading):
+        tending.reading = process.crew.spawn(read_back(tending.leader, tending.log, process.pace.bytes_per_s))
+    return bool(reading and reading.done() and reading.result())
 
 
 def _is_pending(tending: _Tending) -> bool:
@@ -313,7 +327,9 @@ def _with_fewer(tending: _Tending) -> Placement | None:
     heard = [host for host in old.voters if host not in silent]
     active, own = hosts.active(tending.process.view.run), tending.process.host
     if active == [own] and old.quorum > 1:
-        return replace(old, voters=(own,), learner=None, quorum=1) if _all_have(leader, (own,)) else None
+        is_sound = _is_read_back(tending) and _all_have(leader, (own,))
+        return replace(old, voters=(own,), learner=None, quorum=1) if is_sound else None
+    tending.reading = None
     if old.quorum == 1:
         return _with_one(tending)
     if set(active) <= set(old.voters) and len(heard) > 1:
