@@ -48,7 +48,7 @@ spec:
       annotations:
         linkerd.io/inject: disabled
     spec:
-      terminationGracePeriodSeconds: 100  # `notice_s` + `drain_s` + 40.
+      terminationGracePeriodSeconds: 130  # `notice_s` + `drain_s` + 70.
       automountServiceAccountToken: false
       enableServiceLinks: false
       affinity:

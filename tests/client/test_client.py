@@ -428,9 +428,9 @@ def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
     only = worker(NOT_NOW, {"timeline": 4}, checkpoint("prepared"), checkpoint("committed"))
     book = Rollbook(only.url, TOKEN)
     assert book.restore("step") == 4
-    book.commit("step")
+    book.commit("step", metadata=1)
     restore = {"timeline": 3, "request_id": only.requests[0][1]["request_id"]}
-    commit = {"epoch": 7, "timeline": 4, "request_id": ANY}
+    commit = {"epoch": 7, "metadata": 1, "timeline": 4, "request_id": ANY}
     assert [body for _, body in only.requests if body] == [restore, restore, commit]
     assert only.glances == 1
 

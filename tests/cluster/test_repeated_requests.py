@@ -282,11 +282,28 @@ def test_a_commit_that_is_under_way_is_nothing_to_another_command():
     assert not other.about("x/commit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the first machine knows of its try.")
-def test_a_commit_from_another_machine_has_what_a_lost_one_had(scene, book, other, unanswered):
+def test_a_bare_commit_from_another_client_cannot_drop_what_a_lost_one_had(scene, book, other, unanswered):
     name = book.prepare(scene.checkpoint().name).name
-    unanswered(lambda: book.commit(name, metadata=7), "/commit")
+    late = unanswered(lambda: book.commit(name, metadata=7), "/commit")
+    with pytest.raises(RequestRejected, match="epoch_required"):
+        other.commit(name)
+    assert late().status == 200
     assert other.commit(name).metadata == 7
+
+
+def test_only_the_machine_that_began_an_attempt_commits_it_by_name_alone(scene, monkeypatch, tmp_path):
+    name = scene.checkpoint().name
+    command(scene, "checkpoint", "prepare", name)
+    with monkeypatch.context() as elsewhere, pytest.raises(AssertionError, match="begun elsewhere"):
+        elsewhere.setenv("XDG_STATE_HOME", str(tmp_path))
+        command(scene, "checkpoint", "commit", name)
+    command(scene, "checkpoint", "commit", name)
+
+
+@pytest.mark.parametrize("given", ["epoch", "metadata"])
+def test_another_client_commits_an_attempt_if_it_gives_its_epoch_or_contents(scene, book, other, given):
+    prepared = book.prepare(scene.checkpoint().name)
+    assert other.commit(prepared.name, **{given: prepared.epoch}).state == "committed"
 
 
 def test_deleting_a_checkpoint_that_the_client_took_since_is_no_repeat(scene, book, unanswered):

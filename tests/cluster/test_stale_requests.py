@@ -339,12 +339,13 @@ def test_a_refused_commit_with_no_epoch_commits_no_later_attempt(scene, verb, re
         checkpoint.abort().ok()
     assert checkpoint.commit(metadata="old", request_id="first", timeline=present(scene)).status in (404, 409)
     checkpoint.abort()
-    scene.cluster.post(f"{checkpoint.path}/{verb}").ok()
+    epoch = scene.cluster.post(f"{checkpoint.path}/{verb}").ok()["epoch"]
     uncut = scene.cluster.get(f"{checkpoint.path}/uncut").rows() if verb == "open" else []
     without = [each["rollout"] for each in uncut]
     late = checkpoint.commit(metadata="old", request_id="first", without=without)
-    assert checkpoint.commit(metadata="new", request_id="second", without=without).ok()["metadata"] == "new"
-    assert late.error == (409, "request_spent")
+    own = checkpoint.commit(epoch=epoch, metadata="new", request_id="second", without=without)
+    assert own.ok()["metadata"] == "new"
+    assert late.error == (409, "request_spent" if refusal == "unknown" else "epoch_required")
 
 
 def test_a_refusal_spends_a_commits_id_whatever_its_metadata(scene):
@@ -582,15 +583,6 @@ def test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout
     for request in *requests, ("POST", "/v1/rollouts/delete", {"rollouts": [agent.rollout]}):
         assert scene.cluster.request_as_given(*request).error == (410, "timeline_ended"), request
     assert agent.tell("finish", timeline=timeline).ok()["state"] == "finished"
-
-
-@pytest.mark.xfail(strict=True, reason="The next attempt's commit has the very same bytes.")
-def test_a_late_commit_that_names_nothing_spares_the_next_attempt(scene):
-    (checkpoint := scene.checkpoint()).prepare().ok()
-    checkpoint.abort().ok()
-    assert checkpoint.commit().status == 409
-    checkpoint.prepare().ok()
-    assert checkpoint.commit().status == 409
 
 
 def test_a_guard_in_the_query_is_not_ignored(scene):

@@ -79,3 +79,14 @@ def test_the_runs_version_is_that_of_the_present_policy(former, policy, version)
         if policy:
             back, before = weights_of(barrier.restore(ended, taken).run, policy), weights_of(run, policy)
             assert (back.version, back.served_as) == (version, before.served_as)
+
+
+@pytest.mark.parametrize(("answered_early", "newest"), [(True, "2"), (False, "3")])
+def test_weights_that_are_set_after_a_rolls_early_answer_are_not_its_newest(answered_early, newest):
+    roll = Rolling(Checkpoint("step", "rolling", 1, 1, rolling=True), 600)
+    run = after((ONLY, "2"), run=barrier.begin(after((ONLY, "1")), None, roll).run)
+    outcome = replace(run.rolling.checkpoint, state="committed")
+    for _ in range(2 * answered_early):  # The second is a repeat of the commit.
+        run = after((ONLY, "3"), run=barrier.promise(run, run, b"contents"))
+    decided = barrier.advance(after((ONLY, "3"), run=run), outcome).decided
+    assert (decided.weight_version, decided.newest_weight_version) == ("1", newest)

@@ -130,7 +130,7 @@ def until_committed(b, name):
         if answer.status == 503:
             answer = b.post(f"checkpoints/{name}/prepare")
         if answer.status == 200:
-            answer = b.post(f"checkpoints/{name}/commit")
+            answer = b.post(f"checkpoints/{name}/commit", epoch=answer.json["epoch"])
         if answer.json.get("state") == "committed":
             break
         refusals.append((began, answer.json))

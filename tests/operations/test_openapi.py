@@ -96,9 +96,13 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask("GET /v1/status")
     ask(f"POST {checkpoint}/release", {"rollouts": [{"rollout": agent.rollout, "token": 0, "ok": False}]})
     ask(f"POST {checkpoint}/commit", status=409)
+    ask(f"POST {checkpoint}/commit", {"epoch": scene.cluster.status()["epoch"]}, status=409)
     ask(f"POST {checkpoint}/abort")
     ask(f"POST {checkpoint}/prepare")
-    ask(f"POST {checkpoint}/commit", {"metadata": {"snapshots": ["a"]}})
+    ask(
+        f"POST {checkpoint}/commit",
+        {"epoch": scene.cluster.status()["epoch"], "metadata": {"snapshots": ["a"]}},
+    )
     ask(f"POST {rollout}/ack", {"call": call})
     ask(f"POST {rollout}/start", {"max_calls": 9}, rollout="started")
     ask(f"POST {rollout}/fork", {"timeline": 1, "at": call, "into": ["child", other.rollout]})

@@ -138,11 +138,18 @@ class Checkpoint:
     def __init__(self, scene, name):
         self.scene, self.cluster, self.name = scene, scene.cluster, name
         self.path = f"/v1/checkpoints/{name}"
+        self._epochs = set()
 
     def prepare(self, **body):
-        return self.cluster.post(f"{self.path}/prepare", **body)
+        answer = self.cluster.post(f"{self.path}/prepare", **body)
+        if answer.status == 200:
+            self._epochs.add(answer.json["epoch"])
+        return answer
 
     def commit(self, **body):
+        """It names its attempt only once the name has had several, which is when a trainer must."""
+        if len(self._epochs) > 1:
+            body = {"epoch": max(self._epochs)} | body
         return self.cluster.post(f"{self.path}/commit", **body)
 
     def abort(self, **body):
@@ -155,8 +162,7 @@ class Checkpoint:
         return self.cluster.get(self.path).ok()
 
     def take(self):
-        self.prepare().ok()
-        self.commit().ok()
+        self.commit(epoch=self.prepare().ok()["epoch"]).ok()
         return self
 
     def hold(self, *agents, **body):

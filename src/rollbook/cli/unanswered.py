@@ -45,7 +45,7 @@ class UnansweredFiles(Unanswered):
             except (OSError, msgspec.DecodeError) as error:
                 raise ValueError(f"Cannot read the unanswered request in {file}: {error}") from error
             self._files[request] = file
-            if age_s < (COMMIT_KEPT_S if request.verb == "commit" else KEPT_S):
+            if age_s < (COMMIT_KEPT_S if request.verb in ("commit", "begun") else KEPT_S):
                 found.append(request)
             else:
                 self.take(request)

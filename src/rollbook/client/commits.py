@@ -33,7 +33,7 @@ def objection(first: Arguments, repeat: Arguments) -> RequestRejected | None:
 
 def require_whole(unsent: Arguments, given: Arguments, epoch: int | None) -> None:
     """`unsent` never learned its attempt, so nothing of it can be filled in, nor dropped in silence."""
-    own = epoch is not None and given.keys() & set(_CONTENTS)
+    own = epoch is not None and not is_bare(given)
     if not own and (lacking := [name for name in _CONTENTS if name in unsent and name not in given]):
         raise RequestRejected(
             400,
@@ -42,6 +42,20 @@ def require_whole(unsent: Arguments, given: Arguments, epoch: int | None) -> Non
             "Commit again, with all that this attempt is to have. To leave any of that out, give its "
             "epoch and its metadata, even if that is {}.",
         )
+
+
+def is_bare(given: Arguments) -> bool:
+    return not given.keys() & set(_CONTENTS)
+
+
+def begun_elsewhere(name: str) -> RequestRejected:
+    """For a bare commit. Whoever began the attempt may have sent one with contents, which never arrived."""
+    return RequestRejected(
+        409,
+        "epoch_required",
+        f"Checkpoint {name} was begun elsewhere, so nothing here knows what its commit is to have. "
+        "Give its metadata, snapshot ids and `without`, or its epoch if it has none of those. Or abort it.",
+    )
 
 
 def sequel(request: Request, answer: CheckpointRefused | RequestRejected | NotSaved) -> Request | None:

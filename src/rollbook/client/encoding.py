@@ -21,7 +21,7 @@ def encode(value: Any) -> bytes:
 
 def as_json(value: Any) -> Any:
     """A copy, as the cluster would give it back."""
-    return json.loads(encode(value))
+    return json.loads(bytes(value) if isinstance(value, msgspec.Raw) else encode(value))
 
 
 def _plain(value: Any) -> Any:

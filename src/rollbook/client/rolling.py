@@ -109,10 +109,10 @@ class Roll(Attempt):
     async def _begin(self) -> Checkpoint:
         return await self._book.open(self.name, **self._options)
 
-    async def _commit(self, metadata: Any, on_doubt: OnDoubt | None = None) -> Checkpoint:
+    def _final_contents(self) -> dict[str, Any]:
         if unknown := [id for id, each in self._tries.items() if each.taken and id not in self.without]:
             self.without += unknown
-        return await super()._commit(metadata, self._on_doubt)
+        return super()._final_contents() | {"on_doubt": self._on_doubt}
 
     async def each(
         self,

@@ -17,6 +17,8 @@ from rollbook.client.errors import CheckpointRefused, NotSaved, RequestRejected
 T = TypeVar("T")
 BEGINNING = "begin "
 """With a checkpoint's name, it is the subject of a `prepare` or an `open`."""
+BEGUN = "begun"
+"""The subject of a note, kept like a request, of the last attempt that was begun from here."""
 
 
 def new_id() -> str:

@@ -39,7 +39,7 @@ from rollbook.client.requests.base import (
 from rollbook.client.rolling import ROLL_LIMIT_S, Roll
 from rollbook.client.steps import OnDoubt, When, distinct
 from rollbook.client.transport import ANSWER_LIMIT_S, Transport, parse
-from rollbook.client.unanswered import BEGINNING, Request, new_id
+from rollbook.client.unanswered import BEGINNING, BEGUN, Request, new_id
 
 logger = logging.getLogger("rollbook")
 
@@ -290,6 +290,8 @@ class CheckpointRequests(Requests):
                 request.id = new_id()  # A try whose answer was lost has been refused.
                 begun = await self._step(name, request.verb, with_id(request))
         self._unanswered.forget(*(checkpoint_path(name) + step for step in ("", "/commit", "/abort")))
+        self._unanswered.forget(BEGUN)
+        self._unanswered.keep(Request(BEGUN, "begun", {"name": name, "epoch": begun.epoch}))
         for deletion in self._unanswered.about("checkpoints"):
             if deletion.verb == "delete" and name in deletion.arguments["names"]:
                 self._unanswered.take(deletion)
@@ -316,6 +318,7 @@ class CheckpointRequests(Requests):
         changes. Commit again for the outcome.
 
         After an unknown outcome, a repeat has all that the first try had, and may change none of it.
+        Another client cannot know those contents, so it must give them, or `epoch`.
         """
         given = not_none(
             metadata=metadata,
@@ -325,7 +328,8 @@ class CheckpointRequests(Requests):
             wait_saved=wait_saved or None,
         )
         try:
-            request = await self._commit_request(name, epoch, as_json(given))
+            arguments = {field: as_json(value) for field, value in given.items()}
+            request = await self._commit_request(name, epoch, arguments)
             return await self._send_commit(name, request, wait=wait)
         except Unavailable as error:
             raise Unavailable(f"{error}\n{commit_unknown(name)}") from error
@@ -349,7 +353,19 @@ class CheckpointRequests(Requests):
         for first in unsent:  # This one stands for them now, even if it is refused.
             request.repeated |= self._unanswered.take(first)
         request.found |= not_none(epoch=epoch)
+        if "epoch" not in request.found and commits.is_bare(request.arguments):
+            request.found["epoch"] = await self._epoch_if_begun_here(name)
         return request
+
+    async def _epoch_if_begun_here(self, name: str) -> int:
+        """For a commit with no contents. Only where it was begun is it known that no earlier try had any."""
+        latest = await self.get_checkpoint(name)
+        own = [each.arguments for each in self._unanswered.about(BEGUN)]
+        if latest.state in _OPEN and {"name": name, "epoch": latest.epoch} not in own:
+            timeline = (await self._attempt(name, latest.epoch)).get("timeline")
+            if timeline in (None, latest.timeline):  # Otherwise the cluster says that ours has ended.
+                raise commits.begun_elsewhere(name)
+        return latest.epoch
 
     async def _send_commit(self, name: str, request: Request, *, wait: bool = True) -> Checkpoint:
         request.found.pop("left_running", None)

@@ -28,7 +28,9 @@ Kind = Literal[
     "delete_checkpoint",
     "delete_rollout",
     "claim",
+    "attempt",
 ]
+"""`attempt` is no request's kind. It names the ended attempts, for which a commit may be on its way."""
 KEPT = 64
 """Of each kind, so that a trainer that polls with one request pushes out no other's id."""
 
@@ -83,8 +85,9 @@ class Guard(Struct, frozen=True):
     def noted(self, run: R, *, done: bool) -> R:
         """One that is not `done` was refused, or may be asked for again by a sender that still waits."""
         outcomes = self._answers(run).outcomes
-        if self.request is not None and not self._has(run, done=done):
-            outcomes = (*outcomes, self._digest(done))[-KEPT:]
+        if self.request is not None:
+            own = self._digest(done)
+            outcomes = (*(each for each in outcomes if each != own), own)[-KEPT:]
         answers = run.answers | {self.kind: Answers(run.serial + 1, outcomes)}
         return cast(R, replace(cast(Struct, run), answers=answers))
 
