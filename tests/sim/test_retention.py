@@ -16,7 +16,7 @@ from rollbook.protocol.keepers.space import watch_space
 from rollbook.protocol.messages import Listen
 from rollbook.protocol.news import tell
 from rollbook.protocol.view import View
-from rollbook.sim.history import Exchange, History, Pause, Prompt, Word
+from rollbook.sim.history import Exchange, History, Pause, Prompt, Rewind, Word
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
 from tests.sim.storage_steps import stale_after_two_restores
@@ -163,3 +163,12 @@ def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
         await stage.call(stage.workers[0])
 
     assert perform(script, seed) is None
+
+
+@pytest.mark.parametrize(
+    ("life", "state", "freed"), [(1, "rewound", True), (2, "rewound", False), (1, "no", False)]
+)
+def test_only_a_rewind_of_its_own_life_lets_a_row_go_before_a_frozen_worker_sends_it(life, state, freed):
+    rewind = Rewind("r", 1, life, Pause("base", 1, 28, 0, {}), "id", False, 3, 4, state, [(state, life, 4)])
+    sent = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", 2)
+    assert History(rewinds=[rewind]).may_be_freed(sent) == freed

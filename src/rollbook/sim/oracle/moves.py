@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from rollbook.core.cluster.placement import Placement, shard_of
 from rollbook.core.cluster.run import Run
 from rollbook.sim.disk import Drive
-from rollbook.sim.history import NEVER, Exchange, History
+from rollbook.sim.history import NEVER
 from rollbook.sim.oracle.racks import misplaced
 from rollbook.sim.world import World
 
@@ -60,7 +60,7 @@ class Moves:
             for each in world.history.exchanges
             if world.history.founded_at < each.written_at < before
             and not each.replay
-            and not (world.history.given_up(each) or _may_be_freed(world.history, each))
+            and not world.history.may_be_freed(each)
             and shard_of(each.prompt.rollout, world.shape.shards) == shard
         ]
         drives = [self._drives[host] for host in placement.voters]
@@ -70,15 +70,6 @@ class Moves:
         holders = [drive.host for drive in drives if drive.synced(world.history.calls[last.call].row)]
         if len(holders) < wanted:
             world.fail("moves", f"Of the new voters {placement.voters}, only {holders} have {last}.")
-
-
-def _may_be_freed(history: History, sent: Exchange) -> bool:
-    """A restore or a rewind may have ended its life, and no checkpoint is known to have it."""
-    life = sent.timeline, sent.prompt.rollout, sent.told_life
-    over = max(history.bases, default=1) > sent.timeline
-    rewinds = (each for each in history.rewinds if each.acted or not each.state)
-    over = over or any((each.timeline, each.rollout, each.life) == life for each in rewinds)
-    return over and not any(sent.call in (each.rows or ()) for each in history.kept())
 
 
 def imbalance(run: Run, placements: Mapping[int, Placement]) -> str | None:
