@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from rollbook import CheckpointRefused, Rollbook
+from tests.support.waiting import until
 
 
 @pytest.fixture
@@ -84,3 +85,24 @@ def test_a_save_cannot_be_waited_for_without_the_commit(scene):
         f"/v1/checkpoints/{scene.checkpoint().name}/commit", wait=False, wait_saved=True
     )
     assert answer.status == 400 and "wait: false" in answer.json["error"]["message"]
+
+
+@pytest.mark.parametrize("size", [10, 5000], ids=["in its record", "attached"])
+def test_a_rolls_commit_outlives_the_worker_that_answered_it_early(scene, book, size):
+    (agent, lost), checkpoint = scene.agents(2), scene.checkpoint()
+    survivor, victim = scene.cluster.workers[-1], scene.cluster.workers[0]
+    lost.turn()
+    agent.generating({"Rollbook-Receipts": "none", "Rollbook-Delivery": "receipt"}, at=survivor)
+    epoch = book.open(checkpoint.name).epoch
+    holds = book.hold(checkpoint.name, [agent.rollout])
+    agent.let_generate()
+    scene.cluster.wait_for_calls("held", 1)
+    book.release(checkpoint.name, holds)  # The commit waits for its receipt, which never comes.
+    without = [each.rollout for each in book.uncut(checkpoint.name)]
+    body = {"epoch": epoch, "metadata": "x" * size, "without": without, "on_doubt": "keep", "wait": False}
+    assert checkpoint.commit(at=victim, **body).ok()["state"] == "rolling"
+    scene.cluster.kill_worker(victim)
+    until(lambda: checkpoint.show()["state"] != "rolling", "the decision")
+    done = checkpoint.show()
+    assert (done["state"], done["metadata"]) == ("committed", "x" * size)
+    assert agent.rollout in checkpoint.rollouts() and lost.rollout not in checkpoint.rollouts()
