@@ -4,6 +4,7 @@ from functools import partial
 
 from rollbook.client import RollbookError
 from rollbook.trainers import cuts
+from rollbook.trainers.rewinding import doubted
 from rollbook.trainers.saved import Origin, Progress
 from rollbook.trainers.tasks import Job, Task
 
@@ -25,6 +26,7 @@ async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
     fresh = (
         progress and progress.rollout == rollout and progress.snapshot is not None and not progress.taken_in
     )
+    fresh = fresh and not await doubted(job, [task], name)
     if not (progress and fresh and await job.fleets.is_restorable(progress.snapshot)):
         raise RollbookError(f"{rollout} cannot be forked, since it has ended or gave no snapshot.")
     if not (inherited := progress.origin):

@@ -1,9 +1,9 @@
-"""Takes the tasks whose sandboxes have died back to their last snapshots."""
+"""Takes tasks back to their last snapshots, if their sandboxes have died or a preemption has struck them."""
 
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from rollbook.client import RollbookError
 from rollbook.trainers.tasks import Job, Task
@@ -31,6 +31,34 @@ class Rewinder:
         finally:
             self._waiting.discard(task)
             self._rewound.discard(task)
+
+
+async def give_up_the_struck(job: Job, tasks: Iterable[Task]) -> None:
+    """Of the agents that have met a preemption, only those go on that show that its signal has spared them.
+
+    One in a sandbox is spared if its command still runs. Any other is if the signal has not reached this
+    process's children, which its tools would be. They are then rewound like those whose sandboxes have died.
+    """
+    count = await job.notices.passed()
+    met = {task.progress.rollout: task for task in tasks if task.notices not in (None, count)}
+    boxed = [await fleet.still_running(met) for fleet in job.fleets.all]
+    for rollout, task in met.items():
+        if task.notices is not None and task.notices < count:  # Or it has begun again meanwhile.
+            running = [each[rollout] for each in boxed if rollout in each]
+            spared = all(running) if running else job.notices.reached_tools <= task.notices
+            if not (spared and task.snapshot):
+                task.give_up_agent()
+
+
+async def doubted(job: Job, tasks: Collection[Task], checkpoint: str) -> set[Task]:
+    """The tasks whose new snapshots or outcomes in that checkpoint may be a preemption's work."""
+    fresh = {task: task.cut_from for task in tasks if task.cut_from and task.cut_from[0] == checkpoint}
+    if not fresh:
+        return set()
+    await job.notices.settle()
+    count = job.notices.count
+    await give_up_the_struck(job, tasks)
+    return {task for task, (_, agent, began) in fresh.items() if began < count and not task.is_playing(agent)}
 
 
 async def rewind_now(job: Job, tasks: Iterable[Task]) -> set[Task]:

@@ -64,7 +64,7 @@ def _listen() -> None:
         with open(heard, "rb", buffering=0) as signals:
             while numbers := signals.read(64):
                 if signal.SIGTERM in numbers:
-                    for save in list(_saves) if is_heard() else ():  # The main thread may be stuck for good.
+                    for save in list(_saves):  # The main thread may be stuck, or run another handler.
                         save()
                     signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)
 

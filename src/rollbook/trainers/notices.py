@@ -1,0 +1,135 @@
+"""What a job has heard of preemptions, and so whether it can trust what an agent has just done.
+
+A preemption's signal reaches sandboxes, tools, judges, the trainer and the nodes in any order. So an agent's
+outcome, error or snapshot counts only once `GAP_S` has passed since, and the job has then looked for a notice
+everywhere. See journal/last-moments.md.
+"""
+
+import asyncio
+import math
+import os
+import resource
+import signal
+import subprocess
+from time import monotonic
+
+from rollbook.client import AsyncRollbook
+
+GAP_S = 1.0
+"""The most by which one preemption's signals may be apart. Every result and every save waits this long."""
+
+
+class Notices:
+    def __init__(self, book: AsyncRollbook) -> None:
+        self._book = book
+        self.count = 0
+        """It rises at each word of a preemption. An agent that began at a lower count has met one."""
+        self.reached_tools = 0
+        """The count at the last one whose signal reached the programs that this process has started."""
+        self._noted = self._looked = self._cluster_ends = -math.inf
+        self._looking: asyncio.Task[None] | None = None
+        self._witness: _Witness | None = None
+
+    def note(self) -> None:
+        """Any thread may call it, and a signal handler."""
+        self._noted = monotonic()
+        self.count += 1
+
+    def note_clusters(self, left_s: float) -> None:
+        """The cluster repeats its notice at each look, with the same end."""
+        if (ends := monotonic() + left_s) > self._cluster_ends + GAP_S:
+            self._cluster_ends = ends
+            self.note()
+
+    async def passed(self) -> int:
+        """Waits until the signals of every known preemption have arrived, and returns the count."""
+        while True:
+            self._ask_witness()
+            count = self.count
+            if (left_s := self._noted + GAP_S - monotonic()) <= 0:
+                return count
+            await asyncio.sleep(left_s)
+
+    async def settle(self) -> None:
+        """Returns once `count` has every preemption whose first signal came before this call.
+
+        The gap begins at an answer from the cluster, since the signal may have stopped its control store, and
+        no node can note anything until that is back. It raises if the cluster does not answer.
+        """
+        await self._look()
+        await asyncio.sleep(GAP_S)
+        await self._look()
+        await self.passed()
+
+    def close(self) -> None:
+        if self._witness:
+            self._witness.close()
+
+    async def _look(self) -> None:
+        """All who wait share one request, which began after each of them asked."""
+        asked = monotonic()
+        while self._looked < asked:
+            if not self._looking or self._looking.done():
+                self._looking = asyncio.create_task(self._ask_cluster())
+            await asyncio.shield(self._looking)
+
+    async def _ask_cluster(self) -> None:
+        began = monotonic()
+        if (left_s := (await self._book.claimed()).notice_s) is not None:
+            self.note_clusters(left_s)
+        self._looked = began
+
+    def _ask_witness(self) -> None:
+        if (witness := self._witness) and not witness.has_ended():
+            return
+        if witness and witness.got_sigterm:
+            self.note()
+            if witness.had_company():
+                self.reached_tools = self.count
+        self.close()
+        self._witness = None
+        self._witness = _Witness()
+
+
+class _Witness:
+    """An idle child process. A signal to the job's process group or cgroup ends it, as it ends agents' tools.
+
+    It needs no handler, so it also serves a runner in another thread than the main one.
+    """
+
+    def __init__(self) -> None:
+        self.got_sigterm = False
+        self._faults = _faults_of_ended_children()
+        self._process = subprocess.Popen(
+            ["/bin/sh", "-c", "read rollbook_waits_for_sigterm"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+
+    def has_ended(self) -> bool:
+        try:
+            pid, status, used = os.wait4(self._process.pid, os.WNOHANG)
+        except ChildProcessError:  # The trainer has reaped it.
+            return True
+        if pid:
+            self._faults += used.ru_minflt
+            self.got_sigterm = os.waitstatus_to_exitcode(status) == -signal.SIGTERM
+        return bool(pid)
+
+    def had_company(self) -> bool:
+        """Whether this process has had any other child since the witness began. Ask once that has ended."""
+        try:
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        except ChildProcessError:
+            return _faults_of_ended_children() != self._faults
+        return True
+
+    def close(self) -> None:
+        with self._process:
+            self._process.kill()
+
+
+def _faults_of_ended_children() -> int:
+    """Every program causes some page faults, so this rises with each child that is reaped."""
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt

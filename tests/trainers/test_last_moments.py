@@ -1,0 +1,167 @@
+"""Nothing that a preemption's signal has caused is saved or trained on, in whichever order it arrives."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+
+from rollbook import Outcome, RollbookError, Runner
+from rollbook.trainers.notices import Notices
+from tests.support.cluster import running_cluster
+from tests.support.waiting import PATIENCE_S, until
+from tests.trainers.agents import ask, saved, start
+
+KINDS = "sandbox", "judge", "tool", "tool that raises", "tool in mid-task"
+ORDERS = "the program first", "the job first"
+TABLE = [
+    *((kind, order, "runner's") for kind in KINDS for order in ORDERS),
+    *(
+        (kind, "the program first", handler)
+        for kind in ("sandbox", "tool")
+        for handler in ("replaced", "thread")
+    ),
+    ("tool in mid-task", "the program first", "thread"),
+]
+
+
+@contextmanager
+def job(cluster, directory, kind, handler):
+    command = [sys.executable, "-m", "tests.trainers.programs.preempted_job", cluster.dir, directory]
+    with subprocess.Popen([*command, kind, handler], start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            (directory / "gate").touch()
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize(("kind", "order", "handler"), TABLE)
+def test_a_task_that_the_signal_has_struck_is_rewound(small_cluster, tmp_path, kind, order, handler):
+    with job(small_cluster, tmp_path, kind, handler) as first:
+        until((tmp_path / "pid").exists, "the program")
+        rollout = saved(tmp_path / "checkpoints" / "0")["tasks"]["a"]["rollout"]
+        program = int((tmp_path / "pid").read_text())
+        signals = [(os.kill, program), (os.killpg, first.pid)]
+        for send, pid in signals if order == "the program first" else reversed(signals):
+            with suppress(ProcessLookupError):
+                send(pid, signal.SIGTERM)
+        if handler == "runner's":
+            assert first.wait(PATIENCE_S) == -signal.SIGTERM
+            assert "outcome" not in saved(tmp_path / "checkpoints" / "0")["tasks"]["a"]
+        else:  # The trainer goes on.
+            (tmp_path / "gate").touch()
+            first.wait(PATIENCE_S)
+    if handler == "runner's":
+        with job(small_cluster, tmp_path, kind, handler) as second:
+            second.wait(PATIENCE_S)
+    assert (tmp_path / "results").read_text().split() == [rollout, "1.0"]
+
+
+class Struck:
+    """An agent whose tool fails at `strike`, once. It then ends with no reward, or only notes the failure."""
+
+    def __init__(self, *, ends):
+        self.ends, self.called, self.strike, self.struck = ends, *(threading.Event() for _ in range(3))
+        self.gate = threading.Event()
+
+    async def __call__(self, episode):
+        state = episode.restored or {"call": (await ask(episode, [{"role": "user", "content": "Hi"}]))[0]}
+        episode.snapshot = lambda _: state
+        self.called.set()
+        if not self.struck.is_set():
+            await asyncio.to_thread(self.strike.wait, PATIENCE_S)
+            state["failed"] = True
+            self.struck.set()
+        while not (self.ends or self.gate.is_set()):
+            await asyncio.sleep(0.01)
+        return Outcome(float("failed" not in state), state["call"])
+
+
+@pytest.fixture
+def in_the_gap(monkeypatch):
+    """Holds each gap open until its `may_end` is set, so that no test depends on the machine's speed."""
+
+    async def settle(self, real=Notices.settle):
+        settle.began.set()
+        await asyncio.to_thread(settle.may_end.wait, PATIENCE_S)
+        await real(self)
+
+    settle.began, settle.may_end = threading.Event(), threading.Event()
+    monkeypatch.setattr(Notices, "settle", settle)
+    yield settle
+    settle.may_end.set()
+
+
+def signal_the_children(runner):
+    """As a scheduler would, in a process that has other children, such as the cluster."""
+    os.kill(pid := runner._job.notices._witness._process.pid, signal.SIGTERM)
+    with suppress(ChildProcessError):
+        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+
+
+def saved_once(runner, agent, folder, gap):
+    started = start(runner, "a")
+    assert agent.called.wait(PATIENCE_S)
+    gap.may_end.set()
+    runner.save(folder, 0)
+    gap.may_end.clear(), gap.began.clear()
+    agent.strike.set()
+    assert agent.struck.wait(PATIENCE_S)
+    return started, saved(folder)["tasks"]["a"]
+
+
+@pytest.mark.parametrize("ends", [True, False], ids=["an outcome", "a snapshot"])
+def test_a_save_just_before_the_notice_keeps_nothing_of_its_last_moments(either, tmp_path, in_the_gap, ends):
+    runner = either(agent := Struck(ends=ends), tries=1)
+    started, before = saved_once(runner, agent, tmp_path / "0", in_the_gap)
+    (saving := threading.Thread(target=runner.save, args=[tmp_path / "0", 0])).start()
+    until(lambda: runner._tasks["a"].cut_from[0] != saved(tmp_path / "0")["checkpoint"], "the cut")
+    signal_the_children(runner)
+    in_the_gap.may_end.set()
+    saving.join()
+    after = saved(tmp_path / "0")["tasks"]["a"]
+    assert after["rollout"] == before["rollout"] and after["snapshot"] == before["snapshot"]
+    agent.gate.set()
+    assert (started.result(PATIENCE_S).rollout, started.result().reward) == (before["rollout"], 1)
+
+
+def test_no_fork_begins_from_the_last_moments(launch, tmp_path, in_the_gap):
+    runner = launch(agent := Struck(ends=False), tries=1)
+    saved_once(runner, agent, tmp_path / "0", in_the_gap)
+
+    def preempt():
+        in_the_gap.began.wait(PATIENCE_S)
+        signal_the_children(runner)
+        in_the_gap.may_end.set()
+
+    threading.Thread(target=preempt).start()
+    with pytest.raises(RollbookError, match="cannot be forked"):
+        runner.fork("a", ["b"])
+
+
+def test_a_notice_that_only_the_cluster_hears_counts(tmp_path, in_the_gap, monkeypatch):
+    monkeypatch.setattr("rollbook.trainers.claim.POLL_S", 600)  # The outcome's own look must find it.
+    with (
+        running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster,
+        Runner(cluster.dir, agent := Struck(ends=True), tmp_path, tries=1) as runner,
+    ):
+        monkeypatch.setattr(runner._saver, "hurry", lambda: None)
+        saved_once(runner, agent, tmp_path / "0", in_the_gap)
+        assert in_the_gap.began.wait(PATIENCE_S)
+        os.kill(cluster.hosts[0].pid, signal.SIGTERM)
+        until(lambda: runner._submit(runner._book.claimed()).result().notice_s, "the notice")
+        runner._claim.take("an earlier job").result()  # It answers the cluster, which then waits for it.
+        in_the_gap.may_end.set()
+        until(lambda: runner._job.lives or runner._tasks["a"].progress.outcome, "a rewind")
+        assert runner._job.lives
+
+
+def test_a_failure_with_no_notice_is_the_agents_own(launch):
+    (agent := Struck(ends=True)).strike.set()
+    assert start(launch(agent, tries=1), "a").result(PATIENCE_S).reward == 0
