@@ -37,6 +37,24 @@ def test_a_host_that_has_left_already_counts():
     assert notice.present(stop(left, "b"))
 
 
+def quarantined(host):
+    roster = {name: number for name, number in RUN.roster.items() if name[0] != host}
+    return replace(RUN, roster=roster, quarantined={host: SimpleNamespace(reason="operator")})
+
+
+def test_a_quarantined_host_stays_until_it_has_the_signal_itself():
+    assert not notice.present(stop(quarantined("a"), "b"))
+    assert not notice.present(stop(quarantined("a"), "a"))
+    assert notice.present(stop(quarantined("a"), "ab")) and notice.present(stop(quarantined("a"), "ba"))
+
+
+def test_a_quarantined_hosts_note_outlives_no_restart():
+    assert not notice.present(stop(notice.started(stop(quarantined("a"), "a"), "a").run, "b"))
+    before = stop(quarantined("a"), HOSTS)
+    again = join(before, list(before.roster)).run
+    assert not notice.present(again) and not notice.present(stop(again, "b"))
+
+
 def test_a_checkpoint_that_is_under_way_is_not_the_last():
     paused = replace(RUN, pause=Pause(Checkpoint("early", "prepared", RUN.epoch, 1), 28, "refuse"))
     assert (stop(RUN, HOSTS).notice.epoch, stop(paused, HOSTS).notice.epoch) == (RUN.epoch, RUN.epoch + 1)

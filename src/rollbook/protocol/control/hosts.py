@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-from rollbook.core.cluster import balance, hosts, quarantine
+from rollbook.core.cluster import balance, hosts, notice, quarantine
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.obstacles import obstacle, unfitness
@@ -33,6 +33,7 @@ async def register(
         await view.changed.until(lambda: host in view.run.hosts)
     await _insist(view, lambda run: hosts.register(run, host, site, seats))
     await _insist(view, lambda run: hosts.note_etcd(run, host, lacking=lacks_etcd))
+    await _insist(view, lambda run: notice.started(run, host))
     await view.changed.until(lambda: _is_placed(view))
     await _insist(view, lambda run: hosts.put_in_rack(run, host, rack))
 
