@@ -27,7 +27,7 @@ and whose trainer may save a step of its own. So a job that has [the claim](clai
 `Runner` sets a handler, since SIGTERM would end the process before any save. It waits for nothing, because it may have interrupted the holder of a lock. A thread sends the signal again after the save.
 A main thread that is stuck in a collective runs no handler, and a Ray actor cannot set one, so the runner also hears from the cluster.
 
-Surviving the signal made a new way to be wrong. The same signal reaches sandboxes, whose commands may then exit with any code, and the last save would keep their rewards. So such a sandbox counts as lost.
+Surviving the signal made a new way to be wrong. The same signal reaches sandboxes, whose commands may then exit with any code, and the last save would keep their rewards. So such a sandbox counts as lost, by [a rule for every agent](#the-last-moments-before-a-notice).
 
 ## Measured
 
@@ -71,3 +71,38 @@ With 4,000 agents in the trainer's process, whose snapshots take 1 s, 512 at onc
 
 A snapshot that has begun may take its whole limit. 
 SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.
+
+## The last moments before a notice
+
+**The problem.** A preemption's signal reaches sandboxes, tools, judges, the trainer and the nodes in any order. Whatever it ends first looks like an agent that failed by itself, so sound rollouts were saved and trained on with a reward of 0.
+`InSandbox` looked for a notice once, before its judge. Three more checks, after the judge, after a snapshot and at the cluster, each narrowed one race. Async agents had none.
+
+### The rule
+
+An outcome, an error or a snapshot counts only after `Notices.settle`: an answer from the cluster, a gap of 1 s, and another answer. Until then an outcome is not finished in the ledger, given to the trainer or written to a folder, so nothing has to be taken back.
+The gap begins at an answer because SIGTERM stops etcd, and no node can note its signal until that is back.
+
+If a notice has come since the agent began:
+
+- Its outcome or error is dropped, and the task is rewound without spending a try.
+- Its snapshot counts only if the agent is still at work after the gap, and shows that it was spared. A sandbox's command must still run. For an async agent, the signal must not have reached the process's children.
+- A save that has a doubted snapshot is taken again, with that task rewound.
+
+An idle child process shows whether the signal went to the job's process group or cgroup. It needs no handler, so it also tells a runner in another thread. A job that has had no other child has no tool that the signal could have ended, and keeps its snapshots.
+
+| Other options, none built | Against |
+| --- | --- |
+| Save at once, and take it back at a notice | The trainer may have used it, and a job with no handler dies before it can take anything back |
+| Keep no snapshot after any notice | The last save would add only outcomes, even where the signal reaches only the trainer |
+| Wait out the gap inside a pause or a hold | Calls would wait for it. A save now waits after its commit |
+| Keep an async agent's snapshot if it outlives the gap | It has noted its tool's death as a result, and goes on. The table's "tool in mid-task" is that case |
+
+### What it costs
+
+Each result, failed try and fork comes a gap later, and so does each save that has a new snapshot or outcome. Waits overlap, and share their requests. A last save waits one more gap before it begins.
+
+Where the signal reaches every process, as under Slurm, the async agents of a job that has child processes go back to the save before the last. Before, they kept that progress, with their tools' deaths in it.
+
+### What the rule cannot see
+
+A signal that comes over a second before any notice still passes for the agent's own failure, since nothing tells the two apart. A sandbox whose command outlives the signal by the gap passes for spared.

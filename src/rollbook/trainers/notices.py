@@ -2,7 +2,7 @@
 
 A preemption's signal reaches sandboxes, tools, judges, the trainer and the nodes in any order. So an agent's
 outcome, error or snapshot counts only once `GAP_S` has passed since, and the job has then looked for a notice
-everywhere. See journal/last-moments.md.
+everywhere. See journal/preemption.md.
 """
 
 import asyncio
