@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from rollbook.core.cluster import claims, notice
@@ -92,3 +93,17 @@ async def test_a_keeper_stays_though_a_slow_read_came_just_before_its_workers_no
     monkeypatch.setattr(waits, "LOOK_S", 0)
     keeper = SimpleNamespace(host="a", view=SimpleNamespace(run=RUN, read=read))
     assert await has_reached_workers(keeper, 30, "/archive")
+
+
+@pytest.mark.parametrize("off_s", [-60, 0, 40])
+async def test_a_worker_that_has_the_signal_counts_down_by_its_own_clock(monkeypatch, off_s):
+    async def look(*_):
+        clock[0] = 10
+        left.append(waits.left_s(worker, stop(RUN, HOSTS)))
+
+    clock, left = [0], []
+    monkeypatch.setattr(waits, "now", lambda: clock[0])
+    monkeypatch.setattr(waits, "_wait", look)
+    worker = SimpleNamespace(view=SimpleNamespace(run=RUN), unix_time=lambda: clock[0] + off_s)
+    await waits.serve_out(worker, 30, "/archive")
+    assert left == [20]

@@ -165,3 +165,17 @@ def test_a_notice_that_only_the_cluster_hears_counts(tmp_path, in_the_gap, monke
 def test_a_failure_with_no_notice_is_the_agents_own(launch):
     (agent := Struck(ends=True)).strike.set()
     assert start(launch(agent, tries=1), "a").result(PATIENCE_S).reward == 0
+
+
+@pytest.mark.parametrize("signal_first", [True, False])
+@pytest.mark.parametrize(("left_s", "before", "overdue"), [(9, 2, 4), (600, 190, 210), (0, 0, 1)])
+def test_snapshots_get_a_third_of_the_clusters_notice(
+    launch, monkeypatch, signal_first, left_s, before, overdue
+):
+    clock, runner = [0], launch(Struck(ends=True))
+    monkeypatch.setattr("rollbook.trainers.notices.monotonic", lambda: clock[0])
+    words = [runner._on_sigterm, lambda: runner._save_last(left_s)]
+    for hear in words if signal_first else reversed(words):
+        hear()
+    for clock[0] in before, overdue:
+        assert runner._saver._cutter.is_overdue() == (clock[0] == overdue)

@@ -17,6 +17,8 @@ from rollbook.client import AsyncRollbook
 
 GAP_S = 1.0
 """The most by which one preemption's signals may be apart. Every result and every save waits this long."""
+NOTICE_S = 30.0
+"""How long a notice is taken to be, until the cluster says."""
 
 
 class Notices:
@@ -26,20 +28,29 @@ class Notices:
         """It rises at each word of a preemption. An agent that began at a lower count has met one."""
         self.reached_tools = 0
         """The count at the last one whose signal reached the programs that this process has started."""
-        self._noted = self._looked = self._cluster_ends = -math.inf
+        self._noted = self._looked = self._began = -math.inf
+        self._length_s = NOTICE_S
+        self._cluster_has_one = False
         self._looking: asyncio.Task[None] | None = None
         self._witness: _Witness | None = None
 
     def note(self) -> None:
         """Any thread may call it, and a signal handler."""
         self._noted = monotonic()
+        if math.isinf(self.share_used()):
+            self._began, self._length_s = self._noted, NOTICE_S
         self.count += 1
 
     def note_clusters(self, left_s: float) -> None:
-        """The cluster repeats its notice at each look, with the same end."""
-        if (ends := monotonic() + left_s) > self._cluster_ends + GAP_S:
-            self._cluster_ends = ends
-            self.note()
+        """The cluster has begun a notice, and stops in so many seconds."""
+        self._cluster_has_one = True
+        self.note()
+        self._length_s = max(monotonic() + left_s - self._began, GAP_S)
+
+    def share_used(self) -> float:
+        """Of the present notice's time, or infinity if there is none. A short one may be overrun."""
+        used_s = monotonic() - self._began
+        return used_s / self._length_s if used_s < max(self._length_s, NOTICE_S) else math.inf
 
     async def passed(self) -> int:
         """Waits until the signals of every known preemption have arrived, and returns the count."""
@@ -75,7 +86,9 @@ class Notices:
 
     async def _ask_cluster(self) -> None:
         began = monotonic()
-        if (left_s := (await self._book.claimed()).notice_s) is not None:
+        if (left_s := (await self._book.claimed()).notice_s) is None:
+            self._cluster_has_one = False
+        elif not self._cluster_has_one:
             self.note_clusters(left_s)
         self._looked = began
 

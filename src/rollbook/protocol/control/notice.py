@@ -32,11 +32,22 @@ def is_awaited(run: Run, notice_s: float, archive: str | None) -> bool:
     return notice_s > 0 and bool(run.holding or archive)
 
 
+def left_s(process: Process, run: Run) -> float | None:
+    """None unless the cluster is waiting for a last checkpoint.
+
+    The notice's date is by another host's clock, so only a worker that has had no signal goes by it.
+    """
+    by_date = notice.left_s(run, process.unix_time())
+    return (
+        by_date if by_date is None or process.serves_until is None else max(process.serves_until - now(), 0)
+    )
+
+
 async def serve_out(process: Process, notice_s: float, archive: str | None) -> None:
     """For a worker. Returns once the others can go on without it, or the notice is over."""
     if not is_awaited(process.view.run, notice_s, archive):
         return
-    ends_at = process.unix_time() + notice_s
+    ends_at, process.serves_until = process.unix_time() + notice_s, now() + notice_s
     with suppress(TimeoutError):
         async with asyncio.timeout(notice_s):
             if not await _wait(process, ends_at, archive):

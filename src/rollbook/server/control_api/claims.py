@@ -3,19 +3,18 @@
 import asyncio
 from typing import Any
 
-from rollbook.core.cluster import claims, notice
+from rollbook.core.cluster import claims
 from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.run import Change, Run, obeying
+from rollbook.protocol.control import notice
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
 
 async def describe(request: Request) -> dict[str, Any]:
     run = (await request.view.read()).run
-    asked, left_s = (
-        bool(run.holding and run.holding.asked),
-        notice.left_s(run, request.worker.process.unix_time()),
-    )
+    asked, left_s = bool(run.holding and run.holding.asked), notice.left_s(request.worker.process, run)
+    left_s = left_s and min(left_s, request.config.notice_s)  # This host's clock may be behind.
     return {"run": run.name, "timeline": run.timeline, "asked": asked, "notice_s": left_s}
 
 
