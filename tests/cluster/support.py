@@ -14,7 +14,7 @@ from rollbook import Rollbook
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.client import paused, rolling
-from tests.support.cluster import ROLLBOOK
+from tests.support.cluster import ROLLBOOK, Host
 from tests.support.scene import RETRY
 from tests.support.waiting import until
 
@@ -72,6 +72,14 @@ def operate(cluster, *words, code=0):
     done = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert done.returncode == code, done.stderr + cluster.logs()
     return done.stderr if code else {host["name"]: host for host in json.loads(done.stdout)["hosts"]}
+
+
+def described(cluster, name):
+    def find():
+        entries = json.loads((cluster.dir / "cluster.json").read_text())["hosts"]
+        return next((Host(entry) for entry in entries if entry["name"] == name), None)
+
+    return until(find, f"{name} in cluster.json")
 
 
 def column(hosts, key):

@@ -27,19 +27,11 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import filling
-from tests.cluster.support import column, operate
-from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
+from tests.cluster.support import column, described, operate
+from tests.support.cluster import CONTROL_STORES, ROLLBOOK, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.ports import port_block
 from tests.support.waiting import PATIENCE_S, until
-
-
-def described(cluster, name):
-    def find():
-        entries = json.loads((cluster.dir / "cluster.json").read_text())["hosts"]
-        return next((Host(entry) for entry in entries if entry["name"] == name), None)
-
-    return until(find, f"{name} in cluster.json")
 
 
 @contextmanager
@@ -362,7 +354,7 @@ def test_a_replacement_that_dies_gives_its_etcd_seat_back(tmp_path):
     with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster:
         operate(cluster, "add", "h3")
         new = described(cluster, "h3")
-        with socket.create_server(etcd_peer_port(cluster, "h3")):  # So that its member cannot join.
+        with socket.create_server(etcd_client_port(cluster, "h3")):  # So that its member cannot join.
             operate(cluster, "drain", "h0", "--no-wait")
             until(lambda: operate(cluster, "list")["h3"]["etcd"], cluster.logs)
             new.kill()
@@ -375,8 +367,8 @@ def test_a_replacement_that_dies_gives_its_etcd_seat_back(tmp_path):
         checkpoint(cluster, "one-lost", cluster.hosts[2].workers[0])
 
 
-def etcd_peer_port(cluster, host):
-    return "127.0.0.1", urlsplit(load(cluster.dir / "rollbook.toml").etcd_urls(host)[1]).port
+def etcd_client_port(cluster, host):
+    return "127.0.0.1", urlsplit(load(cluster.dir / "rollbook.toml").etcd_urls(host)[0]).port
 
 
 @pytest.mark.timeout(300)

@@ -23,8 +23,9 @@ from rollbook.core.cluster.hosts import register
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.versions import set_weights
 from rollbook.host import etcd_member, moves
-from rollbook.host.etcd_member import Member, has_data
+from rollbook.host.etcd_member import Member
 from rollbook.host.etcd_recovery import recover_etcd
+from rollbook.host.etcd_stand_in import has_data, standing_in
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
@@ -169,7 +170,7 @@ async def test_no_connection_to_the_stand_in_stays_open_to_hide_etcd(tmp_path):
         cluster.config.host_dir("h0").mkdir()
         urls = cluster.config.etcd_urls("h0")
         where = urlsplit(urls[1])
-        async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
+        async with standing_in(cluster.config, "h0"):
             reader, writer = await asyncio.open_connection(where.hostname, where.port)
             async with aclosing(Peers(cluster.tls)) as peers:
                 assert await peers.state(*urls) is Peer.BLANK
@@ -183,7 +184,7 @@ async def test_the_stand_in_takes_no_connection_from_a_keeper_or_worker(tmp_path
     """Their handshakes kept it from answering the other members, and etcd was never founded."""
     with etcd_cluster(tmp_path, started=False) as cluster:
         cluster.config.host_dir("h0").mkdir()
-        async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
+        async with standing_in(cluster.config, "h0"):
             assert not is_listening(urlsplit(cluster.urls["h0"]).port)
 
 

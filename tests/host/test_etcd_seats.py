@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rollbook.core.cluster.run import Run
 from rollbook.host import etcd_member, etcd_seats
 from rollbook.host.etcd_member import Member
-from rollbook.host.etcd_seats import STUCK_LOOKS
+from rollbook.host.etcd_seats import STUCK_LOOKS, Seats
 from tests.host.support import make_config
 
 HOSTS = ("h0", "h1", "h2", "h3")
@@ -36,7 +36,8 @@ class Spare:
         return self.run.seats
 
     async def update(self, decide):
-        self.run = decide(self.run, None).run
+        if change := decide(self.run, None):
+            self.run = change.run
 
     async def those_in_quorum(self, urls):
         return [url for url in urls if url not in {self.urls[host][0] for host in self.out}]
@@ -105,3 +106,14 @@ async def test_an_old_disk_looks_for_the_members_where_the_file_has_them_too(spa
     spare.run = replace(spare.run, sites=dict.fromkeys(HOSTS, ("127.0.0.2", 20_000)))
     await spare.member._seats.read([])
     assert spare.member._seats.elsewhere == [spare.urls[host][0] for host in HOSTS[:3]]
+
+
+@pytest.mark.parametrize(("sound", "seats"), [("h0 h1 h2", ("h0",)), ("h1 h2", ("h1",)), ("", HOSTS[:3])])
+async def test_the_member_that_stays_alone_was_read_back(spare, monkeypatch, sound, seats):
+    urls = [spare.urls[host][0] for host in sound.split()]
+    monkeypatch.setattr(etcd_seats, "contents", AsyncMock(side_effect=lambda _, url: url in urls or None))
+    spare.run = replace(spare.run, draining=("h2", "h3"))
+    member = Seats(spare.member._config, "h0")
+    member._open = Mock(), spare
+    await member.tidy(spare, "")
+    assert spare.run.seats == seats

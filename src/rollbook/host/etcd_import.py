@@ -1,4 +1,4 @@
-"""Filling a lone host's new etcd from the SQLite store that it had until its last start.
+"""Filling a new etcd from the SQLite store that a lone host had until its last start, or from a copy.
 
 None of the host's processes uses the old store any more, and none can use the new one until it is opened.
 So a copy that is cut short is simply made again.

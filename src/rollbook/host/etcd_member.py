@@ -8,13 +8,15 @@ and looks no different from inside. So before each start of etcd we ask the othe
     have one, and damage        has data    start from the disk. `etcd_audit.py` then replaces the damage
     have one that lost writes   has data    wait, and keep the data. `etcd_seen.py` tells
     have no quorum              has data    start from the disk, since nothing better exists
+    are none                    has data    the same, once the file's other hosts agree. See `etcd_alone.py`
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
     anything else               blank       wait, and tell whoever asks that we are blank
 
-Silence is never taken for blankness, so a lost disk cannot found a second cluster. Nothing is kept between
-the steps of a rejoin: after a crash, the same table applies to whatever is left.
+Silence is never taken for blankness, so a lost disk cannot found a second cluster. Nor is one founded while
+any host in the file says that it has served, or on one disk's word if the file names other hosts. Nothing is
+kept between the steps of a rejoin: after a crash, the same table applies to whatever is left.
 
-Which hosts have a seat is in the run's record (`etcd_seats.py`). A host with no seat and no data only waits.
+Which hosts have a seat is in the run's record (`etcd_seats.py`). A host with no seat and no data waits.
 """
 
 import asyncio
@@ -22,30 +24,28 @@ import logging
 import secrets
 import shutil
 import signal
-from collections.abc import AsyncIterator
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
 from typing import NoReturn
-from urllib.parse import urlsplit
 
-from aiohttp import web
-
-from rollbook.adapters.control_store.control import joining_marker, narrow_marker
+from rollbook.adapters.control_store.control import joining_marker, narrow_marker, recovered_marker
 from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_gateway import Json
-from rollbook.adapters.control_store.etcd_peers import DISK_METHOD, Peer, Peers
+from rollbook.adapters.control_store.etcd_peers import Peer, Peers
 from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.adapters.net.listening import listens
 from rollbook.config import Config, ConfigError, tls
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.host import etcd_import
+from rollbook.host.etcd_alone import Alone
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
+from rollbook.host.etcd_stand_in import has_data, has_served, standing_in
 from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.moves import require_site
 from rollbook.host.process import child, send
@@ -69,10 +69,6 @@ MOST_MISSES = 10
 """Looks in a row at which the other members answer and this one does not."""
 STOP_GRACE_S = 1.0
 QUORUM_TRIES = 4
-
-
-def has_data(config: Config, host: str) -> bool:
-    return bool(paths.inside(config.host_dir(host) / "etcd" / "member" / "wal", "*.wal"))
 
 
 def survivor_marker(config: Config, host: str) -> Path:
@@ -173,6 +169,7 @@ class Member:
         self._lock = lock
         self._tls = tls.for_etcd(config)
         self._seats = Seats(config, host)
+        self._alone = Alone(config, host, self._seats)
         self._client_url, self._peer_url = config.etcd_urls(host)
         self._data = config.host_dir(host) / "etcd"
         self._founding = self._data / "founding"
@@ -199,15 +196,16 @@ class Member:
         """Runs etcd once, when this host has a seat and it is safe to, and gives its exit code."""
         async with aclosing(Peers(self._tls)) as peers, aclosing(self._seats):
             flags = None
-            while not flags:
-                if not self._seats.mine and not self._has_data():
-                    self._joining.unlink(missing_ok=True)
-                    await self._seats.wait_for_one(peers)
-                self._joining.touch()
-                flags = await self._choose_start(peers)
-            version = await asyncio.to_thread(version_of, self._program)
-            command = [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
+            async with standing_in(self._config, self._host):
+                while not flags:
+                    if not self._seats.mine and not self._has_data():
+                        self._joining.unlink(missing_ok=True)
+                        await self._seats.wait_for_one(peers)
+                    self._joining.touch()
+                    flags = await self._choose_start(peers)
+            command, is_recovery = await self._command(flags), self._is_recovering()
             if paths.exists(survivor_marker(self._config, self._host)):
+                self._alone.forget_objections()
                 log.warning("etcd forgets the other members, as `rollbook recover` asked")
                 code = await forget_the_others(self._config, command, self._data, self._lock)
                 if code is not None:
@@ -218,9 +216,14 @@ class Member:
                 if not await self._become_voter(peers, etcd):
                     with suppress(ProcessLookupError):
                         etcd.kill()
+                self._alone.note_checked()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
                 audit = Audit(self._config, peers, self._client_url)
-                with beside(self._freeze_while_narrow(etcd)), beside(self._kill_if_hung(peers, etcd)):
+                with (
+                    beside(self._freeze_while_narrow(etcd)),
+                    beside(self._kill_if_hung(peers, etcd)),
+                    beside(asyncio.sleep(0) if is_recovery else self._stop_if_superseded(peers, etcd)),
+                ):
                     while etcd.returncode is None:  # It exits when it is removed.
                         with suppress(TimeoutError):
                             await asyncio.wait_for(etcd.wait(), LOOK_S)
@@ -234,6 +237,23 @@ class Member:
                                 )
                                 send(etcd, signal.SIGKILL)
                 return await etcd.wait()
+
+    async def _command(self, flags: list[str]) -> list[str]:
+        version = await asyncio.to_thread(version_of, self._program)
+        return [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
+
+    def _is_recovering(self) -> bool:
+        """An operator has said that this disk is the one to go on from."""
+        return paths.exists(survivor_marker(self._config, self._host)) or self._recovers_from_copy()
+
+    def _recovers_from_copy(self) -> bool:
+        markers = etcd_import.import_marker, recovered_marker
+        return all(paths.exists(marker(self._config, self._host)) for marker in markers)
+
+    async def _stop_if_superseded(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
+        host = await self._alone.until_superseded(peers)
+        log.warning("etcd stops, since host %s shows that the cluster has gone on without it", host)
+        send(etcd, signal.SIGKILL)
 
     def _drop_survivor_marker(self) -> None:
         with suppress(FileNotFoundError):
@@ -270,46 +290,74 @@ class Member:
 
     async def _choose_start(self, peers: Peers) -> list[str] | None:
         """Applies the table above, and gives etcd's bootstrap flags. None if this host has no seat."""
+        if self._recovers_from_copy() and self._may_found():
+            return self._found()
         clock = asyncio.get_running_loop().time
         started = reminded = clock()
         trouble = Trouble(log, "Joining etcd")
-        async with self._answering_whether_blank():
-            while True:
-                others = self._seats.others
-                states = await asyncio.gather(*map(peers.state, others, others.values()))
-                healthy = [url for url, state in zip(others, states, strict=True) if state is Peer.IN_QUORUM]
-                # The members may have moved since this host last heard.
-                if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
-                    try:
-                        run = (await self._seats.read(healthy)).run
-                        self._require_no_loss(run)
-                        if not self._settled:  # Before it removes the member of this name.
-                            require_site(self._config, self._host, run.sites.get(self._host))
-                        founded = run.serial
-                        if not self._seats.mine:
-                            await self._leave(peers, healthy[0])
-                            return None
-                        if founded and await self._may_be_needed(peers, healthy):
-                            self._drop_survivor_marker()
-                            return self._from_disk("another member is damaged")
-                        if founded or await self._has_turn(peers, healthy[0]):
-                            return await self._rejoin(peers, healthy[0])
-                    except ControlUnavailable as error:
-                        trouble.failed(error)
-                elif self._may_found() and all(state is Peer.BLANK for state in states):
-                    return self._found()
-                elif self._has_data():
-                    electing = 2 * states.count(Peer.UNSETTLED) > len(states) + 1
-                    if not electing or clock() - started > ELECTION_WAIT_S:
-                        return self._from_disk("the other members have no quorum")
-                elif clock() - reminded > REMINDER_S:
-                    reminded = clock()
-                    log.warning(
-                        "etcd has no data here, and is waiting for %s: either to have a quorum, "
-                        "or all to be running with no data, as on a first start",
-                        " and ".join(others),
-                    )
-                await asyncio.sleep(POLL_S)
+        lone, has_peeked = None, False
+        while True:
+            others = self._seats.others
+            states = await asyncio.gather(*map(peers.state, others, others.values()))
+            healthy = [url for url, state in zip(others, states, strict=True) if state is Peer.IN_QUORUM]
+            # The members may have moved since this host last heard.
+            if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
+                try:
+                    run = (await self._seats.read(healthy)).run
+                    self._require_no_loss(run)
+                    if not self._settled:  # Before it removes the member of this name.
+                        require_site(self._config, self._host, run.sites.get(self._host))
+                    founded = run.serial
+                    if not self._seats.mine:
+                        await self._leave(peers, healthy[0])
+                        return None
+                    if founded and await self._may_be_needed(peers, healthy):
+                        self._drop_survivor_marker()
+                        return self._from_disk("another member is damaged")
+                    # A store that is being filled elsewhere, as in a recovery, has yet to give its seats.
+                    if founded or (healthy[0] in others and await self._has_turn(peers, healthy[0])):
+                        return await self._rejoin(peers, healthy[0])
+                except ControlUnavailable as error:
+                    trouble.failed(error)
+            elif self._may_found() and await self._all_are_new(peers, states):
+                return self._found()
+            elif not has_peeked:
+                lone, has_peeked = await self._store_if_alone(peers), True
+                continue
+            elif lone and (why := await self._alone.objection(peers, lone)):
+                trouble.failed(why)
+                await asyncio.sleep(LOOK_S)
+            elif self._has_data():
+                electing = 2 * states.count(Peer.UNSETTLED) > len(states) + 1
+                if not electing or clock() - started > ELECTION_WAIT_S:
+                    return self._from_disk("the other members have no quorum")
+            elif clock() - reminded > REMINDER_S:
+                reminded = clock()
+                log.warning(
+                    "etcd has no data here, and is waiting for %s: either to have a quorum, or all to be "
+                    "running with no data, as on a first start. If this host had the only member and has "
+                    "lost its disk, stop another host's node, and there run `rollbook recover --etcd`",
+                    " and ".join(others or self._seats.filed),
+                )
+            await asyncio.sleep(POLL_S)
+
+    async def _store_if_alone(self, peers: Peers) -> View | None:
+        """What this disk has, if it is a lone member's that the file's other hosts have yet to agree to."""
+        seats = self._seats
+        if not (seats.filed and self._has_data()) or self._alone.is_checked or self._is_recovering():
+            return None
+        # Without a note of the seats, only etcd can say whether a cluster that has served had one member.
+        if seats.others and (seats.heard or not has_served(self._config, self._host)):
+            return None
+        command = await self._command(bootstrap_flags("existing", {self._host: self._peer_url}))
+        return await self._alone.peek(peers, command, self._lock)
+
+    async def _all_are_new(self, peers: Peers, members: list[Peer]) -> bool:
+        """`members` are the other seats' states. With no other seat, every host in the file must answer."""
+        if any(state is not Peer.BLANK for state in members):
+            return False
+        disks = (await self._seats.disks(peers)).values()
+        return all(disk.blank and not disk.served if disk else bool(members) for disk in disks)
 
     def _has_data(self) -> bool:
         return has_data(self._config, self._host)
@@ -378,6 +426,7 @@ class Member:
             if self._is_us(member):
                 await peers.change(url, "remove", {"ID": member["ID"]})
         self._wipe()  # Only now: until the removal commits, a quorum might still need this data.
+        etcd_import.import_marker(self._config, self._host).unlink(missing_ok=True)
 
     def _is_us(self, member: Json) -> bool:
         return member.get("name") == self._host or self._peer_url in member["peerURLs"]
@@ -454,32 +503,6 @@ class Member:
         own, *others = await peers.members(self._client_url)
         if not others and own["peerURLs"] != [self._peer_url]:
             await peers.change(self._client_url, "update", {"ID": own["ID"], "peerURLs": [self._peer_url]})
-
-    @asynccontextmanager
-    async def _answering_whether_blank(self) -> AsyncIterator[None]:
-        """Stands in for etcd on its peer port, which only the other members use.
-
-        On the client port, a handshake with every keeper and worker would leave no time to answer them.
-        """
-
-        async def answer(request: web.BaseRequest) -> web.Response:
-            if request.path == f"/v3/{DISK_METHOD}":
-                response = web.json_response({"blank": not self._has_data()})
-            else:
-                response = web.Response(status=503)
-            # A connection that is in its handshake outlives this server. Kept open, it would hide etcd.
-            response.force_close()
-            return response
-
-        runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=POLL_S)
-        await runner.setup()
-        folder, port = self._config.certificates, urlsplit(self._peer_url).port
-        context = tls.accepting(folder, mutual=True) if folder else None
-        try:
-            await web.TCPSite(runner, self._config.listen, port, ssl_context=context).start()
-            yield
-        finally:
-            await runner.cleanup()
 
 
 def _voters(members: list[Json]) -> int:

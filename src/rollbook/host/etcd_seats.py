@@ -26,13 +26,15 @@ from msgspec import Struct
 
 from rollbook.adapters.control_store.etcd import EtcdStore, Unopened
 from rollbook.adapters.control_store.etcd_gateway import Json
-from rollbook.adapters.control_store.etcd_peers import Peers
+from rollbook.adapters.control_store.etcd_peers import Disk, Peers
+from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.adapters.net.listening import listens
 from rollbook.common.racks import FEW_SEATS
 from rollbook.config import Config, Site, tls
 from rollbook.core.cluster import hosts
 from rollbook.core.cluster.placement import host_of
-from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.run import Change, Run
+from rollbook.host.etcd_audit import contents
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
@@ -111,6 +113,16 @@ class Seats:
         return [client for host, (client, _) in self._urls().items() if host not in holders] + moved
 
     @property
+    def filed(self) -> dict[str, tuple[str, str]]:
+        """The client URL and peer URL that the file gives each other host."""
+        return {host: self._config.etcd_urls(host) for host in self._config.sites() if host != self._host}
+
+    async def disks(self, peers: Peers) -> dict[str, Disk | None]:
+        """What the file's other hosts say of their disks."""
+        asked = {host: peer for host, (_, peer) in self.filed.items()}
+        return dict(zip(asked, await asyncio.gather(*map(peers.disk, asked.values())), strict=True))
+
+    @property
     def readdressed(self) -> dict[str, Site]:
         """The hosts to which the file gives another address or port than they last had, with the latter."""
         sites = self._config.sites()
@@ -131,11 +143,15 @@ class Seats:
         store.use(urls)
         with suppress(Unopened):
             await view.refresh()
-        run = view.run
+        seen = last_seen(self._config, self._host)
+        if not seen or seen.led_to(view.run):  # An old store's seats are not the cluster's word.
+            self.note(view.run)
+        return view
+
+    def note(self, run: Run) -> None:
         if run.seats and (known := _Known(run.seats, run.unseated, run.sites)) != self._known:
             write_private(self._file, msgspec.json.encode(known))
             self._known = known
-        return view
 
     def _forget_looks(self) -> None:
         self._seen.clear()
@@ -223,7 +239,8 @@ class Seats:
             return
         self._forget_looks()
         if hosts.shed_seats(view.run):
-            await view.update(lambda run, _: hosts.shed_seats(run))
+            await self._shed(view)
+            return  # The hosts that lose their members first make their copies of the store.
         if not view.run.unseated:
             return
         members = await peers.members(url)
@@ -241,6 +258,20 @@ class Seats:
         # Another seat's holder may be dead, as when a rack is.
         if not strays and len(members) == len(seats) and not any(each.get("isLearner") for each in members):
             await view.update(lambda run, _: hosts.seats_moved(run, seats))
+
+    async def _shed(self, view: View) -> None:
+        """Each member is read back first, and only those that were found sound stay."""
+        sound = set()
+        for host, (client, _) in self.members.items():
+            with suppress(ControlUnavailable):
+                if await contents(self._config, client):
+                    sound.add(host)
+
+        def decide(run: Run, _: object) -> Change | None:
+            change = hosts.shed_seats(run, {*run.seats} - sound)
+            return change if change and change.run and sound >= {*change.run.seats} else None
+
+        await view.update(decide)
 
     async def _strays(self, members: list[Json], url: str) -> list[Json]:
         """The seats are read after the members, so that one which has just joined is never among these."""

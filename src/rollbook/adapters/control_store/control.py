@@ -45,7 +45,7 @@ async def open_control(config: Config) -> AsyncIterator[ControlStore]:
 async def follow_members(config: Config, store: EtcdStore, view: View) -> NoReturn:
     """Keeps `store` pointed at the etcd members that rollbook runs, as they move between hosts."""
 
-    urls = partial(_client_urls, config, view)
+    urls = partial(client_urls, config, view)
 
     def point() -> None:
         if members := urls([*view.run.seats, *view.run.unseated]):
@@ -79,7 +79,7 @@ async def watch_own_member(config: Config, process: Process) -> NoReturn:
     async with aclosing(Peers(tls.for_etcd(config))) as peers:
         while True:
             await asyncio.sleep(_LOOK_S)
-            others = _client_urls(config, view, set(view.run.seats) - {host})
+            others = client_urls(config, view, set(view.run.seats) - {host})
             left_out = bool(
                 host in view.run.seats
                 and not await peers.in_quorum(config.etcd_urls(host)[0])
@@ -91,7 +91,7 @@ async def watch_own_member(config: Config, process: Process) -> NoReturn:
             process.control_copy_left_out = misses >= _MOST_MISSES
 
 
-def _client_urls(config: Config, view: View, hosts: Iterable[str]) -> list[str]:
+def client_urls(config: Config, view: View, hosts: Iterable[str]) -> list[str]:
     sites = config.sites() | view.run.sites
     return [config.etcd_urls(host, sites[host])[0] for host in hosts if host in sites]
 

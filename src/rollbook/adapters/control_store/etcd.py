@@ -235,6 +235,15 @@ class EtcdStore:
                 return Snapshot(int(watch.revision), self._items(written))
         return None
 
+    async def changes(self, after: int) -> AsyncIterator[tuple[int, dict[str, bytes | None]]]:
+        """Later revisions and what they wrote, where None is a deletion, until the watch breaks."""
+        async for revision, written in self._gateway.changes(self._urls[0], self._data, after):
+            if revision == math.inf:
+                return
+            latest = {item["key"]: item for item in written}
+            items = self._items(latest.values())
+            yield int(revision), {key: item.value or None for key, item in items.items()}
+
     def _watch(self, url: str, prefix: str, after: int) -> "_Watch":
         """A watch serves many waits, since each new one costs a TLS handshake while a failover goes on."""
         watch = self._watches.get((url, prefix))

@@ -52,11 +52,20 @@ class Gateway:
 
     async def post(self, url: str, method: str, request: Json) -> Json:
         """Sends the request once. Whatever the failure, it may have taken effect."""
+        answer: Json = await self._send("POST", url, f"v3/{method}", request, Json)
+        return answer
+
+    async def members_at(self, peer_url: str) -> list[Json]:
+        """The members in that one's own log. It answers on its peer port, with a quorum or without."""
+        members: list[Json] = await self._send("GET", peer_url, "members", None, list[Json])
+        return members
+
+    async def _send(self, verb: str, url: str, path: str, request: Json | None, kind: type) -> Any:
         try:
-            async with self._session.post(f"{url}/v3/{method}", json=request) as response:
+            async with self._session.request(verb, f"{url}/{path}", json=request) as response:
                 body = await response.read()
             if response.status == 200:
-                return msgspec.json.decode(body, type=Json)
+                return msgspec.json.decode(body, type=kind)
         except self._failures as error:
             raise ControlUnavailable(f"etcd at {public_url(url)}: {error}") from error
         said = body[:300].decode(errors="replace")

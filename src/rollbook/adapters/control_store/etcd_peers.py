@@ -2,10 +2,15 @@
 
 import asyncio
 import errno
+from contextlib import suppress
 from enum import Enum, auto
 from ssl import SSLContext
 
+import msgspec
+from msgspec import Struct
+
 from rollbook.adapters.control_store.etcd_gateway import Gateway, Json
+from rollbook.adapters.control_store.etcd_seen import Version
 from rollbook.protocol.ports import ControlUnavailable
 
 ASK_LIMIT_S = 1.0
@@ -13,6 +18,17 @@ CHANGE_LIMIT_S = 3.0
 
 DISK_METHOD = "rollbook/disk"
 """Answered by a supervisor, on its member's peer port, while etcd is not running."""
+
+
+class Disk(Struct):
+    """The answer to `DISK_METHOD`."""
+
+    blank: bool
+    """It has no member's data."""
+    served: bool = False
+    """It has some of a cluster's ledger, or a copy of its store."""
+    versions: list[Version] = []
+    """Of the store, which this host has seen."""
 
 
 class Peer(Enum):
@@ -61,6 +77,19 @@ class Peers:
             refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
             return Peer.STOPPED if refused else Peer.UNSETTLED
         return Peer.BLANK if disk.get("blank") is True else Peer.STOPPED
+
+    async def disk(self, peer_url: str) -> Disk | None:
+        """None if that host is silent, or runs etcd."""
+        with suppress(ControlUnavailable, msgspec.ValidationError):
+            return msgspec.convert(await self.post(peer_url, DISK_METHOD, {}, ASK_LIMIT_S), Disk)
+        return None
+
+    async def voters_known_at(self, peer_url: str) -> int:
+        try:
+            async with asyncio.timeout(ASK_LIMIT_S):
+                return sum(not each.get("isLearner") for each in await self._gateway.members_at(peer_url))
+        except TimeoutError as error:
+            raise ControlUnavailable(f"etcd at {peer_url}: no answer in {ASK_LIMIT_S:g} s") from error
 
     async def members(self, url: str) -> list[Json]:
         """As that member knows them, which is current just after it was found `in_quorum`."""

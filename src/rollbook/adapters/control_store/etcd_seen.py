@@ -42,6 +42,21 @@ class Seen(Struct):
         return run.cluster == self.cluster and run.follows(self.serial, self.stamp)
 
 
+class Version(Struct):
+    """A state of the whole store."""
+
+    seen: Seen
+    placed: int = 0
+    """The sum of its placements' serials, where that is known. They change without the run's record."""
+
+    @classmethod
+    def of(cls, view: View) -> Self:
+        return cls(Seen.of(view.run), sum(placement.serial for placement in view.placements))
+
+    def led_to(self, view: View) -> bool:
+        return self.seen.led_to(view.run) and self.placed <= self.of(view).placed
+
+
 def _file(config: Config, host: str) -> Path:
     """etcd makes that folder, so there is a note only where there is data."""
     return config.host_dir(host) / "etcd" / "member" / "seen.json"

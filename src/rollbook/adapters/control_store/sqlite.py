@@ -43,7 +43,7 @@ class _Launch(threading.Thread):
             self.failure = done.stderr.decode(errors="replace").strip()
 
 
-def _unwrapped(snapshot: Snapshot) -> Snapshot:
+def unwrapped(snapshot: Snapshot) -> Snapshot:
     items = {
         key: item._replace(value=checksums.unwrap(key, item.value, COPIES))
         for key, item in snapshot.items.items()
@@ -76,7 +76,7 @@ class SqliteStore:
     async def _read(self, request: broker.Read) -> Snapshot:
         snapshot = (await self._ask(request)).snapshot
         assert snapshot is not None
-        return _unwrapped(snapshot)
+        return unwrapped(snapshot)
 
     async def swap(
         self, expect: Mapping[str, int], put: Mapping[str, bytes | None], *, hurried: bool = False
@@ -94,7 +94,7 @@ class SqliteStore:
             async with asyncio.timeout(min(WAIT_LIMIT_S, self._limit_s / 2)):
                 try:
                     written = (await self._ask(broker.Wait(prefix, after))).snapshot
-                    return written and _unwrapped(written)
+                    return written and unwrapped(written)
                 except ControlUnavailable:
                     await asyncio.sleep(RECONNECT_PAUSE_S)
         return None

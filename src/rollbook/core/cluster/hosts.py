@@ -6,7 +6,7 @@
 These only say what is wanted. Shard leaders move the copies, and nodes move etcd's members.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -184,12 +184,36 @@ def take_seat(run: Run, host: str, away: Sequence[str], stuck: str | None = None
     return None
 
 
-def shed_seats(run: Run) -> Change | None:
-    """Once too few hosts are left for them. Those that are dead or draining go first."""
+def keeps_a_copy(run: Run, host: str) -> bool:
+    """Whether this host keeps a copy of the control store, since etcd has too few members to lose a disk."""
+    return 0 < len(run.seats) < FEW_SEATS and host in run.hosts and {*run.seats, *run.unseated} != {host}
+
+
+def awaited_copies(run: Run, placements: Sequence[Placement]) -> list[str]:
+    """The hosts whose copies of the control store must have a write before anyone acts on it."""
+    if not 0 < len(run.seats) < FEW_SEATS:
+        return []
+    holders = {host for placement in placements for host in placement.voters}
+    return [host for host in run.hosts if host in holders and keeps_a_copy(run, host)][: FEW_SEATS - 1]
+
+
+def seat_alone(run: Run, host: str) -> Change | None:
+    """In a copy of the control store, from which this host is to found etcd again."""
+    return (
+        None
+        if (run.seats, run.unseated) == ((host,), ())
+        else Change(replace(run, seats=(host,), unseated=()))
+    )
+
+
+def shed_seats(run: Run, damaged: Collection[str] = ()) -> Change | None:
+    """Once too few hosts are left for them. Those that are `damaged`, dead or draining go first."""
     if len(run.seats) <= (wanted := seats_wanted(run)):
         return None
-    order = sorted(run.seats, key=lambda host: (host not in running(run), host in run.draining))
-    sound = [host for host in order if host in running(run) and host not in run.draining]
+    order = sorted(
+        run.seats, key=lambda host: (host in damaged, host not in running(run), host in run.draining)
+    )
+    sound = [host for host in order if host in running(run) and host not in (*run.draining, *damaged)]
     kept = list(dict.fromkeys([*racks(run).pick(sound, wanted), *order]))[:wanted]
     shed = (host for host in run.seats if host not in kept)
     return Change(replace(run, seats=tuple(kept), unseated=(*run.unseated, *shed)))

@@ -1,0 +1,154 @@
+"""Clusters of one or two hosts, whose control store has one etcd member, with disks that are lost or old."""
+
+import shutil
+
+import pytest
+
+from tests.cluster.support import column, described, operate, recover
+from tests.support.cluster import health, running_cluster
+from tests.support.waiting import until
+
+pytestmark = pytest.mark.timeout(400)
+
+
+def small(tmp_path, hosts):
+    return running_cluster(tmp_path / "c", control="etcd", hosts=hosts, workers=1, options=["--shards", 2])
+
+
+def call(cluster, host, rollout):
+    body = {"model": "m", "messages": [{"role": "user", "content": "hi"}]}
+    return cluster.post(f"/r/{rollout}/v1/chat/completions", at=host.workers[0], **body).ok()["id"]
+
+
+def commit(cluster, host, name):
+    def committed():
+        prepared = cluster.post(f"/v1/checkpoints/{name}/prepare", at=host.workers[0]).status == 200
+        return prepared and cluster.post(f"/v1/checkpoints/{name}/commit", at=host.workers[0]).status == 200
+
+    until(committed, cluster.logs)
+
+
+def listed(cluster, host, name):
+    return cluster.get(f"/v1/checkpoints/{name}/calls", at=host.workers[0]).body.decode()
+
+
+def said(cluster, host, words):
+    """Waits until its node has said so since its last start, and gives all that it has said since."""
+
+    def since_start():
+        file = host.dir / "node.log"
+        text = file.read_text().rpartition("starting 1 workers")[2] if file.exists() else ""
+        return words in text and text
+
+    return until(since_start, cluster.logs)
+
+
+def image(host, to):
+    """Of a host that is dead."""
+    return shutil.copytree(host.dir, to, ignore=shutil.ignore_patterns("*.log.*", "node.log", "*.sock"))
+
+
+def put_back(host, disk=None):
+    shutil.rmtree(host.dir)
+    shutil.copytree(disk, host.dir) if disk else host.dir.mkdir(0o700)
+
+
+def aged(cluster, host, to):
+    """An image of a running host's disk."""
+    until((host.dir / "etcd-seats.json").exists, cluster.logs)
+    host.kill()
+    disk = image(host, to)
+    host.restart()
+    cluster.wait_until_healthy()
+    return disk
+
+
+@pytest.mark.parametrize("noted", [True, False])
+def test_a_disk_from_before_the_growth_waits_for_the_other_hosts(tmp_path, noted):
+    with small(tmp_path, 1) as cluster:
+        [first] = cluster.hosts
+        disk = aged(cluster, first, tmp_path / "alone")
+        if not noted:
+            (disk / "etcd-seats.json").unlink()
+        for name in "h1", "h2":
+            operate(cluster, "add", name)
+            cluster.hosts.append(described(cluster, name))
+        cluster.wait_until_healthy()
+        later = call(cluster, first, "later")
+        commit(cluster, first, "grown")
+        for host in cluster.hosts:
+            host.kill()
+
+        put_back(first, disk)
+        first.restart()
+        assert "etcd has pid" not in said(cluster, first, "The file also names h1, h2")
+        assert not health(first.workers[0])
+        for host in cluster.hosts[1:]:
+            host.restart()
+        cluster.wait_until_healthy()
+        assert later in listed(cluster, first, "grown")
+
+
+def test_a_disk_from_the_time_of_two_hosts_does_not_lock_the_later_three_out(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first = cluster.hosts[0]
+        disk = aged(cluster, first, tmp_path / "one-of-two")
+        operate(cluster, "add", "h2")
+        cluster.hosts.append(described(cluster, "h2"))
+        cluster.wait_until_healthy()
+        later = call(cluster, first, "later")
+        commit(cluster, first, "grown")
+        for host in cluster.hosts:
+            host.kill()
+
+        put_back(first, disk)
+        first.restart()
+        said(cluster, first, "The file also names h2")
+        for host in cluster.hosts[1:]:
+            host.restart()
+        cluster.wait_until_healthy()
+        assert later in listed(cluster, first, "grown")
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_two_hosts_outlive_the_disk_of_their_only_member(tmp_path, disk):
+    with small(tmp_path, 2) as cluster:
+        first, second = cluster.hosts
+        old = aged(cluster, first, tmp_path / "old") if disk == "old" else None
+        before = call(cluster, first, "before")
+        commit(cluster, first, "kept")
+        first.kill()
+        second.kill()
+
+        put_back(first, old)
+        first.restart()
+        if old:  # It starts beside a silent host of its cluster, and serves nothing without it.
+            said(cluster, first, "etcd is a voting member")
+            assert not health(first.workers[0])
+        second.restart()
+        assert "founds a new cluster" not in said(cluster, first, "rollbook recover --etcd")
+        second.kill()
+        assert recover(cluster, "--etcd", "h1", "--accept-loss").returncode == 0, cluster.logs()
+        second.restart()
+        cluster.wait_until_healthy()
+        assert before in listed(cluster, first, "kept")
+        commit(cluster, second, "after")
+        assert column(operate(cluster, "list"), "etcd") == {"h0": False, "h1": True}
+
+
+def test_an_empty_first_host_founds_nothing_while_the_member_is_on_the_second(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first, second = cluster.hosts
+        operate(cluster, "drain", "h0", "--fewer-copies")
+        assert column(operate(cluster, "add", "h0"), "etcd") == {"h0": False, "h1": True}
+        before = call(cluster, second, "before")
+        commit(cluster, second, "kept")
+        first.kill()
+        second.kill()
+
+        put_back(first)
+        first.restart()
+        assert "founds a new cluster" not in said(cluster, first, "is waiting for h1")
+        second.restart()
+        cluster.wait_until_healthy()
+        assert before in listed(cluster, first, "kept")
