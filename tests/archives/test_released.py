@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
@@ -13,9 +14,11 @@ from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
-from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.run import Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
+from rollbook.core.commands import Refused, Scope
 from tests.archives.support import checkpoint, client, rollbook, rot
+from tests.support.cluster import health
 from tests.support.waiting import until
 
 STORED = Path(__file__).with_name("format_10.rollout")
@@ -92,6 +95,104 @@ def test_one_that_a_restore_brought_back_replaces_its_transcript(new_scene):
     book.finish(agent.rollout, last_call=[again.turn(), again.turn()][-1])
     book.release_rollouts([agent.rollout])
     assert len(list(book.calls(released=True))) == 3
+
+
+@pytest.mark.parametrize("how", ["restored", "loaded and restored", "started afresh"])
+def test_none_is_read_whose_ending_a_restore_has_undone(new_scene, tmp_path, how):
+    book = client(scene := new_scene())
+    [before] = finished(scene, 1)
+    book.release_rollouts([before])
+    checkpoint(book, "early")
+    [undone] = finished(scene, 1)
+    book.release_rollouts([undone])
+    if how == "loaded and restored":
+        book.save("early", to=str(tmp_path / "archive"))
+        book.delete_checkpoint("early")
+        book.load("early", str(tmp_path / "archive"))
+    book.resume(fresh=True) if how == "started afresh" else book.restore("early")
+    [after] = finished(scene, 1)
+    book.release_rollouts([after])
+    standing = {after} if how == "started afresh" else {before, after}
+    assert {row.rollout for row in book.calls(released=True)} == standing
+    for rollout in before, undone, after:
+        assert scene.cluster.get(f"/v1/rollouts/{rollout}/transcript").status == (
+            200 if rollout in standing else 404
+        )
+
+
+def test_a_rollout_that_was_redone_is_read_as_redone_whichever_hosts_have_its_two_files(new_scene):
+    book = client(scene := new_scene(hosts=3, workers=1))
+    agents = [agent for agent in scene.agents(12) if agent.turn()]
+    checkpoint(book, "early")
+    again, rollouts = [agent.snapshot() for agent in agents], [agent.rollout for agent in agents]
+    for agent in agents:
+        book.finish(agent.rollout, last_call=agent.turn(), metadata="undone")
+    book.release_rollouts(rollouts)
+    old = {file: file.read_bytes() for file in kept(scene)}
+    book.restore("early")
+    for agent in again:
+        book.finish(agent.rollout, last_call=agent.turn(), metadata="redone")
+    book.release_rollouts(rollouts)
+    for file, data in old.items():  # As if each of the other hosts had been away.
+        for host in {"h0", "h1", "h2"} - {file.parts[-4]}:
+            (folder := Path(*file.parts[:-4], host, *file.parts[-3:-1])).mkdir(parents=True, exist_ok=True)
+            (folder / file.name).write_bytes(data)
+    assert [each.metadata for each in book.all_samples(released=True)] == ["redone"] * 12
+    assert {book.transcript(each).metadata for each in rollouts} == {"redone"}
+
+
+@pytest.mark.parametrize(
+    ("timeline", "epoch", "verdict"),
+    [(9, 99, True), (8, 1, False), (7, 30, True), (7, 31, False), (6, 1, False), (5, 10, True), (4, 1, None)],
+)
+def test_a_moment_has_led_here_if_the_restores_since_have_kept_it(timeline, epoch, verdict):
+    bases = {7: Scope(5, 10), 8: Scope(7, 35), 9: Scope(7, 30)}
+    origins = tuple(Origin(number, 0, "", base) for number, base in bases.items())
+    assert releasing.has_led_here(Run("c", (), 1, timeline=9, origins=origins), timeline, epoch) is verdict
+
+
+def test_a_release_outlasts_the_death_of_a_worker_that_was_to_keep_some(new_scene):
+    rollouts = finished(scene := new_scene(hosts=1, workers=2), 20, turns=1)
+    survivor, victim = scene.cluster.workers
+    os.kill(health(victim)["pid"], signal.SIGKILL)
+    outcomes = scene.cluster.post("/v1/rollouts/release", at=survivor, rollouts=rollouts).ok()["results"]
+    assert [each["state"] for each in outcomes] == ["deleted"] * 20
+    assert {file.stem for file in kept(scene)} == set(rollouts)
+
+
+@pytest.mark.parametrize(("reply", "left"), [(None, {"r"}), (Refused(424, "disk_unavailable", ""), set())])
+async def test_a_rollout_stays_if_nobody_answers_for_its_transcript_and_not_if_no_disk_takes_it(
+    monkeypatch, reply, left
+):
+    view = Mock(run=Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2}))
+    monkeypatch.setattr(releasing.Dispatcher, "send", AsyncMock(return_value=reply))
+    monkeypatch.setattr(releasing, "KEEP_S", 0.1 if left else 60)
+    assert await releasing.keep(Mock(process=Mock(view=view)), ["r"], 1) == left
+
+
+def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
+    book = client(scene := new_scene(hosts=3, workers=1))
+    book.release_rollouts(finished(scene, 24, turns=1))
+    scene.cluster.hosts[2].kill()
+    for file in kept(scene):
+        path = f"/v1/rollouts/{file.stem}/transcript"
+        answer = until(
+            lambda path=path: (
+                (got := scene.cluster.get(path, at=scene.cluster.workers[0])).status != 503 and got
+            ),
+            "an answer",
+        )
+        assert answer.status == (424 if file.parts[-4] == "h2" else 200)
+
+
+def test_one_whose_id_is_retired_can_still_be_read(new_scene):
+    book = client(scene := new_scene())
+    (agent := scene.agent()).rollout = "task-1"
+    book.finish("task-1", last_call=agent.turn())
+    book.release_rollouts(["task-1"])
+    book.retire("task-0", "task-9")
+    book.restore(checkpoint(book, "after").name)
+    assert len(book.transcript("task-1").turns) == 1
 
 
 @pytest.mark.parametrize("keep_s", [0, 1])

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Container, Iterable, Sequence
 from contextlib import suppress
 from hashlib import blake2b
 
@@ -24,9 +25,10 @@ from rollbook.archive.parts import (
 from rollbook.archive.transcripts import Transcript, Transcripts
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of
-from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.run import EMPTY, Run
 from rollbook.core.commands import Outline, Row, Scope, Step
 from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
@@ -36,68 +38,113 @@ from rollbook.protocol.workers.worker import Worker
 logger = logging.getLogger(__name__)
 
 KEEP_S = 20
-"""A release then deletes its rollouts in any case, since the ledger must not fill. A client waits 35 s."""
+"""How long a release tries to keep its transcripts. A client waits 35 s for the answer."""
 _AT_ONCE = 4
+_NO_DISK = "disk_unavailable"
 _NAMES, _READ_AT_ONCE, _READ_BYTES = 10_000, 256, 2**22
 
 
 # The worker that has the request
 
 
-async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> None:
-    """Each goes to the worker that its id picks, so hosts fill evenly and a repeat replaces the first."""
-    dispatcher, view, left, failed = Dispatcher(worker), worker.process.view, set(rollouts), set[str]()
+async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> set[str]:
+    """Has the hosts keep these transcripts. Returns the rollouts that time ran out for, which must stay.
+
+    Each goes to the worker that its id picks, so hosts fill evenly. If no host's disk can take it, it is
+    dropped, since the ledger must not fill.
+    """
+    dispatcher, view, left = Dispatcher(worker), worker.process.view, set(rollouts)
+    failed, unusable = set[str](), set[str]()
 
     async def send(name: str, own: list[str]) -> None:
-        if result_of(await dispatcher.send(name, KeepReleased("", (), own, timeline))):
+        reply = await dispatcher.send(name, KeepReleased("", (), own, timeline))
+        if result_of(reply):
             left.difference_update(own)
+        elif isinstance(reply, commands.Refused) and reply.code == _NO_DISK:
+            unusable.add(host_of(name))
+        elif isinstance(reply, commands.Refused) and reply.status == 410:
+            raise reply.error()
         else:
-            failed.add(host_of(name))
+            failed.add(name)
 
     with suppress(TimeoutError):
         async with asyncio.timeout(KEEP_S):
-            while left and (by_host := _workers_by_host(view.run, failed | view.run.crowded.keys())):
-                shares = defaultdict(list)
-                for rollout in left:
-                    workers = by_host[max(by_host, key=lambda host: _draw(host, rollout))]
-                    shares[workers[_draw("", rollout) % len(workers)]].append(rollout)
-                await every(send(name, own) for name, own in shares.items())
-    if left:
-        logger.warning("No host had the room or the time to keep up to %d released rollouts.", len(left))
+            while left:
+                run = view.run
+                hosts = set(run.hosts) - unusable - run.crowded.keys() - set(run.draining)
+                if by_host := _workers_by_host(run.roster.keys() - failed, hosts):
+                    await every(send(name, own) for name, own in _shares(left, by_host).items())
+                elif _workers_by_host(failed, hosts):
+                    failed.clear()
+                    await asyncio.sleep(timing.PING)
+                else:
+                    logger.warning("No host has the room to keep up to %d released rollouts.", len(left))
+                    left.clear()
+    return left
+
+
+def _shares(rollouts: Iterable[str], by_host: dict[str, list[str]]) -> dict[str, list[str]]:
+    """The rollouts that each worker is to keep."""
+    shares = defaultdict(list)
+    for rollout in rollouts:
+        workers = by_host[max(by_host, key=lambda host: _draw(host, rollout))]
+        shares[workers[_draw("", rollout) % len(workers)]].append(rollout)
+    return shares
 
 
 def _draw(host: str, rollout: str) -> int:
     return int.from_bytes(blake2b(f"{host} {rollout}".encode(), digest_size=8).digest())
 
 
-def _workers_by_host(run: Run, but: set[str]) -> dict[str, list[str]]:
+def _workers_by_host(workers: Iterable[str], hosts: Container[str]) -> dict[str, list[str]]:
     found = defaultdict(list)
-    for name in sorted(run.roster):
-        if host_of(name) not in but:
+    for name in sorted(workers):
+        if host_of(name) in hosts:
             found[host_of(name)].append(name)
     return found
+
+
+def has_led_here(run: Run, timeline: int, epoch: int) -> bool | None:
+    """Whether the present timeline goes on from that moment, or None if the run's record does not show."""
+    present, until = run.timeline, math.inf
+    for origin in reversed(run.origins):
+        if present <= timeline or origin.timeline != present:
+            continue
+        if origin.base == EMPTY:
+            return False
+        if origin.base.timeline < 0:  # It was loaded, and another run's timelines may have the same numbers.
+            return None
+        present, until = origin.base.timeline, origin.base.epoch
+    return None if present > timeline else present == timeline and epoch <= until
 
 
 class Released:
     """Reads transcripts as `SampleReader` reads the ledger. Rows are those of the one that was last given."""
 
     def __init__(self, worker: Worker) -> None:
-        self._dispatcher, self._view = Dispatcher(worker), worker.process.view
+        self._worker, self._dispatcher, self._view = worker, Dispatcher(worker), worker.process.view
         self.timeline = self._view.run.timeline
         self.restored_rolls: tuple[str, ...] = ()
         self._rows: dict[str, bytes | None] = {}
 
     async def find(self, rollout: str) -> Transcript | None:
+        """None only if every host has said that it has no such transcript."""
         await self._view.read()  # A host may have joined a moment ago.
-        hosts = _workers_by_host(self._view.run, set())
-        asked = (
-            self._dispatcher.send(workers[0], FindReleased("", (), rollout)) for workers in hosts.values()
-        )
-        files = (
-            file for reply in await every(asked) if (got := result_of(reply)) for file in got.files.items()
-        )
-        found = [each for name, data in files if (each := await _decoded(name, data))]
-        return max(found, key=lambda each: each.released_at, default=None)
+        silent = list[str]()
+
+        async def files_on(host: str) -> dict[str, bytes]:
+            try:
+                return (await self._ask(host, FindReleased("", (), rollout))).files
+            except _Silent:
+                silent.append(host)
+                return {}
+
+        for files in await every(map(files_on, self._view.run.hosts)):
+            for name, data in files.items():
+                if found := await self._standing(name, data):
+                    return found
+        _require_heard(silent)
+        return None
 
     async def each(self) -> AsyncIterator[Transcript]:
         """If a host does not answer, the others' come first, and then an error."""
@@ -106,7 +153,7 @@ class Released:
         for host in self._view.run.hosts:
             try:
                 async for name, data in self._files_of(host):
-                    if (found := await _decoded(name, data)) and found.outline.rollout not in seen:
+                    if (found := await self._standing(name, data)) and found.outline.rollout not in seen:
                         seen.add(found.outline.rollout)
                         self.restored_rolls = found.restored_rolls
                         self._rows = {row.id: row.data for row in found.rows}
@@ -114,9 +161,18 @@ class Released:
                         yield found
             except _Silent:
                 silent.append(host)
-        if silent:
-            what = f"The released rollouts on {', '.join(silent)} cannot be read."
-            raise ApiError(424, "host_unavailable", f"{what} Bring that host back, or remove it.")
+        _require_heard(silent)
+
+    async def _standing(self, name: str, data: bytes) -> Transcript | None:
+        """That file's transcript, unless a restore has undone its rollout's ending."""
+        if not (found := await _decoded(name, data)) or not (ended := found.outline.ended):
+            return None
+        stands = has_led_here(self._view.run, found.timeline, ended.epoch)
+        if stands is None:  # The ledger has the rollout as deleted only if it has ended on the way here.
+            reader = SampleReader(Shards(await self._worker.enrolled()))
+            [[outline]] = [page async for page in reader.outlines_of([found.outline.rollout])]
+            stands = outline.deleted
+        return found if stands else None
 
     async def _files_of(self, host: str) -> AsyncIterator[tuple[str, bytes]]:
         after = ""
@@ -129,7 +185,7 @@ class Released:
                     yield file
 
     async def _ask(self, host: str, job: Job) -> Moved:
-        for name in _workers_by_host(self._view.run, set()).get(host, ()):
+        for name in _workers_by_host(self._view.run.roster, [host])[host]:
             if done := result_of(await self._dispatcher.send(name, job)):
                 return done
         raise _Silent
@@ -157,6 +213,12 @@ def _brief(row: Row) -> Row:
 
 class _Silent(Exception):
     pass
+
+
+def _require_heard(silent: list[str]) -> None:
+    if silent:
+        what = f"The released rollouts on {', '.join(sorted(silent))} cannot be read."
+        raise ApiError(424, "host_unavailable", f"{what} Bring that host back, or remove it.")
 
 
 async def _decoded(name: str, data: bytes) -> Transcript | None:
@@ -191,9 +253,7 @@ async def do(worker: Worker, folder: Transcripts, job: OfReleased) -> Moved:
         await every(in_turn() for _ in range(_AT_ONCE))
         return Moved()
     except OSError as error:
-        raise ApiError(
-            424, "disk_unavailable", f"Cannot use the released rollouts' folder: {error}"
-        ) from error
+        raise ApiError(424, _NO_DISK, f"Cannot use the released rollouts' folder: {error}") from error
 
 
 async def _transcript(shards: Shards, rollout: str, at: float) -> Transcript | None:

@@ -79,7 +79,8 @@ async def transcript(request: Request) -> web.StreamResponse:
         shards.restored_rolls,
         shards.timeline,
     )
-    if outline.deleted and (kept := await Released(request.worker).find(rollout)):
+    is_gone = outline.deleted or not (outline.live or outline.ended)  # A retired id leaves no trace.
+    if is_gone and (kept := await Released(request.worker).find(rollout)):
         outline, pages, rolls, timeline = kept.outline, _page(kept.rows), kept.restored_rolls, kept.timeline
     if outline.deleted or not (outline.live or outline.ended):
         why = "was deleted" if outline.deleted else "has no call in this timeline"
