@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from unittest.mock import Mock
@@ -330,7 +331,7 @@ def test_a_receipt_is_given_only_once_the_agent_has_read_its_reply(own, send, mo
     exchange = send()
     own.next().answer(more=RECEIPT)
     until(lambda: len(looks) > 6, "the relay to see it unread")
-    assert own.receipts.empty()
+    assert own.receipts.get(timeout=PATIENCE_S) == "1:pending-c" and own.receipts.empty()
     exchange.answer()
     assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
 
@@ -339,14 +340,16 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
     own, send, monkeypatch
 ):
     added, real = queue.Queue(), receipts.Outbox.add
-    monkeypatch.setattr(receipts.Outbox, "add", lambda *given: (real(*given), given[2] and added.put(1)))
-    monkeypatch.setattr(receipts, "RIDE_WAIT_S", 3600)
+    monkeypatch.setattr(receipts.Outbox, "add", lambda *given: (real(*given), given[1] and added.put(1)))
+    for name in "receipts.RIDE_WAIT_S", "receipts.READ_S", "exchange.WORD_S":
+        monkeypatch.setattr(f"rollbook.relay.{name}", 3600)
     unread = send(body=b"1")
     own.next().answer(more=b"Rollbook-Receipt: 1:unread\r\n")
     assert unread.has_bytes(PATIENCE_S)
-    unread.close(), added.get(timeout=PATIENCE_S)
+    unread.close()
+    assert own.receipts.get(timeout=PATIENCE_S) == "1:unread-unread", "That word waits for no call."
     read = send(body=b"2")
-    assert own.next().answer(more=RECEIPT).headers["rollbook-receipts"] == "1:unread-unread"
+    assert own.next().answer(more=RECEIPT).headers["rollbook-receipts"] == "none"
     read.answer(), added.get(timeout=PATIENCE_S)
     for _ in range(2):  # It is sent again until a call that carries it gets a reply.
         exchange = send()
@@ -613,8 +616,9 @@ def test_a_checkpoint_holds_only_the_held_call_whose_agent_stayed(scene, book):
         scene.cluster.wait_for_calls("held", 2)
         leaving.close()
         scene.cluster.wait_for_calls("held", 1)
+        reading = stack.enter_context(ThreadPoolExecutor(1)).submit(staying.answer)
         checkpoint.commit().ok()
-        assert checkpoint.kinds() == {staying.answer().id: "held"}
+        assert checkpoint.kinds() == {reading.result().id: "held"}
         leaves.wait_for_fates("abandoned")
 
 

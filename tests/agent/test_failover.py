@@ -189,7 +189,7 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
     own.generating = True
     reply = pool.submit(sdk(own.url, [other.url]).chat.completions.create, **ASK)
     until(lambda: own.probes, "a probe")
-    asked, real = [], route.Route._ask
+    asked, real = [], route.Route.ask
 
     async def unless_stopped(self, worker, *more):
         if len(asked) < 9:
@@ -197,7 +197,7 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
             raise TimeoutError
         return await real(self, worker, *more)
 
-    monkeypatch.setattr(route.Route, "_ask", unless_stopped)
+    monkeypatch.setattr(route.Route, "ask", unless_stopped)
     until(lambda: len(asked) == 9, "probes to fail")
     probes = own.probes
     until(lambda: own.probes > probes + 2, "probes to be answered")

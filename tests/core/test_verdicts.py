@@ -565,7 +565,8 @@ def test_latest_names_the_last_reply_of_an_agent_that_made_one_call_at_a_time(ru
     if settled:
         run.settle("b", TAKEN)
     for first in True, False:
-        assert run.declare(ending="finished", latest=True) == commands.Declared("finished", 1, 3, first)
+        answer = run.declare(ending="finished", latest=True)
+        assert answer == commands.Declared("finished", 1, 3, first, sending=not settled)
     assert proofs(run) == {"title": "unproven", "a": "quoted", "b": "acked"}
 
 

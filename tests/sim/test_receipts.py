@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
+from rollbook.core.commands import Declare
 from rollbook.core.request import Receipt
 from rollbook.core.shard import receipts
 from rollbook.core.shard.fates import Ruling
@@ -15,8 +16,10 @@ from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.receipt_wait import ReceiptWait
+from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
+from rollbook.sim.requests import collect
 from rollbook.sim.rewinds import rewind
 from tests.sim.retrying import Client
 from tests.sim.rolling_steps import committed, opened, state_of_hold
@@ -24,6 +27,7 @@ from tests.sim.stage import Scripts, perform
 from tests.sim.support import generating_until
 
 script = Scripts()
+SHARD_TRUSTS_THE_WORKER = Plant(Ruling.end_claim, "cause == PAUSED", "False")
 
 
 def by_receipt(connection, *, tunnelled=True):
@@ -31,10 +35,10 @@ def by_receipt(connection, *, tunnelled=True):
     return connection
 
 
-async def give_receipt(stage, connection, *, elsewhere=False, read=True):
+async def give_receipt(stage, connection, *, elsewhere=False, **word):
     sent = connection.exchange
     worker = next(each for each in stage.workers if (each != sent.worker) == elsewhere)
-    shards, receipt = Shards(stage.program(worker).session), Receipt(1, sent.call, read=read)
+    shards, receipt = Shards(stage.program(worker).session), Receipt(1, sent.call, **word)
     await stage.start(worker, records.give_receipts(shards, sent.prompt.rollout, [receipt]))
 
 
@@ -123,7 +127,7 @@ async def nor_does_it_ask_the_shards_again_for_one(stage):
     assert await commit() == (0, 1)
 
 
-@script(Plant(ReceiptWait.look, "counted and self._direct", "False"), "no row")
+@script(Plant(ReceiptWait.look, "and may_be_stopped", "and False"), "no row")
 async def a_sandbox_with_no_proxy_stays_paused_through_the_commit(stage):
     _, commit = await held(stage, tunnelled=False)
     counts, took_s = await timed(stage, commit())
@@ -145,7 +149,7 @@ async def nor_does_one_that_vanishes_then(stage):
     assert await commit() == (0, 1), "It is a row."
 
 
-@script(Plant(receipts.note, "entry.end_wait(call, commands.LEFT_UNREAD)", "pass"), "is a row")
+@script(Plant(receipts.note, "_note_unread(entry, call)", "pass"), "is a row")
 async def nor_does_one_that_tells_another_worker_that_it_left_the_reply_unread(stage):
     connection, commit = await held(stage, tunnelled=False)
     committing = asyncio.ensure_future(commit())
@@ -175,7 +179,7 @@ async def a_reply_is_read_and_only_a_reset_and_the_receipt_get_through(stage):
     assert await committing == (1, 0), "It is no row."
 
 
-@script(Plant(Attempt.wake, "self._receipt.cut_short()", "pass"), "waited")
+@script(Plant(Attempt.wake, 'why == "outcome"', "False"), "waited")
 async def a_retry_in_a_pause_ends_the_wait_for_its_first_trys_receipt(stage):
     client = Client(stage)
     by_receipt(first := client.send()).leave("close")
@@ -207,7 +211,7 @@ async def a_first_trys_late_receipt_does_not_end_the_wait_for_its_replays(stage)
     assert await committing == (1, 0), "It is no row."
 
 
-@script(Plant(ReceiptWait.look, " and not self._maybe_unread", ""), "is a row")
+@script(Plant(ReceiptWait.look, "self._maybe_unread or ", "", SHARD_TRUSTS_THE_WORKER), "is a row")
 async def a_replay_that_may_have_been_left_unread_does_not_pass_for_paused(stage):
     _, committing = await replayed_in_a_commit(stage, tunnelled=False)
     assert await committing == (0, 1), "It is a row."
@@ -226,6 +230,53 @@ async def a_released_reply_is_a_row_of_its_roll_though_its_receipt_takes_seconds
     await asyncio.sleep(2)
     await give_receipt(stage, connection)
     assert await committing == {sent.call: "held"}, "It is no row."
+
+
+@script(Plant(records.tell, "if not answer.sending:", "if True:"), "still being sent")
+async def a_cancel_is_answered_once_a_frozen_workers_send_is_settled(stage):
+    connection = by_receipt(stage.send(worker := stage.workers[0]), tunnelled=False)
+    stage.delay_outcomes(worker, 1.5)
+    await connection.over
+    shards = Shards(stage.program(stage.workers[1]).session)
+    word = stage.requests.word("cancel", rollout := connection.exchange.prompt.rollout)
+    stage.world.history.words.append(word)
+    await stage.start(stage.workers[1], records.tell(shards, Declare(rollout, 0, ending="cancelled")))
+    rows = await stage.start(stage.workers[1], collect(records.calls(shards, rollout, with_data=False)))
+    assert [row.fate for row in rows] == ["abandoned"], "It is still being sent."
+
+
+@script(Plant(Attempt.hear_receipt, "client_runs = True", "client_runs = False"), "is a row")
+async def a_client_that_says_that_its_agent_has_yet_to_read_does_not_pass_for_paused(stage):
+    connection, commit = await held(stage, tunnelled=False)
+    committing = asyncio.ensure_future(commit())
+    await connection.over
+    await give_receipt(stage, connection, read=False, pending=True)
+    assert await committing == (0, 1), "It is a row."
+
+
+@script(Plant(Attempt.wake, 'why == "hold"', "False"), "no row")
+async def a_sandbox_that_was_paused_as_its_reply_left_has_its_row_in_a_roll_too(stage):
+    connection = by_receipt(stage.send(stage.workers[0]), tunnelled=False)
+    await connection.over
+    roll, sent = await opened(stage), connection.exchange
+    assert await state_of_hold(roll, sent.prompt.rollout) == "held"
+    await roll.release({sent.prompt.rollout: True})
+    assert await committed(stage, roll) == {sent.call: "delivered"}, "It is no row."
+
+
+@script(Plant(Send._is_given_up, " < self.wanted_at", ""), "The rewind waited")
+async def a_rewind_ends_a_commits_patience_with_a_silent_client(stage):
+    first = await stage.requests.prepare("first", 0, 28, "refuse")
+    await stage.requests.commit("first", first.epoch)
+    await stage.requests.read_checkpoint(base := stage.world.history.pauses[first.epoch])
+    connection, commit = await held(stage, tunnelled=False)
+    connection.at_step["written"] = lambda: connection.leave("silent")
+    committing = stage.world.spawn(commit())
+    await connection.over
+    lives = {connection.exchange.prompt.rollout: 1}
+    _, took_s = await timed(stage, rewind(stage.world, stage.requests, base, lives))
+    assert took_s < timing.REWIND_SENDS, "The rewind waited."
+    await committing
 
 
 @script.each()

@@ -19,6 +19,8 @@ class Follower:
         self._file = file
         self._caller: Caller | None = None
         self.network = self._new_network()
+        self.first_replied: Network | None = None
+        """That of the first reply which the agent was given. On any other, this process has moved."""
         self._closing: set[asyncio.Task[None]] = set()
 
     def _new_network(self) -> Network:

@@ -11,13 +11,13 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, cached_property
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import aiohttp
 from aiohttp.connector import Connection
 from yarl import URL
 
-from rollbook.relay.retrying import DELIVERY, Pulse, by_receipt
+from rollbook.relay.retrying import DELIVERY, RECEIPT, Pulse, by_receipt
 from rollbook.system.connections import new_socket
 from rollbook.system.threads import addresses_of
 
@@ -34,10 +34,22 @@ WRONG_KEY = 401
 FAILURES = (aiohttp.ClientError, OSError)
 
 
+class HeldConnection:
+    """Stands for a call's connection, so that aiohttp does not put it back in its pool by itself."""
+
+    def __init__(self, connection: Connection) -> None:
+        self.protocol, self.close, self.reuse = connection.protocol, connection.close, connection.release
+
+    def release(self) -> None:
+        """aiohttp has done with it."""
+
+
 class Answer(NamedTuple):
     status: int
     headers: Mapping[str, str]
     body: bytes
+    connection: HeldConnection | None = None
+    """If it has a receipt. Whoever gets it must `reuse` or `close` that."""
 
 
 @dataclass(eq=False)
@@ -141,15 +153,25 @@ class Network:
             raise ConnectionError("this sandbox was restored")
         call = body is not None
         session = self._sessions.get(call) or self._sessions.setdefault(call, _session())
-        async with session.request(
+        response = await session.request(
             method,
             URL(worker.url + target, encoded=True),
             headers={**headers, "host": worker.origin.host_port_subcomponent or ""},
             data=body,
             allow_redirects=False,
             **worker.options,
-        ) as response:
-            answer = Answer(response.status, response.headers, await response.read())
+        )
+        assert isinstance(response, _Response)
+        try:
+            async with response:
+                answer = Answer(response.status, response.headers, await response.read())
+        except BaseException:
+            response.held.close()
+            raise
+        if RECEIPT in answer.headers:
+            answer = answer._replace(connection=response.held)
+        else:
+            response.held.reuse()
         if answer.status != WRONG_KEY:
             worker.heard = time.monotonic()
         return answer
@@ -197,9 +219,18 @@ class _Request(aiohttp.ClientRequest):
         return await super().send(conn)
 
 
+class _Response(aiohttp.ClientResponse):
+    held: HeldConnection
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        self.held = HeldConnection(connection)
+        return await super().start(cast(Connection, self.held))
+
+
 def _session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         request_class=_Request,
+        response_class=_Response,
         connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=new_socket),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_S),
         cookie_jar=aiohttp.DummyCookieJar(),

@@ -1,68 +1,156 @@
-"""Telling the cluster which replies the agent has read.
+"""Telling the cluster what the agent has done with each reply.
 
-A call is not delivered until its receipt comes. That rides on the next call if one follows at once.
+A call is not delivered until its receipt comes. That rides on the next call if one follows at once. Any other
+word goes alone, and first to the worker that sent the reply, which is waiting for it.
 """
 
 import asyncio
 import logging
-from collections.abc import Collection
+import time
+from collections.abc import Collection, Iterable
 from contextlib import suppress
+from typing import NamedTuple
 
-from rollbook.agent.failover import Request, Unreachable, fail_over
+from rollbook.agent.network import FAILURES, HeldConnection, Worker
 from rollbook.agent.route import Route
 from rollbook.relay.caller import Moved
-from rollbook.relay.retrying import FLUSH_S, RECEIPTS, RECEIPTS_AT_ONCE, RIDE_WAIT_S
+from rollbook.relay.retrying import (
+    FLUSH_S,
+    GIVEN_UP,
+    READ_S,
+    RECEIPTS,
+    RECEIPTS_AT_ONCE,
+    RIDE_WAIT_S,
+    WORD_S,
+    Patience,
+    given_up,
+    pending,
+    unread,
+)
 
 logger = logging.getLogger(__name__)
 
 
-def spelled(receipts: Collection[str]) -> str:
+class Receipt(NamedTuple):
+    text: str
+    giver: Worker
+
+
+def spelled(receipts: Iterable[str]) -> str:
     return ",".join(receipts) or "none"
 
 
 class Outbox:
     def __init__(self) -> None:
-        self._waiting: dict[Route, list[str]] = {}
+        self._waiting: dict[Route, list[Receipt]] = {}
         self._timers: dict[Route, asyncio.TimerHandle] = {}
         self._sending: dict[asyncio.Task[None], Route] = {}
+        self.with_agents: set[Handover] = set()
 
-    def add(self, route: Route, receipts: list[str]) -> None:
+    def add(self, route: Route, receipts: list[Receipt]) -> None:
+        """They wait a moment for a call to carry them."""
         if receipts:
             self._waiting.setdefault(route, []).extend(receipts)
             if route not in self._timers:
-                self._timers[route] = asyncio.get_running_loop().call_later(RIDE_WAIT_S, self._send, route)
+                loop = asyncio.get_running_loop()
+                self._timers[route] = loop.call_later(RIDE_WAIT_S, self._send_waiting, route)
 
-    def take(self, route: Route) -> list[str]:
-        """For a call to carry. It must add them again unless it gets a reply."""
+    def take(self, route: Route) -> list[Receipt]:
+        """For a call to carry. It must add or send them again unless it soon gets a reply."""
         if timer := self._timers.pop(route, None):
             timer.cancel()
         receipts = self._waiting.pop(route, [])
         self.add(route, receipts[RECEIPTS_AT_ONCE:])
         return receipts[:RECEIPTS_AT_ONCE]
 
+    def send(self, route: Route, receipts: list[Receipt]) -> None:
+        """At once, and with no call."""
+        for giver in {each.giver for each in receipts}:
+            self._say(route, giver, RECEIPTS, spelled(each.text for each in receipts if each.giver is giver))
+
+    def give_up(self, route: Route, worker: Worker, key: str, tries: int) -> None:
+        """For a call that the agent has left with no reply. One may be on its way all the same."""
+        self._say(route, worker, GIVEN_UP, given_up(key, tries))
+
     async def flush(self, routes: Collection[Route] | None = None) -> None:
+        """With no routes it is for the exit, which leaves unread whatever an agent has yet to read."""
+        for handover in list(self.with_agents) if routes is None else ():
+            handover.leave()
         for route in [route for route in self._waiting if routes is None or route in routes]:
-            self._send(route)
+            self._send_waiting(route)
         if sending := [task for task, route in self._sending.items() if routes is None or route in routes]:
             for late in (await asyncio.wait(sending, timeout=FLUSH_S))[1]:
                 late.cancel()
 
-    def _send(self, route: Route) -> None:
+    def _send_waiting(self, route: Route) -> None:
         while receipts := self.take(route):
-            self._sending[task := asyncio.create_task(_deliver(route, receipts))] = route
-            task.add_done_callback(self._sending.pop)
+            self.send(route, receipts)
+
+    def _say(self, route: Route, worker: Worker, header: str, value: str) -> None:
+        self._sending[task := asyncio.create_task(_deliver(route, worker, {header: value}))] = route
+        task.add_done_callback(self._sending.pop)
 
 
-async def _deliver(route: Route, receipts: list[str]) -> None:
-    headers = dict(route.key) | {RECEIPTS: spelled(receipts)}
-    answer = None
+class Handover:
+    """A reply, from when the client has all of it until the agent has read it or left it.
+
+    A worker takes a client whose connection stays open and quiet for a paused sandbox's. So the reply's
+    connection serves no other call meanwhile, and is closed unless the agent reads the reply at once.
+    """
+
+    def __init__(
+        self, outbox: Outbox, route: Route, receipt: Receipt, connection: HeldConnection, *, rides: bool
+    ) -> None:
+        self.route, self.receipt = route, receipt
+        self._outbox, self._connection, self._rides = outbox, connection, rides
+        self._timer = asyncio.get_running_loop().call_later(READ_S, self._put_off)
+        outbox.with_agents.add(self)
+
+    def read(self) -> None:
+        """It outranks an earlier `leave`."""
+        self._end()
+        self._connection.reuse()
+        (self._outbox.add if self._rides else self._outbox.send)(self.route, [self.receipt])
+
+    def leave(self) -> None:
+        if self in self._outbox.with_agents:
+            self._end()
+            self._close_and_say(unread(self.receipt.text))
+
+    def _end(self) -> None:
+        self._timer.cancel()
+        self._outbox.with_agents.discard(self)
+
+    def _put_off(self) -> None:
+        self._close_and_say(pending(self.receipt.text))
+
+    def _close_and_say(self, word: str) -> None:
+        self._connection.close()
+        self._outbox.send(self.route, [Receipt(word, self.receipt.giver)])
+
+
+async def _deliver(route: Route, worker: Worker, headers: dict[str, str]) -> None:
+    """A worker that is slow to take it may be frozen or restarting. Any other can tell the ledger."""
+    patience, limit_s, taken = Patience(), WORD_S, False
     try:
-        with suppress(Unreachable, Moved):
-            if route.network.before_sending:
-                await route.network.before_sending()
-            answer = await fail_over(route, Request("POST", f"{route.base}/v1/receipts", headers, b""))
+        with suppress(Moved):
+            while not route.network.abandoned:
+                if route.network.before_sending:
+                    await route.network.before_sending()
+                began = time.monotonic()
+                with suppress(*FAILURES):
+                    async with asyncio.timeout(limit_s):
+                        status = (await route.ask(worker, "POST", "receipts", headers)).status
+                    if status < 500:
+                        taken = status == 204
+                        return
+                if (wait_s := patience.after_failure(began, refused=False, untrusted=False)) is None:
+                    return
+                limit_s = max(limit_s, 2 * (time.monotonic() - began))
+                await asyncio.sleep(wait_s)
+                worker = await route.other_than(worker)
     finally:
-        if (not answer or answer.status != 204) and not route.network.abandoned:
+        if not (taken or route.network.abandoned):
             logger.warning(
                 "No worker took the receipts of %s, so its latest calls may stay in doubt.", route.base
             )

@@ -61,6 +61,12 @@ class Route:
             return best
         return await self._first_alive(everyone) or best
 
+    async def other_than(self, worker: Worker) -> Worker:
+        """One that shows itself alive, or else the same."""
+        self.network.look_again(self.origin)
+        others, moment = [each for each in await self._everyone() if each is not worker], time.monotonic()
+        return await self._first_alive(sorted(others, key=lambda each: each.trouble(moment))) or worker
+
     def ease_off(self, worker: Worker) -> None:
         """This rollout's later calls go to another that is not behind, if one is soon found."""
         moved, url = self.network.moved, (self.origin, self.base)
@@ -71,7 +77,7 @@ class Route:
             for other in others[:ASKED_TO_TAKE_OVER]:
                 with suppress(*FAILURES):
                     async with asyncio.timeout(PROBE_S):
-                        answer = await self._ask(other, "POST", "receipts")
+                        answer = await self.ask(other, "POST", "receipts")
                     if answer.status < 300 and BEHIND not in answer.headers:
                         moved[url] = other
                         asyncio.get_running_loop().call_later(MOVED_S, moved.pop, url, None)
@@ -184,7 +190,7 @@ class Route:
         async def probe() -> bool:
             try:
                 async with asyncio.timeout(PROBE_S):
-                    if (await self._ask(worker, "POST", "receipts")).status != WRONG_KEY:
+                    if (await self.ask(worker, "POST", "receipts")).status != WRONG_KEY:
                         return True
             except FAILURES as error:
                 if isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
@@ -227,13 +233,17 @@ class Route:
         """A certificate may have only names. The listed addresses are then of no use."""
         try:
             async with asyncio.timeout(PROBE_S):
-                await self._ask(Worker(url, url.host or "", self.ca), "POST", "receipts")
+                await self.ask(Worker(url, url.host or "", self.ca), "POST", "receipts")
         except aiohttp.ClientConnectorCertificateError:
             return False
         return True
 
     async def _listing(self, worker: Worker) -> _Listing:
-        return msgspec.json.decode((await self._ask(worker, "GET", "workers")).body, type=_Listing)
+        return msgspec.json.decode((await self.ask(worker, "GET", "workers")).body, type=_Listing)
 
-    async def _ask(self, worker: Worker, method: str, what: str) -> Answer:
-        return await self.network.exchange(worker, method, f"{self.base}/v1/{what}", dict(self.key))
+    async def ask(
+        self, worker: Worker, method: str, what: str, more: Mapping[str, str] | None = None
+    ) -> Answer:
+        """A small request, with no body."""
+        headers = {**dict(self.key), **(more or {})}
+        return await self.network.exchange(worker, method, f"{self.base}/v1/{what}", headers)

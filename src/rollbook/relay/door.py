@@ -4,15 +4,15 @@ import select
 import socket
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from rollbook.relay.exchange import Exchange
 from rollbook.relay.following import Following
 from rollbook.relay.keys import Calls
 from rollbook.relay.last_reply import LastReply
 from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
-from rollbook.relay.receipts import Outbox, wait_for_reading
-from rollbook.relay.retrying import FLUSH_S, unread
+from rollbook.relay.receipts import Outbox, send_to_agent, wait_for_reading
+from rollbook.relay.retrying import FLUSH_S
 from rollbook.relay.workers import TICK_S
 
 
@@ -53,29 +53,20 @@ class Relay:
         call, sent = self._calls.begin(request, agent), False
         number = self._last.ask() if exchange.is_call else 0
         try:
-            rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
-            self._calls.answer(call, agent, replied=replied)
-            if replied and exchange.call:
-                self._last.answer(number, exchange.call)
-            with self._outbox.expecting():
-                agent.sendall(rest)
+            with self._outbox.expecting(), closing(exchange):
+                rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
+                self._calls.answer(call, agent, replied=replied)
+                if replied and exchange.call:
+                    self._last.answer(number, exchange.call)
+                handover = exchange.handover
+                send_to_agent(agent, rest, handover.look if handover else lambda: None)
                 sent, rest, request.body = True, b"", b""
                 if request.closes:
                     agent.shutdown(socket.SHUT_WR)
-                if exchange.receipt:
-                    self._report(exchange, read=wait_for_reading(agent) and self._calls.is_read(call, agent))
+                if handover and wait_for_reading(agent, handover.look) and self._calls.is_read(call, agent):
+                    handover.read()
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)
         finally:
-            self._report(exchange, read=False)
             self._calls.end(call, agent, unread=not sent)
         return not request.closes
-
-    def _report(self, exchange: Exchange, *, read: bool) -> None:
-        """Tells the cluster what became of a reply, unless that has been done."""
-        if exchange.receipt:
-            (cluster, receipt), exchange.receipt = exchange.receipt, None
-            if read:
-                self._outbox.add_read(cluster, receipt.encode("latin-1"))
-            else:
-                self._outbox.add(cluster, [unread(receipt).encode("latin-1")])

@@ -1,6 +1,7 @@
-"""Telling the cluster which replies the agent has read from the relay.
+"""Telling the cluster what the agent has done with each reply from the relay.
 
-A call is not delivered until its receipt comes. That rides on the next call if one follows at once.
+A call is not delivered until its receipt comes. That rides on the next call if one follows at once. Any other
+word goes alone, and first to the worker that sent the reply, which is waiting for it.
 """
 
 import select
@@ -8,16 +9,29 @@ import socket
 import struct
 import threading
 import time
-from collections import deque
-from collections.abc import Iterator
+from collections import deque, namedtuple
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from rollbook.relay.caller import Moved
 from rollbook.relay.following import Following, NoCaller
 from rollbook.relay.messages import in_background, ready
-from rollbook.relay.retrying import RECEIPTS_AT_ONCE, RECEIPTS_REMEMBERED, RIDE_WAIT_S, Patience
-from rollbook.relay.workers import TICK_S, Cluster
+from rollbook.relay.retrying import (
+    GIVEN_UP,
+    READ_S,
+    RECEIPTS,
+    RECEIPTS_AT_ONCE,
+    RECEIPTS_REMEMBERED,
+    RIDE_WAIT_S,
+    WORD_S,
+    Patience,
+    given_up,
+    pending,
+    unread,
+)
+from rollbook.relay.workers import TICK_S, Cluster, Worker
 
+_LOOK_AT_AGENT_S = READ_S / 2
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
 
 
@@ -33,7 +47,18 @@ def queued_bytes(source: "tuple[str, int]", target: "tuple[str, int]") -> "tuple
     return struct.unpack_from("=II", answer, 72)
 
 
-def wait_for_reading(agent: socket.socket) -> bool:
+def send_to_agent(agent: socket.socket, data: bytes, meanwhile: "Callable[[], None]") -> None:
+    """A long reply leaves only as fast as the agent reads."""
+    rest = memoryview(data)
+    while rest:
+        try:
+            rest = rest[agent.send(rest, socket.MSG_DONTWAIT) :]
+        except BlockingIOError:
+            ready({agent: select.POLLOUT}, _LOOK_AT_AGENT_S)
+            meanwhile()
+
+
+def wait_for_reading(agent: socket.socket, meanwhile: "Callable[[], None]") -> bool:
     """Whether the agent reads all that it was sent, before it closes or writes to its connection.
 
     Only Linux tells what another socket has left unread. Elsewhere the agent gets one tick to refuse it.
@@ -50,7 +75,12 @@ def wait_for_reading(agent: socket.socket) -> bool:
             return True
         if read or stirred:
             return bool(read)
-        pause_s = min(4 * pause_s, TICK_S)
+        meanwhile()
+        pause_s = min(4 * pause_s, _LOOK_AT_AGENT_S)
+
+
+Receipt = namedtuple("Receipt", ["cluster", "giver", "text"])
+"""The giver is the worker that sent the reply."""
 
 
 class Outbox:
@@ -59,81 +89,139 @@ class Outbox:
     def __init__(self, following: Following) -> None:
         self._following = following
         self._changed = threading.Condition()
-        self._waiting: list[tuple[Cluster, bytes]] = []
-        self._due, self._flushed = 0.0, False
-        self._sending, self._expected = False, 0
-        self._read: deque[tuple[Cluster, bytes]] = deque(maxlen=RECEIPTS_REMEMBERED)
+        self._waiting: list[Receipt] = []
+        self._unfinished = 0
+        self.flushed = False
+        """The relay is about to exit."""
+        self._read: deque[Receipt] = deque(maxlen=RECEIPTS_REMEMBERED)
 
     @contextmanager
     def expecting(self) -> "Iterator[None]":
-        """While a reply is with the agent, and its receipt has yet to be added. A flush waits for that."""
+        """While the agent has a call or its reply, whose fate has yet to be told. A flush waits for that."""
         with self._changed:
-            self._expected += 1
+            self._unfinished += 1
         try:
             yield
         finally:
-            with self._changed:
-                self._expected -= 1
-                self._changed.notify_all()
+            self._finish()
 
-    def add_read(self, cluster: Cluster, receipt: bytes) -> None:
+    def add_read(self, receipt: Receipt, *, rides: bool) -> None:
         with self._changed:
-            self._read.append((cluster, receipt))
-            self.add(cluster, [receipt])
+            self._read.append(receipt)
+            (self.add if rides else self.send)([receipt])
 
-    def read_before(self, cluster: Cluster) -> "list[bytes]":
+    def read_before(self, cluster: Cluster) -> "list[Receipt]":
         """Of the last replies, those that the agent read before it was moved here."""
         with self._changed:
-            return [receipt for giver, receipt in self._read if giver is not cluster]
+            return [each for each in self._read if each.cluster is not cluster]
 
-    def add(self, cluster: Cluster, receipts: "list[bytes]") -> None:
+    def add(self, receipts: "list[Receipt]") -> None:
+        """They wait a moment for a call to carry them."""
         with self._changed:
-            if receipts and not self._waiting and not self._flushed:
-                self._due = time.monotonic() + RIDE_WAIT_S
-            self._waiting += [(cluster, each) for each in receipts]
-            if self._waiting and not self._sending:
-                in_background(self._send_when_due)
-                self._sending = True
+            if receipts and not self._waiting:
+                self._begin(self._send_when_due, self._waiting)
+            self._waiting += receipts
 
-    def take(self, cluster: Cluster) -> "list[bytes]":
-        """For a call to carry. It must add them again unless it gets a reply."""
+    def take(self, cluster: Cluster) -> "list[Receipt]":
+        """For a call to carry. It must add or send them again unless it soon gets a reply."""
         with self._changed:
-            own = [each for each in self._waiting if each[0] is cluster]
-            self._waiting = own[RECEIPTS_AT_ONCE:]
-            return [receipt for _, receipt in own[:RECEIPTS_AT_ONCE]]
+            own, self._waiting = [each for each in self._waiting if each.cluster is cluster], []
+            self._changed.notify_all()
+            self.add(own[RECEIPTS_AT_ONCE:])
+            return own[:RECEIPTS_AT_ONCE]
+
+    def send(self, receipts: "list[Receipt]") -> None:
+        """At once, and with no call."""
+        for cluster, giver in {each[:2] for each in receipts}:
+            own = [each.text for each in receipts if each.giver is giver]
+            for first in range(0, len(own), RECEIPTS_AT_ONCE):
+                self._begin(self._deliver, cluster, giver, RECEIPTS, ",".join(own[first:][:RECEIPTS_AT_ONCE]))
+
+    def give_up(self, cluster: Cluster, worker: Worker, key: str, tries: int) -> None:
+        """For a call that the agent has left with no reply. One may be on its way all the same."""
+        self._begin(self._deliver, cluster, worker, GIVEN_UP, given_up(key, tries))
 
     def flush(self, limit_s: float) -> None:
         with self._changed:
-            self._due, self._flushed = 0.0, True
+            self.flushed = True
             self._changed.notify_all()
-            self._changed.wait_for(lambda: not (self._sending or self._expected), limit_s)
+            self._changed.wait_for(lambda: not self._unfinished, limit_s)
 
-    def _send_when_due(self) -> None:
-        while True:
-            with self._changed:
-                while self._waiting and time.monotonic() < self._due:
-                    self._changed.wait(self._due - time.monotonic())
-                if not self._waiting:
-                    self._sending = False
-                    self._changed.notify_all()
-                    return
-                cluster = self._waiting[-1][0]
-                receipts = self.take(cluster)
-            with suppress(Moved, NoCaller):
-                self._deliver(cluster, receipts)
+    def _begin(self, work: "Callable[..., None]", *arguments: object) -> None:
+        """In a thread of its own, so that no word waits behind one that has met a silent worker."""
 
-    def _deliver(self, cluster: Cluster, receipts: "list[bytes]") -> None:
-        patience = Patience()
+        def run() -> None:
+            try:
+                with suppress(Moved, NoCaller):
+                    work(*arguments)
+            finally:
+                self._finish()
+
+        with self._changed:
+            in_background(run)
+            self._unfinished += 1
+
+    def _finish(self) -> None:
+        with self._changed:
+            self._unfinished -= 1
+            self._changed.notify_all()
+
+    def _send_when_due(self, batch: "list[Receipt]") -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self.flushed or self._waiting is not batch, RIDE_WAIT_S)
+            if self._waiting is batch:
+                self._waiting = []
+                self.send(batch)
+
+    def _deliver(self, cluster: Cluster, worker: Worker, header: str, value: str) -> None:
+        """A worker that is slow to take it may be frozen or restarting. Any other can tell the ledger."""
+        patience, limit_s, word = Patience(), WORD_S, {header.encode(): value.encode("latin-1")}
         while True:
             self._following.check(cluster)
-            worker, began = None, time.monotonic()
+            began = time.monotonic()
             with suppress(OSError):
-                worker = cluster.choose()
-                if cluster.give_receipts(worker, receipts, lambda: self._following.check(cluster)):
+                if cluster.tell(worker, word, limit_s, lambda: self._following.check(cluster)):
                     return
-            if worker:
-                cluster.leave(worker)
             wait_s = patience.after_failure(began, refused=False, untrusted=False)
             if wait_s is None:
                 return
+            limit_s = max(limit_s, 2 * (time.monotonic() - began))
             time.sleep(wait_s)
+            self._following.check(cluster)
+            worker = cluster.other_than(worker)
+
+
+class Handover:
+    """A reply, from when the relay has all of it until the agent has read it or left it.
+
+    A worker takes a client whose connection stays open and quiet for a paused sandbox's. So the reply's
+    connection serves no other call meanwhile, and is closed unless the agent reads the reply at once.
+    """
+
+    def __init__(
+        self, outbox: Outbox, receipt: Receipt, sock: "socket.socket | None", *, rides: bool
+    ) -> None:
+        self._outbox, self._receipt, self._sock, self._rides = outbox, receipt, sock, rides
+        self._due, self._over = time.monotonic() + READ_S, False
+
+    def look(self) -> None:
+        """Call it often while the agent has yet to read."""
+        if time.monotonic() > self._due:
+            self._close_and_say(pending(self._receipt.text))
+
+    def read(self) -> None:
+        self._over = True
+        if self._sock:
+            self._receipt.giver.for_calls.keep(self._sock)
+        self._outbox.add_read(self._receipt, rides=self._rides)
+
+    def leave(self) -> None:
+        if not self._over:
+            self._over = True
+            self._close_and_say(unread(self._receipt.text))
+
+    def _close_and_say(self, word: str) -> None:
+        if self._sock:
+            self._sock.close()
+        self._sock, self._due = None, float("inf")
+        self._outbox.send([self._receipt._replace(text=word)])

@@ -22,6 +22,16 @@ RECEIPT, RECEIPTS = "rollbook-receipt", "rollbook-receipts"
 """The header of a reply, and that of a request."""
 DELIVERY = "rollbook-delivery"
 """The header by which a call asks that only its receipt deliver it."""
+MOVED = "rollbook-moved"
+"""The header of every call of a client that has had a reply as another caller, and so is a memory image."""
+GIVEN_UP = "rollbook-given-up"
+"""The header that names a call which the agent has left with no reply."""
+READ_S = 0.2
+"""If the agent has not read a reply by then, its client shows that it runs. A worker waits for 0.5 s."""
+WORD_S = 1.5
+"""How long a receipt may be under way, alone or on a call, before it is sent again by another way.
+
+So the receipt of a call that took longer waits for no ride: the next call would be too slow as well."""
 RIDE_WAIT_S = 0.01
 """How long a receipt waits for a call to carry it. A commit or a hold may be waiting for the receipt."""
 RECEIPTS_AT_ONCE = 32
@@ -39,6 +49,16 @@ def by_receipt(own_end: "tuple[str, int]") -> str:
 def unread(receipt: str) -> str:
     """What to send in place of a receipt, if the agent has left the reply without reading to its end."""
     return receipt.replace(":", ":unread-", 1)
+
+
+def pending(receipt: str) -> str:
+    """What to send meanwhile, if the agent has yet to read the reply."""
+    return receipt.replace(":", ":pending-", 1)
+
+
+def given_up(key: str, tries: int) -> str:
+    """That header's value, for a call that was tried so often."""
+    return f"{tries - 1}:{key}"
 
 
 def code_of(body: bytes) -> "str | None":

@@ -15,7 +15,7 @@ from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.facts import Ending
 from rollbook.core.models import Settings
 from rollbook.core.prefix import ForkedFrom, Prefix
-from rollbook.core.request import Receipt
+from rollbook.core.request import GivenUp, Receipt
 
 
 class Start(Message):
@@ -26,7 +26,10 @@ class Start(Message):
 
 
 class Declare(Message):
-    """The trainer's word on a rollout, applied in this order. Answered by `Declared`."""
+    """The trainer's word on a rollout, applied in this order.
+
+    Answered by `Declared`, or by `Wait` if it is to be asked again once a send has its outcome.
+    """
 
     rollout: str
     epoch: int
@@ -53,6 +56,10 @@ class Declare(Message):
     """As in `Ended`."""
     must_exist: bool = False
     """Nothing shows that the id was ever given to an agent, so one that the shard lacks is a mistake."""
+    given_up: GivenUp | None = None
+    """Like `receipts`, it comes with nothing else."""
+    obeyed: bool = False
+    """It has been answered with `sending`, so it does nothing more, and only waits for those sends."""
 
 
 class Declared(Message):
@@ -63,6 +70,8 @@ class Declared(Message):
     """The delivered ones."""
     ended_now: bool = False
     """This command ended the rollout, and is no repeat of one that had."""
+    sending: bool = False
+    """A send that the trainer has called off has no outcome yet, so the trainer must not be answered."""
 
 
 class Delete(Message):

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.asked import Asked
-from rollbook.core.call import ASKED_AGAIN, Call, Incarnation
+from rollbook.core.call import ASKED_AGAIN, RETRIED, Call, Incarnation
 from rollbook.core.commands import ABANDONED, Answer, Refused
 from rollbook.core.lineage import ENDING_BYTES, Link
 from rollbook.core.models import is_trained
@@ -69,7 +69,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     was_open = branch.was_open(request.fingerprint.request, request.key)
     expected = branch.awaits_retry(request)
     repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
-    if equal and from_this_life and not (repeat or was_open):
+    if equal and from_this_life and not (repeat or was_open or request.moved):
         repeat = still_owed(parent, equal)
     if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
         if refusal.status == 400:
@@ -85,6 +85,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if repeat:
         action, earlier, rivals, _ = repeat
         if action is Action.WAIT:
+            if request.retry is None or retry >= earlier.count:  # Or it is the one that was given up.
+                entry.call_off_claim(earlier, RETRIED)
             return commands.Wait()
         if action is Action.OVERTAKEN:
             if not request.key:
@@ -103,9 +105,9 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
             certain = shown.quoted + shown.marked
         evicted = bool(earlier.claim and (rivals or adoption.was_interrupted(entry.book, earlier, command)))
         redraws.note_retry(entry, earlier, command)
-        entry.evict(earlier, "retried", commands.DISPLACED)
+        entry.evict(earlier, RETRIED, commands.DISPLACED)
         for rival in filter(would_retry, rivals):
-            entry.evict(rival, "retried", commands.DISPLACED)
+            entry.evict(rival, RETRIED, commands.DISPLACED)
             entry.add(facts.Orphaned(request.rollout, rival.id))
         if action is Action.REPLACE:
             replaces = earlier.id

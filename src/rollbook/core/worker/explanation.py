@@ -46,7 +46,9 @@ Reason = Literal[
 _CAUSES = {
     "client_left": "its client left",
     "client_silent": "its client went silent",
+    "client_paused": "its client was stopped, and the kernel of that machine took the reply",
     "no_receipt": "its client, or a proxy, took the reply, and no receipt followed",
+    "not_read_yet": "its client had the reply, and its last word was that the agent had yet to read it",
     "unread": "its client said that the agent did not read the reply to its end",
     "cut_off": "its client closed the connection",
     NO_ROOM: "its client stopped reading or answering, so the end of the reply was never sent",

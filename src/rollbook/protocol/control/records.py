@@ -14,7 +14,7 @@ from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.announcements import some_of
 from rollbook.protocol.control.shards import ANY_TIMELINE, Shards
-from rollbook.protocol.waiting import every
+from rollbook.protocol.waiting import every, now
 
 
 async def declare(shards: Shards, word: commands.Declare) -> str:
@@ -23,20 +23,36 @@ async def declare(shards: Shards, word: commands.Declare) -> str:
 
 
 async def give_receipts(shards: Shards, rollout: str, receipts: Sequence[Receipt]) -> None:
-    """Returns once the ledger has them. One that a send here is waiting for needs no entry of its own."""
+    """Returns once the ledger has them.
+
+    One that a send here is waiting for needs no entry of its own, if it says that the reply was read. That
+    the agent has yet to read concerns only the send.
+    """
     heard = {receipt: shards.session.hear_receipt(rollout, receipt) for receipt in receipts}
     if waits := [stored for stored in heard.values() if stored]:
         await asyncio.wait(waits, timeout=timing.CLIENT_SILENCE)
     kept = {receipt for receipt, stored in heard.items() if stored and stored.done() and stored.result()}
-    if rest := tuple(receipt for receipt in heard if receipt not in kept):
+    if rest := tuple(receipt for receipt in heard if receipt not in kept and not receipt.pending):
         await tell(shards, commands.Declare(rollout, 0, receipts=rest))
 
 
 async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
-    """In a pause, the word acts at once but belongs to the next epoch."""
-    answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
-    assert isinstance(answer, commands.Declared)
-    return answer
+    """Returns once the sends that the word calls off have their outcomes, so that no reply leaves later.
+
+    In a pause, the word acts at once but belongs to the next epoch.
+    """
+    deadline, backoff, ended_now = now() + timing.LEDGER_PATIENCE, 0.002, False
+    while True:
+        answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
+        if isinstance(answer, commands.Declared):
+            ended_now |= answer.ended_now
+            if not answer.sending:
+                return replace(answer, ended_now=ended_now)
+            word = replace(word, obeyed=True)
+        if now() >= deadline:
+            raise ApiError(503, "sending", f"A reply is being sent to {word.rollout}. Ask again.")
+        await asyncio.sleep(backoff)
+        backoff = min(2 * backoff, timing.HEARTBEAT)
 
 
 async def start(shards: Shards, rollout: str, settings: Settings) -> str:

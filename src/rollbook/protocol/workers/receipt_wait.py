@@ -7,7 +7,7 @@ comes, and is in doubt if none does. journal/exact-delivery.md has the reasons f
 import asyncio
 import math
 
-from rollbook.core.call import NO_RECEIPT, NO_ROOM, RESET, TAKEN, UNKNOWN, UNREAD
+from rollbook.core.call import NO_RECEIPT, NO_ROOM, NOT_READ_YET, PAUSED, RESET, TAKEN, UNKNOWN, UNREAD
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now, running_loop
@@ -21,10 +21,12 @@ class ReceiptWait:
     """The receipt has come to this worker, and says that the reply was read."""
     stored: asyncio.Future[bool] | None = None
     """Once the receipt has come to this worker: whether it has reached the ledger, with the outcome."""
+    client_runs = False
+    """The client has said that it has the reply, and that its agent has yet to read that."""
     _read: bool | None = None
     _maybe_unread = False
     """Some send of the reply was left unread, and the receipt does not say whether it was this one."""
-    _taken_at = _wanted_at = math.inf
+    _taken_at = math.inf
 
     def __init__(self, send: Send, caller: Caller, *, direct: bool, replay: bool) -> None:
         """`direct` says that the socket's other end is the client's own."""
@@ -36,13 +38,9 @@ class ReceiptWait:
             self._maybe_unread = True
         else:
             self._read = self._read or read
-        if here:
-            self.read_here |= read
+        if here and read:
+            self.read_here = True
             self.stored = self.stored or running_loop().create_future()
-
-    def cut_short(self) -> None:
-        """A retry waits for the outcome, or the reader of a rollout that has ended."""
-        self._wanted_at = min(self._wanted_at, now())
 
     def look(self, *, held: bool, paused: bool) -> float | None:
         """Returns the time to the next look, or None once the outcome that its socket gave is put right."""
@@ -56,24 +54,27 @@ class ReceiptWait:
         self._taken_at = min(self._taken_at, now())
         counted = held or send.hurried_at < math.inf
         deadline = self._deadline(counted, paused)
-        if counted and self._direct and send.outcome is TAKEN and not self._maybe_unread:
-            # A client says so if its agent leaves a reply unread. So if its own kernel has the reply, and
-            # answers a probe after the receipt was due, the agent has stayed and is only paused.
+        may_be_stopped = self._direct and not (self._maybe_unread or self.client_runs)
+        if (counted or send.hold_at < math.inf) and may_be_stopped and send.outcome is TAKEN:
+            # A client that runs closes the connection unless its agent reads the reply at once. So if its own
+            # kernel has the reply, and answers a probe after the receipt was due, the client is stopped.
             heard_at = now() - self._caller.quiet_s()
             if heard_at > self._counted_since + timing.RECEIPT:
+                send.cause = PAUSED
                 return None
-            if heard_at == -math.inf:  # It has closed the connection, but a receipt may be on its way.
-                deadline = min(deadline, self._counted_since + timing.RECEIPT)
+            if heard_at == -math.inf:  # It has closed the connection, but its word may be on its way.
+                deadline = min(deadline, self._counted_since + 2 * timing.RECEIPT)
         if not send.called_off and (left_s := deadline - now()) > 0:
             return min(left_s, _LOOK_S)
         if send.outcome is TAKEN:
-            send.outcome, send.cause = (RESET, UNREAD) if self._maybe_unread else (UNKNOWN, NO_RECEIPT)
+            unknown = UNKNOWN, NOT_READ_YET if self.client_runs else NO_RECEIPT
+            send.outcome, send.cause = (RESET, UNREAD) if self._maybe_unread else unknown
         return None
 
     @property
     def _counted_since(self) -> float:
-        hurried_at = self._send.hurried_at
-        return max(self._taken_at, hurried_at) if hurried_at < math.inf else self._taken_at
+        awaited_at = self._send.hurried_at if self._send.hurried_at < math.inf else self._send.hold_at
+        return max(self._taken_at, awaited_at) if awaited_at < math.inf else self._taken_at
 
     def _deadline(self, counted: bool, paused: bool) -> float:
         """`counted` says that a checkpoint has the call as a row only if this wait ends well."""
@@ -83,6 +84,8 @@ class ReceiptWait:
         elif counted:
             latest = self._send.hurried_at + timing.TAKING + timing.RECEIPT
             own = min(self._counted_since + timing.COMMIT_SILENCE, latest)
+        elif self._send.hold_at < math.inf:  # A stopped client's kernel needs time to answer a probe.
+            own = max(taken_at + timing.CLIENT_SILENCE, self._counted_since + 2 * timing.KEEP_ALIVE)
         else:  # In a pause, its sandbox may have been frozen just before it could send the receipt.
             own = math.inf if paused else taken_at + timing.CLIENT_SILENCE
-        return min(own, max(taken_at, self._wanted_at) + timing.RECEIPT)
+        return min(own, max(taken_at, self._send.wanted_at) + timing.RECEIPT)

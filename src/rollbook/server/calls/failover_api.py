@@ -12,6 +12,7 @@ from aiohttp import web
 
 from rollbook.config import Config
 from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.control import records
@@ -56,6 +57,9 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
             return workers()
         if given := receipts.parse(headers.get(receipts.HEADER)):
             await records.give_receipts(Shards(await worker.enrolled()), rollout, given)
+        if (header := headers.get(receipts.GIVEN_UP)) is not None:
+            word = Declare(rollout, 0, given_up=receipts.parse_given_up(header))
+            await records.tell(Shards(await worker.enrolled()), word)
         return _TAKEN
 
     def if_behind() -> dict[str, str]:

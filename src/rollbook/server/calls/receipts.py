@@ -4,15 +4,20 @@ import asyncio
 import re
 
 from rollbook.core.errors import ApiError
-from rollbook.core.request import Receipt
+from rollbook.core.request import GivenUp, Receipt, key_digest
 
 HEADER = "rollbook-receipts"
 """A request that has it, if only to say `none`, gets a receipt with its reply."""
 DELIVERY = "rollbook-delivery"
 """With `receipt`, the reply is delivered by its receipt, and not by its socket."""
+MOVED = "rollbook-moved"
+"""On a call of a restored memory image. See `CallRequest.moved`."""
+GIVEN_UP = "rollbook-given-up"
+"""A retry count and an idempotency key. See `GivenUp`."""
+_GIVEN_UP = re.compile(r"([0-9]{1,9}):(.+)")
 _DELIVERY = re.compile(r"receipt(?:\s*;\s*from=(\S{1,64}):([0-9]{1,5}))?")
 MOST = 64
-_RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:(unread-)?([\w-]{1,200})\s*", re.ASCII)
+_RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:(unread-|pending-)?([\w-]{1,200})\s*", re.ASCII)
 
 
 def parse(header: str | None) -> tuple[Receipt, ...]:
@@ -22,7 +27,17 @@ def parse(header: str | None) -> tuple[Receipt, ...]:
     if len(found) > MOST or not all(found):
         message = f"`Rollbook-Receipts` is `none`, or up to {MOST} receipts with commas between."
         raise ApiError(400, "invalid_request", message)
-    return tuple(Receipt(int(each[1]), each[4], int(each[2] or 1), not each[3]) for each in found if each)
+    return tuple(
+        Receipt(int(each[1]), each[4], int(each[2] or 1), not each[3], each[3] == "pending-")
+        for each in found
+        if each
+    )
+
+
+def parse_given_up(header: str) -> GivenUp:
+    if not (found := _GIVEN_UP.fullmatch(header)):
+        raise ApiError(400, "invalid_request", "`Rollbook-Given-Up` is `COUNT:KEY`.")
+    return GivenUp(key_digest(found[2]), int(found[1]))
 
 
 def parse_delivery(header: str | None, transport: asyncio.Transport | None) -> tuple[bool, bool]:

@@ -3,11 +3,9 @@
 import random
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
-from hashlib import sha256
 
-from rollbook.common.text import utf8
 from rollbook.core.errors import ApiError, Elsewhere
-from rollbook.core.request import CallRequest
+from rollbook.core.request import CallRequest, key_digest
 from rollbook.engines.models import Models
 from rollbook.engines.upstream import Rejected
 from rollbook.protocol.waiting import now
@@ -80,7 +78,7 @@ class Calls:
         with self.paused.watching(socket), self.room.seat_call(rollout, Try(retry or 0, key)) as seat:
             dialect, chat = await self.reader.take_in(kind, http, rollout, seat, parent)
             dialect.adds_marks, upstreams = self.marks, self.models.pick(dialect.model)
-            digest = sha256(utf8(key)).digest()[:16] if key else None
+            digest = key_digest(key) if key else None
             request = CallRequest(
                 rollout,
                 chat.fingerprint,
@@ -96,6 +94,7 @@ class Calls:
                 source=upstreams.role.source,
                 by_receipt=by_receipt,
                 direct=direct,
+                moved=bool(key) and receipts.MOVED in http.headers,
             )
             reached = arrival.current().reached
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat, reached, socket)

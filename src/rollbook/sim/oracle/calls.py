@@ -335,6 +335,7 @@ def check_evictions(evidence: Evidence) -> None:
                 start < word.answered_at < end and start < exchange.written_at
                 for start, end in _silences(evidence, exchange)
             )
+            unsent |= evidence.calm and word.answered_at < exchange.written_at  # Or its worker was lost.
             if word.kind != "ack" and covered and unsent:
                 raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")
 

@@ -35,6 +35,12 @@ def note_known(entry: Entry, call: Call, epoch: int) -> None:
         entry.add(facts.Unconfirmed(call.rollout, call.id, epoch, on=False))
 
 
+def note_unread(entry: Entry, call: Call, *, on: bool) -> None:
+    """The client says that its agent left the reply unread, or with `on` false, something outranks that."""
+    if is_set(call.unread, None) != on:
+        entry.add(facts.Unread(call.rollout, call.id, _unsealed(entry, call, 0), on))
+
+
 def _unsealed(entry: Entry, call: Call, epoch: int) -> int:
     """`epoch`, or the first one after it that no checkpoint has sealed for this rollout."""
     return max(epoch, entry.book.open_epoch_of(entry.book.branch(call.rollout)))

@@ -41,7 +41,7 @@ from rollbook.core.weights import interned
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
@@ -78,7 +78,7 @@ class Book(Lookup):
         Packing and storing them all at once would stop every copy for that long.
         """
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
-        return msgpack.encode(_Snapshot(12, self.summary, [], unsettled, list(self.rollouts)))
+        return msgpack.encode(_Snapshot(13, self.summary, [], unsettled, list(self.rollouts)))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)
@@ -455,6 +455,13 @@ class Book(Lookup):
                 claim = branch.calls[fact.call].claim
                 assert claim
                 claim.streaming = True
+            case facts.CalledOff():
+                claim = branch.calls[fact.call].claim
+                assert claim
+                claim.called_off = fact.cause
+            case facts.Unread():
+                call = branch.calls[fact.call]
+                call.unread = epochs.switched(call.unread, fact.epoch, on=fact.on)
             case facts.Interrupted() | facts.Orphaned() | facts.Adopted():
                 branch.note_adoption(fact)
             case facts.Acked(by_agent=True):

@@ -465,6 +465,7 @@ class Branch:
                 unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
                 once_unconfirmed=call.once_unconfirmed_by(epoch) and state(call) is not OWED,
                 sent_to_old=call.sent_to_old_by(epoch),
+                unread=call.unread and flag_as_of(call.unread, epoch),
                 left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,

@@ -146,7 +146,7 @@ class Rollout:
         branches = [_PackedBranch.of(timeline, branch) for timeline, branch in self.branches.items()]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         return Packed(
-            10, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.engine_queues
+            11, self.id, self.number, branches, *rest, self.obeyed_in, self.pool, self.engine_queues
         )
 
 
@@ -228,7 +228,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]
+    format: Literal[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]
     id: str
     number: int
     branches: list[_PackedBranch]
