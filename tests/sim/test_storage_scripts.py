@@ -313,7 +313,9 @@ async def an_old_append_arrives_while_a_copy_is_emptied(stage):
     await some_calls(stage, 1)
     await stage.until(lambda: any(isinstance(each, Append) and each.data for each in held) or len(held) > 1)
     log, leader = log_on(stage, host), log_on(stage, stage.leader)
-    replica, missed = keeper.replicas[0], stage.cluster.drives[stage.leader].files[0].read(log.end, 200)
+    await stage.until(lambda: leader.durable > log.end)
+    replica, file = keeper.replicas[0], stage.cluster.drives[stage.leader].files[0]
+    missed = file.read(log.end, leader.durable - log.end)  # Only whole frames would be taken.
     late = Append(0, replica.term, replica.boot, 0, log.end, missed, False)
     await trim_past(stage, log.end + 200)
     truncate = log._file.truncate
