@@ -101,6 +101,12 @@ An idle child process shows whether the signal went to the job's process group o
 
 Each result, failed try and fork comes a gap later, and so does each save that has a new snapshot or outcome. Waits overlap, and share their requests. A last save waits one more gap before it begins.
 
+| One host, three shared cores, two runs each | Before | After |
+| --- | --- | --- |
+| From an agent's end to its result, of 300 in 5 s: median | 0.014 to 0.018 s | 1.02 to 1.03 s |
+| The slowest 1% | 0.03 to 0.04 s | 1.10 to 1.13 s |
+| `save` with 50 async agents, after the first | 0.10 to 0.14 s | 1.10 to 1.14 s |
+
 Where the signal reaches every process, as under Slurm, the async agents of a job that has child processes go back to the save before the last. Before, they kept that progress, with their tools' deaths in it.
 
 ### What the rule cannot see

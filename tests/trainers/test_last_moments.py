@@ -10,8 +10,10 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
-from rollbook import Outcome, RollbookError, Runner
+from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.trainers.notices import Notices
+from rollbook.trainers.sandboxes import Processes
+from tests.host.support import group_members
 from tests.support.cluster import running_cluster
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import ask, saved, start
@@ -179,3 +181,39 @@ def test_snapshots_get_a_third_of_the_clusters_notice(
         hear()
     for clock[0] in before, overdue:
         assert runner._saver._cutter.is_overdue() == (clock[0] == overdue)
+
+
+SLOW_TO_STOP = """
+import os, signal, time
+signal.signal(signal.SIGTERM, lambda *_: open("stopping", "w").close())
+open("ready", "w").close()
+while True:
+    time.sleep(0.05)
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Its command still runs, so it passes for spared."
+)
+def test_a_sandbox_that_is_slow_to_stop_is_saved_with_its_snapshot_from_before(launch, tmp_path, monkeypatch):
+    def has(name):
+        with suppress(FileNotFoundError):
+            return next((box for box in boxes.sandboxes() if boxes.read(box, name) == b""), None)
+
+    async def agent(episode):
+        await ask(episode, [{"role": "user", "content": "Hi"}])
+        return await InSandbox(boxes, ["python3", "-S", "-c", SLOW_TO_STOP])(episode)
+
+    boxes = Processes(tmp_path / "boxes")
+    monkeypatch.setattr(boxes, "keeps_memory", True)  # So that a snapshot waits for no call.
+    start(runner := launch(agent), "a")
+    box = until(lambda: has("ready"), "its command")
+    runner.save(tmp_path / "0", 0)
+    before = saved(tmp_path / "0")["tasks"]["a"]["snapshot"]
+    for pid in group_members(os.getpgid(first := boxes.pid(box))).keys() - {
+        first
+    }:  # That one is the driver's.
+        os.kill(pid, signal.SIGTERM)
+    until(lambda: has("stopping"), "its handler")
+    runner._on_sigterm().result(PATIENCE_S)
+    assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"] == before
