@@ -192,9 +192,6 @@ while True:
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its command still runs, so it passes for spared."
-)
 def test_a_sandbox_that_is_slow_to_stop_is_saved_with_its_snapshot_from_before(launch, tmp_path, monkeypatch):
     def has(name):
         with suppress(FileNotFoundError):
@@ -210,9 +207,8 @@ def test_a_sandbox_that_is_slow_to_stop_is_saved_with_its_snapshot_from_before(l
     box = until(lambda: has("ready"), "its command")
     runner.save(tmp_path / "0", 0)
     before = saved(tmp_path / "0")["tasks"]["a"]["snapshot"]
-    for pid in group_members(os.getpgid(first := boxes.pid(box))).keys() - {
-        first
-    }:  # That one is the driver's.
+    group = group_members(os.getpgid(drivers := boxes.pid(box)))
+    for pid in group.keys() - {drivers}:
         os.kill(pid, signal.SIGTERM)
     until(lambda: has("stopping"), "its handler")
     runner._on_sigterm().result(PATIENCE_S)

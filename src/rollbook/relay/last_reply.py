@@ -11,6 +11,15 @@ from contextlib import suppress
 LAST_REPLY_VARIABLE = "ROLLOUT_LAST_CALL_FILE"
 LAST_REPLY_BYTES = 256
 """It is overwritten in place, which works on a full disk."""
+SIGTERM_SUFFIX = ".sigterm"
+
+
+def note_sigterm() -> None:
+    """Makes a file beside that one, since an agent that is slow to stop would pass for one at work."""
+    path = os.environ.get(LAST_REPLY_VARIABLE)
+    if path:
+        with suppress(OSError):
+            os.close(os.open(path + SIGTERM_SUFFIX, os.O_WRONLY | os.O_CREAT | os.O_NONBLOCK, 0o644))
 
 
 class LastReply:

@@ -13,6 +13,7 @@ import socket
 import sys
 from contextlib import suppress
 
+from rollbook.relay.last_reply import note_sigterm
 from rollbook.relay.messages import ready
 from rollbook.relay.retrying import FLUSH_S
 from rollbook.relay.workers import TICK_S
@@ -78,6 +79,8 @@ class Parent:
                     break
                 if said == AGENT_STOPPED:
                     continue
+                if said[0] == signal.SIGTERM:
+                    note_sigterm()
                 # The relay has had it too if it was sent to the whole group. Then so has the agent.
                 has_it = signal.sigtimedwait([said[0]], 0) and os.getpgid(agent) == os.getpgrp()
                 # Unless a SIGCONT to the group has since wiped it out, and it would stop the agent anew.

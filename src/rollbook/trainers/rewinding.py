@@ -36,16 +36,17 @@ class Rewinder:
 async def give_up_the_struck(job: Job, tasks: Iterable[Task]) -> None:
     """Of the agents that have met a preemption, only those go on that show that its signal has spared them.
 
-    One in a sandbox is spared if its command still runs. Any other is if the signal has not reached this
-    process's children, which its tools would be. They are then rewound like those whose sandboxes have died.
+    One in a sandbox is spared if its command runs and has had no SIGTERM. Any other is if the signal has not
+    reached this process's children, which its tools would be. The rest are rewound as if their sandboxes
+    had died.
     """
     count = await job.notices.passed()
     met = {task.progress.rollout: task for task in tasks if task.notices not in (None, count)}
-    boxed = [await fleet.still_running(met) for fleet in job.fleets.all]
+    boxed = [await fleet.spared(met) for fleet in job.fleets.all]
     for rollout, task in met.items():
         if task.notices is not None and task.notices < count:  # Or it has begun again meanwhile.
-            running = [each[rollout] for each in boxed if rollout in each]
-            spared = all(running) if running else job.notices.reached_tools <= task.notices
+            boxes = [each[rollout] for each in boxed if rollout in each]
+            spared = all(boxes) if boxes else job.notices.reached_tools <= task.notices
             if not (spared and task.snapshot):
                 task.give_up_agent()
 

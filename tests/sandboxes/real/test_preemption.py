@@ -14,8 +14,8 @@ from tests.support.waiting import until
 from tests.trainers.agents import saved
 
 AGENT = """
-import json, os, signal, time, urllib.request
-signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+import json, os, signal, sys, time, urllib.request
+signal.signal(signal.SIGTERM, lambda *_: sys.argv[1] == "stays" or os._exit(0))
 headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
 url = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
 while True:
@@ -33,18 +33,22 @@ def family(pid):
     return []
 
 
-@pytest.mark.parametrize("first", ["the job", "the sandbox"])
+@pytest.mark.parametrize(
+    ("first", "then"), [("the job", "exits"), ("the sandbox", "exits"), ("the sandbox", "stays")]
+)
 @pytest.mark.parametrize(
     "platform",
     [pytest.param(kind, marks=pytest.mark.xdist_group(kind)) for kind in ("criu", "runc")],
     indirect=True,
 )
-def test_a_sandbox_that_the_signal_ends_is_saved_with_its_snapshot_from_before(driver, tmp_path, first):
+def test_a_sandbox_that_the_signal_reaches_is_saved_with_its_snapshot_from_before(
+    driver, tmp_path, first, then
+):
     def has_called():
         with suppress(FileNotFoundError):
             return next((box for box in driver.sandboxes() if driver.read(box, "called") == b""), None)
 
-    agent = InSandbox(driver, ["python3", "-S", "-c", AGENT], lambda _: 0.0)
+    agent = InSandbox(driver, ["python3", "-S", "-c", AGENT, then], lambda _: 0.0)
     with (
         running_cluster(
             tmp_path / "run", hosts=1, workers=1, options=["--listen", driver.network.address]
