@@ -16,3 +16,8 @@ def relayed(book, rollout, worker, **env):
         command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
     ) as process:
         yield process.stdout.readline().partition("/r/")[0]
+
+
+def session_runs(leader):
+    states = subprocess.run(["ps", "-o", "stat=", "-s", str(leader)], capture_output=True, text=True).stdout
+    return any(not state.startswith("Z") for state in states.split())

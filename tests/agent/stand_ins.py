@@ -61,8 +61,10 @@ class Worker:
         with suppress(OSError), sock.makefile("rb") as file:
             sock.settimeout(PATIENCE_S)
             line, headers = file.readline(), http.client.parse_headers(file)
-            if b"/v1/receipts" in line and "rollbook-receipts" in headers:
-                self.receipts.put(headers["rollbook-receipts"])
+            if b"/v1/receipts" in line and (
+                word := headers["rollbook-receipts"] or headers["rollbook-given-up"]
+            ):
+                self.receipts.put(word)
                 sock.sendall(b"HTTP/1.1 204 X\r\nConnection: close\r\n\r\n")
             elif line.startswith(b"POST") and b"/v1/receipts" not in line:
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import pytest
 
 from rollbook import RequestRejected
+from tests.agent.relays import session_runs
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
 
@@ -133,15 +134,10 @@ class Sandbox:
         self._process.stdin.close()
         if self.behaviour.sent != "cancel":
             self._process.wait()
-            until(lambda: not is_running(self._process.pid), "its last word to have left")
+            until(lambda: not session_runs(self._process.pid), "its last word to have left")
         with suppress(RequestRejected):
             self._book.finish(self.agent.rollout, last_call="latest")
         return bool(self._book.samples(self.agent.rollout))
-
-
-def is_running(group):
-    states = subprocess.run(["ps", "-o", "stat=", "-s", str(group)], capture_output=True, text=True).stdout
-    return any(not state.startswith("Z") for state in states.split())
 
 
 @contextmanager

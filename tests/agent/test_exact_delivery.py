@@ -11,8 +11,9 @@ from contextlib import ExitStack, suppress
 import pytest
 from openai import APIStatusError, OpenAI
 
+from rollbook import RequestRejected
 from rollbook.agent import HttpClient
-from tests.agent.relays import relayed
+from tests.agent.relays import relayed, session_runs
 from tests.agent.tunnel import Tunnel
 from tests.support.cluster import ROLLBOOK
 from tests.support.http import bearer, fetch
@@ -20,13 +21,15 @@ from tests.support.waiting import PATIENCE_S, until
 
 BY_RECEIPT = {"Rollbook-Delivery": "receipt"}
 UNDER_EXEC = """
-import json, os, sys, urllib.request
+import json, os, signal, sys, urllib.request
+signal.signal(signal.SIGINT, signal.default_int_handler)
 url = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
 headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
 print(json.load(urllib.request.urlopen(urllib.request.Request(url, sys.argv[1].encode(), headers)))["id"])
 """
 WITH_THE_CLIENT = """
-import json, os, sys
+import json, os, signal, sys
+signal.signal(signal.SIGINT, signal.default_int_handler)
 from rollbook.agent import HttpClient
 with HttpClient() as http:
     url, key = os.environ["ROLLOUT_URL"] + "/chat/completions", os.environ["ROLLOUT_KEY"]
@@ -42,9 +45,9 @@ WAYS = {
 class Sandbox:
     """An agent that makes one call. It and its relay have a process group of their own."""
 
-    def __init__(self, stack, book, agent, way, origin):
+    def __init__(self, stack, book, agent, way, origin, **more):
         self.agent, key = agent, book.key(agent.rollout)
-        env = os.environ | {"ROLLOUT_URL": f"{origin}/r/{agent.rollout}/v1", "ROLLOUT_KEY": key}
+        env = os.environ | {"ROLLOUT_URL": f"{origin}/r/{agent.rollout}/v1", "ROLLOUT_KEY": key} | more
         command = [*WAYS[way], json.dumps({"messages": agent.messages, **agent.fields})]
         self._process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, start_new_session=True)
         stack.enter_context(self._process)
@@ -53,6 +56,12 @@ class Sandbox:
     def signal(self, number):
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, number)
+
+    def interrupt(self):
+        """Its agent alone gets a Ctrl-C. Returns once any relay has ended too."""
+        self._process.send_signal(signal.SIGINT)
+        self._process.wait(PATIENCE_S)
+        until(lambda: not session_runs(self._process.pid), "its last word to have left")
 
     def reply(self):
         return self._process.communicate(timeout=PATIENCE_S)[0].decode().strip()
@@ -71,10 +80,10 @@ def tunnel(stack, book):
 
 @pytest.fixture
 def generating(stack, scene, book):
-    def start(origin, ways=tuple(WAYS)):
+    def start(origin, ways=tuple(WAYS), **env):
         agents = scene.agents(len(ways))
         scene.upstream.stalled |= {agent.rollout for agent in agents}
-        sandboxes = [Sandbox(stack, book, *each, origin) for each in zip(agents, ways, strict=True)]
+        sandboxes = [Sandbox(stack, book, *each, origin, **env) for each in zip(agents, ways, strict=True)]
         until(lambda: all(agent.generated for agent in agents), "the calls")
         return sandboxes
 
@@ -233,8 +242,9 @@ def test_a_reply_that_the_agent_leaves_unread_in_its_socket_is_no_row(scene, boo
 
 
 @pytest.mark.parametrize(("stops_at", "fate"), [("content", "abandoned"), ("finish_reason", "delivered")])
-def test_a_stream_is_delivered_if_the_agent_reads_as_far_as_why_it_ended(scene, book, stops_at, fate):
-    agent = scene.agent()
+@pytest.mark.parametrize("extra", [{}, {"return_token_ids": True, "stub": {"tokens": 600}}])
+def test_a_stream_is_delivered_if_the_agent_reads_as_far_as_why_it_ended(scene, book, stops_at, fate, extra):
+    agent = scene.agent(extra_body=extra)
     url, key = book.base_url(agent.rollout), book.key(agent.rollout)
     with OpenAI(base_url=url, api_key=key, http_client=HttpClient()) as sdk:
         with sdk.chat.completions.create(messages=agent.messages, stream=True, **agent.fields) as stream:
@@ -268,3 +278,24 @@ def test_only_the_rollouts_own_receipt_of_this_life_delivers_it(scene, book):
     assert give(agent.rollout, f"{timeline}.2:{answer.id},{int(timeline) + 1}:{answer.id}") != "delivered"
     assert give(agent.rollout, receipt) == "delivered"
     assert agent.ask({"Rollbook-Delivery": "socket"}).status == 400
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_call_that_is_given_up_behind_a_tunnel_gets_no_reply_and_is_not_the_latest(
+    scene, book, tunnel, generating, way
+):
+    [sandbox] = generating(tunnel.url, [way])
+    sandbox.interrupt()
+    sandbox.agent.let_generate()
+    sandbox.agent.wait_for_fates("abandoned")
+    with pytest.raises(RequestRejected, match="which reply was the agent's last"):
+        book.finish(sandbox.agent.rollout, last_call="latest")
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_receipt_goes_round_a_worker_that_has_gone_silent(stack, scene, book, generating, way):
+    tunnel = stack.enter_context(Tunnel(book.urls[0]))
+    [sandbox] = generating(tunnel.url, [way], ROLLBOOK_URL=book.urls[-1])
+    tunnel.swallows_receipts = True
+    sandbox.agent.let_generate()
+    sandbox.agent.wait_for_fates("delivered")

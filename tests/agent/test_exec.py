@@ -470,6 +470,19 @@ def test_a_container_outlasts_the_receipt_for_its_agents_last_reply(own, contain
     assert process.returncode == 0 and not own.receipts.empty()
 
 
+def test_it_outlasts_its_last_word_if_it_notes_the_last_call(own, tmp_path):
+    late = "    def leave(self) -> None:\n"
+    (relay := tmp_path / "relay.py").write_text(
+        bundle.source().replace(late, f"{late}        time.sleep(1)\n")
+    )
+    agent = "import os, urllib.request as u\n"
+    agent += "u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}')"
+    noting = {"ROLLOUT_LAST_CALL_FILE": str(tmp_path / "last")}
+    with run(own, sys.executable, "-c", agent, launcher=(sys.executable, relay), **noting):
+        own.next().answer(bytes(2**20), more=RECEIPT)
+    assert "1:unread-c" in own.receipts.queue
+
+
 def test_as_a_containers_first_process_it_gives_the_agent_its_signals_and_no_child(own, container):
     agent = """
 import os, signal, sys

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 
+import aiohttp
 import openai
 import pytest
 from aiohttp import web
@@ -21,6 +22,7 @@ from rollbook.relay import retrying
 from rollbook.relay.caller import Caller
 from rollbook.relay.workers import Cluster
 from rollbook.system import connections
+from tests.agent import stand_ins
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 
@@ -310,6 +312,38 @@ def test_a_receipt_rides_on_the_next_call_that_is_served_and_goes_alone_at_the_c
         client.chat.completions.create(**ASK | {"user": "x" * 2**21})
         own.refusals = [(503, "worker_fenced")]
     assert (own.receipts, other.receipts) == ([("chat/completions", "1:c1")], [("receipts", "1:c3")])
+
+
+@pytest.mark.parametrize("step", [(aiohttp.ClientResponse, "read"), (transport.Transport, "_ask")])
+@pytest.mark.parametrize("follows_a_file", [False, True])
+async def test_a_reply_that_comes_as_its_call_is_cancelled_is_reported_and_its_connection_closed(
+    step, follows_a_file, monkeypatch, tmp_path
+):
+    """The cancel comes just as the step ends, when aiohttp has all of the reply."""
+    real, loop, has_reply = getattr(*step), asyncio.get_running_loop(), asyncio.Event()
+
+    async def until_cancelled(*given):
+        result = await real(*given)
+        if getattr(result, "body", result) == b"the reply":
+            loop.call_soon_threadsafe(has_reply.set)
+            await asyncio.Future()
+        return result
+
+    monkeypatch.setattr(*step, until_cancelled)
+    monkeypatch.setattr(receipts, "READ_S", 3600)
+    if follows_a_file:
+        monkeypatch.setenv("ROLLOUT_FILE", str(tmp_path / "absent"))
+    with ExitStack() as stack:
+        own = stand_ins.Worker(stack)
+        async with AsyncHttpClient([]) as http:
+            asking = asyncio.create_task(http.post(f"{own.url}/r/r/v1/messages", json={}))
+            sent = await asyncio.to_thread(own.next)
+            sent.answer(b"the reply", connection=b"keep-alive", more=b"Rollbook-Receipt: 1:c\r\n")
+            await has_reply.wait()
+            asking.cancel()
+            assert await asyncio.to_thread(sent.is_left)
+            word = await asyncio.to_thread(own.receipts.get, timeout=PATIENCE_S)
+    assert word == (f"0:{sent.key}" if step[1] == "read" else "1:unread-c")
 
 
 def receipts_at(worker):

@@ -210,3 +210,26 @@ def test_a_call_follows_a_name_that_has_moved_from_a_silent_machine(places, agen
         old.frozen, address[0] = True, "127.0.0.2"
         assert new.next().answer().key == first.key
         assert reply.result(PATIENCE_S).status_code == 200
+
+
+def test_only_an_agent_that_has_had_a_reply_as_another_caller_says_that_it_has_moved(places, file, agent):
+    old, new = places
+    name(file, old, "first")
+    reply, _ = (ask := agent(old.url))(), old.next()
+    name(file, new, "second")
+    assert "rollbook-moved" not in new.next().answer(more=b"Rollbook-Receipt: 1:c\r\n").headers
+    reply.result(PATIENCE_S)
+    name(file, old, "third")
+    reply = ask()
+    assert "rollbook-moved" in old.next().answer().headers
+    reply.result(PATIENCE_S)
+
+
+def test_a_receipt_that_rides_on_a_slow_call_goes_alone_too(places, agent, monkeypatch):
+    for module in "relay.receipts", "agent.receipts":
+        monkeypatch.setattr(f"rollbook.{module}.RIDE_WAIT_S", 3600)
+    reply = (ask := agent((own := places[0]).url))()
+    own.next().answer(more=b"Rollbook-Receipt: 1:c\r\n"), reply.result(PATIENCE_S)
+    reply, slow = ask(), own.next()
+    until(lambda: "1:c" in list(own.receipts.queue), "the receipt")
+    slow.answer(), reply.result(PATIENCE_S)

@@ -20,6 +20,7 @@ class Tunnel(ExitStack):
         self.passing = threading.Event()
         """While it is clear, replies stay in the tunnel."""
         self.keeps_a_reply = threading.Event()
+        self.swallows_receipts = False
         self._clients, self._delay = [], None
         self.passing.set()
         self.callback(self.passing.set)
@@ -53,6 +54,8 @@ class Tunnel(ExitStack):
                     (kept, freed), self._delay = delay, None
                     kept.set()
                     freed.wait()
+                if self.swallows_receipts and b"/v1/receipts" in data and b"rollbook-receipts" in data:
+                    continue
                 if b"Rollbook-Receipt:" in data and not self.passing.is_set():
                     self.keeps_a_reply.set()
                     self.passing.wait()

@@ -23,6 +23,7 @@ from rollbook.protocol.workers.worker import Worker
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.calls import receipts
 from rollbook.server.calls.refusals import refusal_for
+from rollbook.server.calls.refused_retries import REFUSED_RETRIES, RefusedRetries
 from rollbook.server.calls.rollout_routes import BASES, rollout_handler
 from rollbook.server.calls.signpost import worker_urls
 from rollbook.server.http.connection import Handler, Route
@@ -94,6 +95,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
             else None
         )
 
+    app[REFUSED_RETRIES] = RefusedRetries(worker)
     app.on_response_prepare.append(say_if_behind)
     for base in BASES:
         app.router.add_get(f"{base}/v1/workers", rollout_handler(routed, config.token))
