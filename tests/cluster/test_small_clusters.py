@@ -152,3 +152,18 @@ def test_an_empty_first_host_founds_nothing_while_the_member_is_on_the_second(tm
         second.restart()
         cluster.wait_until_healthy()
         assert before in listed(cluster, first, "kept")
+
+
+def test_the_last_of_two_hosts_drains_the_dead_one_after_a_restart(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first, second = cluster.hosts
+        before = call(cluster, first, "before")
+        commit(cluster, first, "kept")
+        second.kill()
+        first.kill()
+        first.restart()
+        until(lambda: "waiting for h1" in recover(cluster).stdout, cluster.logs)
+        operate(cluster, "drain", "h1", "--fewer-copies", "--no-wait")
+        assert recover(cluster, "--accept-loss").returncode == 0
+        cluster.wait_until_healthy()
+        assert before in listed(cluster, first, "kept")

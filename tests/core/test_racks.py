@@ -11,7 +11,7 @@ from rollbook.common.racks import Racks
 from rollbook.core.cluster import balance, hosts, quarantine
 from rollbook.core.cluster.placement import first_placement
 from rollbook.core.cluster.run import Run
-from rollbook.core.cluster.survival import survival
+from rollbook.core.cluster.survival import Cuts, survival
 from tests.core.support import settle, spread, with_hosts
 
 LAYOUTS = ["abc", "aabbcc", "abcabc", "aabc", "aabbc", "aaabbbccd", "aaaaabc", "a" * 6 + "b" * 5 + "c" * 5]
@@ -127,6 +127,15 @@ def test_what_is_survived_names_the_weak_point():
     assert survival(run, [("h0", "h1", "h2")], ()) == ("host", "without rack a, shard 0 would have one copy")
     assert survival(run, [("h0", "h2")], ()) == ("nothing", "without host h0, shard 0 would have one copy")
     assert survival(cluster("aabbc-"), copies, ()) == ("host", "host h5 names no rack")
+
+
+def test_copies_and_members_that_cannot_reach_each_other_do_not_outlive_a_third():
+    run, copies, cut = cluster("---", seats=("h0", "h1", "h2")), [("h0", "h1", "h2")], {("h2", "h1")}
+    assert survival(run, copies, ()).survives == "host"
+    why = "without host h0, shard 0 would be left to h1 and h2, which cannot reach each other"
+    assert survival(run, copies, (), Cuts(keepers=cut)) == ("nothing", why)
+    why = "without host h0, etcd would be left to h1 and h2, which cannot all reach one another"
+    assert survival(run, copies, (), Cuts(members=cut)) == ("nothing", why)
 
 
 def test_a_rack_that_has_every_serving_worker_cannot_be_lost():

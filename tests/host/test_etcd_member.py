@@ -1,6 +1,8 @@
 """A managed member comes back safely, whatever has become of its disk."""
 
 import asyncio
+import os
+import re
 import shutil
 import signal
 import socket
@@ -502,3 +504,16 @@ async def test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_l
         with beside(member._kill_if_hung(peers, None)):
             await eventually(lambda: killed or len(looks) > 2 * etcd_member.MOST_MISSES)
     assert not killed
+
+
+async def test_a_member_that_gets_sigterm_is_not_left_to_stop_by_itself(cluster):
+    """etcd's own way closes its client port at once, and then waits for open watches and silent members."""
+    async with aclosing(
+        EtcdStore([cluster.urls["h0"]], "rollbook/", initialize=False, tls=cluster.tls)
+    ) as store:
+        await put(cluster, "before")
+        await anext(watch := store.changes(0))
+        os.kill(int(re.findall(r"etcd has pid (\d+)", cluster.log("h0"))[-1]), signal.SIGTERM)
+        await eventually(lambda: "starting it again" in cluster.log("h0"))
+        await watch.aclose()
+    assert "etcd was killed by signal 9" in cluster.log("h0")

@@ -5,8 +5,9 @@ import signal
 import socket
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 from random import Random
-from unittest.mock import MagicMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 from urllib.parse import urlsplit
 
 import pytest
@@ -14,11 +15,13 @@ import pytest
 from rollbook import Rollbook
 from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
+from rollbook.host.readiness import Readiness
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import last_timeline
 from rollbook.system.release import release
+from tests.host.support import make_config
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
 from tests.support.sdk import HELLO, agents_calling
@@ -191,3 +194,31 @@ def test_a_stop_overrules_a_restart_and_a_stopped_node_cannot_restart(scene):
     assert refuses(host.workers[0])
     with restart(host) as command:
         assert command.wait(PATIENCE_S) == 1 and "No node" in command.stderr.read()
+
+
+def test_a_restart_is_refused_if_the_successor_would_refuse_the_file(scene):
+    host = scene.cluster.hosts[0]
+    file = Path(host._command[host._command.index("--config") + 1])
+    pid = until(lambda: health(host.workers[0]), "health")["pid"]
+    file.write_text(f'certificates = "{file.parent}/missing"\n{file.read_text()}')
+    with restart(host) as command:
+        assert command.wait(PATIENCE_S) == 1 and "rollbook init" in command.stderr.read()
+    assert until(lambda: health(host.workers[0]), "health")["pid"] == pid
+
+
+@pytest.mark.parametrize(
+    ("status", "ready"),
+    [
+        ({"silent_hosts": [], "shards": [{"ailing": {"h0": "no answer"}}]}, True),
+        ({"silent_hosts": [], "shards": [{"ailing": {"h2": "it is catching up"}}]}, False),
+        ({"silent_hosts": ["h2"], "shards": []}, False),
+        ({"silent_hosts": [], "etcd_left_out": ["h2"], "shards": []}, False),
+        ({}, False),
+    ],
+)
+async def test_a_quarantined_host_has_restarted_only_once_its_copies_count(tmp_path, status, ready):
+    listed = {"hosts": [{"name": "h2", "state": "active", "quarantined": {"h2": {}}}]}
+    asker = Readiness(make_config(tmp_path, 20_000, 3), Mock())
+    asker.status = AsyncMock(return_value=503)
+    asker._get = AsyncMock(side_effect=lambda url: listed if url.endswith("hosts") else status)
+    assert await asker.host("h2") == ready

@@ -156,6 +156,17 @@ def test_a_new_host_needs_a_new_certificate_from_the_same_ca(path):
     assert [name for name in sorted(before) if (folder / name).read_bytes() == before[name]] == ["ca.pem"]
 
 
+def test_a_new_certificate_keeps_the_names_that_running_agents_may_use(path):
+    rollbook("init", "--config", path)
+    first = path.read_text()
+    path.write_text(first.replace('{name = "a"}', '{name = "a"}, {name = "old"}'))
+    rollbook("init", "--config", path)
+    path.write_text(first.replace('{name = "a"}', '{name = "a"}, {name = "new"}'))
+    rollbook("init", "--config", path)
+    path.write_text(first.replace('{name = "a"}', '{name = "a"}, {name = "old"}, {name = "new"}'))
+    check(path)
+
+
 @pytest.mark.parametrize("name", ["ca.pem", "cert.pem", "key.pem"])
 def test_a_missing_or_damaged_file_is_named(path, name):
     rollbook("init", "--config", path)

@@ -1,9 +1,12 @@
 """What the status and /healthz say may be lost rests on fresh word from every copy."""
 
 import asyncio
+from itertools import product
+from unittest.mock import AsyncMock
 
 import pytest
 
+from rollbook.core.cluster import hosts
 from rollbook.protocol import timing
 from rollbook.protocol.control.status import cluster_status, health_problem
 from tests.sim.stage import perform
@@ -33,5 +36,42 @@ def test_a_disk_is_named_slow_from_its_first_slow_write_until_it_has_healed(sync
         drive.slowness_s = 0
         await asyncio.sleep(2 * sync_s + timing.LATELY)
         assert (await survives(stage), await unhealthy(stage, slow)) == ("host", None)
+
+    assert perform(script, 1) is None
+
+
+def test_a_cut_link_between_two_followers_shows_at_once():
+    async def script(stage):
+        await some_calls(stage, 1)
+        assert await survives(stage, at := f"{stage.leader}/w0") == "host"
+        links = list(product(*map(stage.cluster.on, followers(stage))))
+        heal = stage.faults._cut(links + [(b, a) for a, b in links])
+        await asyncio.sleep(timing.PEER)
+        assert await survives(stage, at) == "nothing"
+        heal()
+        await asyncio.sleep(timing.PEER)
+        assert await survives(stage, at) == "host"
+
+    assert perform(script, 1) is None
+
+
+def test_a_seat_counts_only_once_its_member_was_found_to_vote():
+    async def script(stage):
+        view = stage.program("h0/w0").process.view
+        seated = view.update(lambda run, _: hosts.register(run, "h0", ("h0", 1), ("h0", "h1", "h2")))
+        await stage.start("h0/w0", seated)
+        test = stage.program("h2/k").links.test_member = AsyncMock(side_effect=lambda host: host != "h2")
+        assert await survives(stage) == "nothing"
+        test.side_effect = None
+        assert await survives(stage) == "host"
+
+    assert perform(script, 1) is None
+
+
+def test_a_keeper_that_is_cut_off_does_not_count():
+    async def script(stage):
+        name = f"{followers(stage)[0]}/k"
+        stage.program(name)._process.reach.cut_off = lambda: {name: "it is deaf"}
+        assert await survives(stage) == "nothing"
 
     assert perform(script, 1) is None

@@ -125,6 +125,10 @@ def _operating(target: Target, as_json: bool) -> Iterator[_Operator]:
     from rollbook.config import ConfigError
 
     with target.connect(as_json) as book:
+        # A client's own way to learn the timeline needs a worker that has joined, and the last of two
+        # hosts cannot join until the dead one is drained.
+        if not book._timeline.used and (status := book.status()).control != "unavailable":
+            book.enter_timeline(status.timeline)
         where = target.or_environment()
         directory, config = where.directory, where.config
         if directory:

@@ -49,7 +49,7 @@ def node(
       rollbook node --config /etc/rollbook.toml --restart
     """
     from rollbook.config import ConfigError, load
-    from rollbook.host.node import longest_drain_s, run_node
+    from rollbook.host.node import longest_drain_s, require_restartable, run_node
     from rollbook.host.restart import restart_node
     from rollbook.server.logs import FORMAT_VARIABLE
 
@@ -60,7 +60,8 @@ def node(
     host = host or socket.gethostname()
     try:
         if restart:
-            restart_node(settings := load(config), host, longest_drain_s(settings))
+            require_restartable(settings := load(config), config, host)
+            restart_node(settings, host, longest_drain_s(settings))
         else:
             run_node(config, host, log, moved=moved)
     except ConfigError as error:

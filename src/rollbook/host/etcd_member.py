@@ -29,6 +29,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 from typing import NoReturn
+from urllib.parse import urlsplit
 
 from rollbook.adapters.control_store.control import joining_marker, narrow_marker, recovered_marker
 from rollbook.adapters.control_store.etcd import EtcdStore
@@ -69,6 +70,7 @@ MOST_MISSES = 10
 """Looks in a row at which the other members answer and this one does not."""
 STOP_GRACE_S = 1.0
 QUORUM_TRIES = 4
+_STOPPING_LOOK_S = 0.25
 
 
 def survivor_marker(config: Config, host: str) -> Path:
@@ -222,6 +224,7 @@ class Member:
                 with (
                     beside(self._freeze_while_narrow(etcd)),
                     beside(self._kill_if_hung(peers, etcd)),
+                    beside(self._kill_if_stopping(etcd)),
                     beside(asyncio.sleep(0) if is_recovery else self._stop_if_superseded(peers, etcd)),
                 ):
                     while etcd.returncode is None:  # It exits when it is removed.
@@ -268,6 +271,15 @@ class Member:
             out = not self._frozen and not await peers.answers(self._client_url)
             misses = misses + 1 if out and await peers.those_in_quorum(list(self._seats.others)) else 0
         log.warning("etcd does not answer, and will be replaced")
+        send(etcd, signal.SIGKILL)
+
+    async def _kill_if_stopping(self, etcd: asyncio.subprocess.Process) -> None:
+        """A scheduler's SIGTERM reaches etcd too, though the last checkpoint needs it.
+
+        It then closes its client port at once, and may wait for a silent member for the rest of the notice.
+        """
+        while await listens((self._config.listen, urlsplit(self._client_url).port or 0)):
+            await asyncio.sleep(_STOPPING_LOOK_S)
         send(etcd, signal.SIGKILL)
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:

@@ -18,11 +18,14 @@ _VETTED = "model-servers"
 
 def require_right_samples(config: Config, directory: Path) -> None:
     """`directory` is the host's. A server that does not answer passes."""
+    if is_unvetted(config, directory):
+        vet(config)
+        note_vetted(config, directory)
+
+
+def is_unvetted(config: Config, directory: Path) -> bool:
     note = directory / _VETTED
-    if paths.exists(note) and note.read_bytes() == _name(config):
-        return
-    vet(config)
-    note_vetted(config, directory)
+    return not (paths.exists(note) and note.read_bytes() == _name(config))
 
 
 def vet(config: Config, *, ask: bool = True) -> None:

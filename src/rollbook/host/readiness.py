@@ -28,7 +28,7 @@ class Readiness:
             return False
         for url in self._config.worker_urls(host):
             if await self.status(f"{url}/healthz") != 200:
-                return await self._is_kept_out(host)
+                return await self._is_ready_though_kept_out(host)
         return True
 
     async def is_saving(self, url: str) -> bool:
@@ -43,11 +43,19 @@ class Readiness:
     async def is_under_notice(self, url: str) -> bool:
         return bool((await self._get(f"{url}/readyz")).get("noticed"))
 
-    async def _is_kept_out(self, host: str) -> bool:
-        """One that is draining, removed or quarantined is not healthy, however long it runs."""
-        hosts = (await self._get(f"{self._config.worker_urls(host)[0]}/v1/hosts")).get("hosts", ())
+    async def _is_ready_though_kept_out(self, host: str) -> bool:
+        """One that is draining, removed or quarantined is not healthy, however long it runs.
+
+        Its copies and its etcd member still count, so it is ready only once those are.
+        """
+        url = self._config.worker_urls(host)[0]
+        hosts = (await self._get(f"{url}/v1/hosts")).get("hosts", ())
         serving = {each["name"] for each in hosts if each["state"] == "active" and not each["quarantined"]}
-        return bool(hosts) and host not in serving
+        if not hosts or host in serving:
+            return False
+        status = await self._get(f"{url}/v1/status")
+        lacking = {*status.get("silent_hosts", [host]), *status.get("etcd_left_out", ())}
+        return host not in lacking.union(*(shard["ailing"] for shard in status.get("shards", ())))
 
     async def _get(self, url: str) -> Any:
         """Empty if no answer came."""

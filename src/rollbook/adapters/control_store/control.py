@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,7 @@ from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_peers import Peers
 from rollbook.adapters.control_store.sqlite import SqliteStore
 from rollbook.config import Config, tls
-from rollbook.protocol.ports import ControlStore
+from rollbook.protocol.ports import ControlStore, ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.system import paths
@@ -89,6 +89,24 @@ async def watch_own_member(config: Config, process: Process) -> NoReturn:
                 left_out = left_out and process.control_copy_ready()
             misses = misses + 1 if left_out else 0
             process.control_copy_left_out = misses >= _MOST_MISSES
+
+
+@asynccontextmanager
+async def testing_members(
+    config: Config, process: Process
+) -> AsyncIterator[Callable[[str], Awaitable[bool]]]:
+    """Gives a test of whether this host's member votes, or another's answers at its peer port."""
+
+    async def test(host: str) -> bool:
+        if host == process.host:
+            return await peers.in_quorum(config.etcd_urls(host)[0])
+        if site := (config.sites() | process.view.run.sites).get(host):
+            with suppress(ControlUnavailable):
+                return bool(await peers.voters_known_at(config.etcd_urls(host, site)[1]))
+        return False
+
+    async with aclosing(Peers(tls.for_etcd(config))) as peers:
+        yield test
 
 
 def client_urls(config: Config, view: View, hosts: Iterable[str]) -> list[str]:
