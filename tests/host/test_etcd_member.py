@@ -512,8 +512,11 @@ async def test_a_member_that_gets_sigterm_is_not_left_to_stop_by_itself(cluster)
         EtcdStore([cluster.urls["h0"]], "rollbook/", initialize=False, tls=cluster.tls)
     ) as store:
         await put(cluster, "before")
+        identities = await cluster.identities("h1")
         await anext(watch := store.changes(0))
         os.kill(int(re.findall(r"etcd has pid (\d+)", cluster.log("h0"))[-1]), signal.SIGTERM)
         await eventually(lambda: "starting it again" in cluster.log("h0"))
         await watch.aclose()
     assert "etcd was killed by signal 9" in cluster.log("h0")
+    await eventually(lambda: cluster.log("h0").count("etcd is a voting member") == 2)
+    assert await cluster.identities("h1") == identities, "It gave up its vote."

@@ -12,6 +12,9 @@ and looks no different from inside. So before each start of etcd we ask the othe
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
     anything else               blank       wait, and tell whoever asks that we are blank
 
+The table does not apply to a member that only a signal ended while its node ran on. That disk cannot have
+been put back, and to rejoin would leave the others a vote short, just when a preemption takes hosts.
+
 Silence is never taken for blankness, so a lost disk cannot found a second cluster. Nor is one founded while
 any host in the file says that it has served, or on one disk's word if the file names other hosts. Nothing is
 kept between the steps of a rejoin: after a crash, the same table applies to whatever is left.
@@ -178,6 +181,8 @@ class Member:
         """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
         self._joining = joining_marker(config, host)
         self._ahead = self._frozen = False
+        self._is_sound = False
+        """Its etcd has voted under this node, and nothing has been found wrong with it since."""
         self._learning_since: dict[str, float] = {}
         if self._seats.mine:
             self._joining.touch()
@@ -215,7 +220,8 @@ class Member:
                 self._drop_survivor_marker()
             async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
-                if not await self._become_voter(peers, etcd):
+                self._is_sound = await self._become_voter(peers, etcd)
+                if not self._is_sound:
                     with suppress(ProcessLookupError):
                         etcd.kill()
                 self._alone.note_checked()
@@ -238,8 +244,14 @@ class Member:
                                 log.warning(
                                     "etcd's data differs from the other members', and will be replaced"
                                 )
-                                send(etcd, signal.SIGKILL)
-                return await etcd.wait()
+                                self._condemn(etcd)
+                code = await etcd.wait()
+                self._is_sound &= code in (-signal.SIGTERM, -signal.SIGKILL)
+                return code
+
+    def _condemn(self, etcd: asyncio.subprocess.Process) -> None:
+        self._is_sound = False
+        send(etcd, signal.SIGKILL)
 
     async def _command(self, flags: list[str]) -> list[str]:
         version = await asyncio.to_thread(version_of, self._program)
@@ -256,7 +268,7 @@ class Member:
     async def _stop_if_superseded(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
         host = await self._alone.until_superseded(peers)
         log.warning("etcd stops, since host %s shows that the cluster has gone on without it", host)
-        send(etcd, signal.SIGKILL)
+        self._condemn(etcd)
 
     def _drop_survivor_marker(self) -> None:
         with suppress(FileNotFoundError):
@@ -271,7 +283,7 @@ class Member:
             out = not self._frozen and not await peers.answers(self._client_url)
             misses = misses + 1 if out and await peers.those_in_quorum(list(self._seats.others)) else 0
         log.warning("etcd does not answer, and will be replaced")
-        send(etcd, signal.SIGKILL)
+        self._condemn(etcd)
 
     async def _kill_if_stopping(self, etcd: asyncio.subprocess.Process) -> None:
         """A scheduler's SIGTERM reaches etcd too, though the last checkpoint needs it.
@@ -302,6 +314,9 @@ class Member:
 
     async def _choose_start(self, peers: Peers) -> list[str] | None:
         """Applies the table above, and gives etcd's bootstrap flags. None if this host has no seat."""
+        was_sound, self._is_sound = self._is_sound, False
+        if was_sound and self._seats.mine and self._has_data():
+            return self._from_disk("only a signal ended it")
         if self._recovers_from_copy() and self._may_found():
             return self._found()
         clock = asyncio.get_running_loop().time
