@@ -1,12 +1,13 @@
 # Released transcripts are dropped, denied, or from an undone timeline
 
-**Found by** an outside tester, a model, in four ways.
+**Found by** an outside tester, a model, in five ways.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `export --released` had rollouts that a restore had undone, and for a redone one sometimes the first reward | The listing took any file, and the first host's of two | A transcript counts only if the run's restores show that its ending led to the present timeline. Where they no longer show it, the ledger must have the rollout as deleted |
 | A release just after one worker died kept no transcript for 18 of 40, and said `deleted` | One failed job ruled out its whole host, and the deletion went ahead | Another worker takes them. If none does in 20 s, the rollout stays, with `transcript_unkept`. Only a lack of room still drops a transcript |
 | While a host was away, its transcripts got the final 404 | Hosts that did not answer were passed over | It is 424 `host_unavailable`, as for the listing |
+| Under `Runner`, 24 of 40 got 404 within seconds | The folders were searched only for an id with a tombstone, and a retired id has none | They are searched for any id that the ledger lacks |
 
 Taking the newest of two files would have mended the second reward, and left the undone rollouts that were never redone. Asking only the ledger would have hidden those whose ids are retired.
 

@@ -185,14 +185,15 @@ def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
         assert answer.status == (424 if file.parts[-4] == "h2" else 200)
 
 
-def test_one_whose_id_is_retired_can_still_be_read(new_scene):
+def test_one_whose_id_has_left_no_tombstone_can_still_be_read(new_scene):
+    """So it is with a retired id, once its shard has next been compacted."""
     book = client(scene := new_scene())
-    (agent := scene.agent()).rollout = "task-1"
-    book.finish("task-1", last_call=agent.turn())
-    book.release_rollouts(["task-1"])
-    book.retire("task-0", "task-9")
-    book.restore(checkpoint(book, "after").name)
-    assert len(book.transcript("task-1").turns) == 1
+    book.release_rollouts(finished(scene, 1))
+    [file] = kept(scene)
+    found = transcripts.decode(file.name, file.read_bytes())
+    found.outline.rollout = "retired"
+    Transcripts(file.parents[2], 3600).write(found)
+    assert len(book.transcript("retired").turns) == 2
 
 
 @pytest.mark.parametrize("keep_s", [0, 1])

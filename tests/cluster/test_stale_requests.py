@@ -196,6 +196,20 @@ def test_a_late_copy_of_a_refused_deletion_deletes_nothing(scene):
     assert checkpoint.show()["state"] == "committed"
 
 
+@pytest.mark.parametrize("verb", ["delete", "release"])
+@pytest.mark.parametrize("guard", ["request_id", "Rollbook-After"])
+def test_a_late_copy_of_an_unknown_rollouts_deletion_spares_the_next_use_of_its_id(scene, verb, guard):
+    agent = scene.agent()
+    body = {"rollouts": [agent.rollout], "timeline": present(scene)}
+    body |= {"request_id": agent.rollout} if guard == "request_id" else {}
+    headers = {} if guard == "request_id" else {"Rollbook-After": serial(scene)}
+    late = partial(scene.cluster.request_as_given, "POST", f"/v1/rollouts/{verb}", body, headers=headers)
+    assert late().ok()["results"][0]["state"] == "deleted"
+    agent.tell("finish", last_call=agent.turn()).ok()
+    late()
+    assert scene.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").status == 200
+
+
 def test_a_late_copy_of_a_refused_deletion_spares_a_rollout_that_has_ended_since(scene):
     (live, ended), worker = scene.agents(2), scene.cluster.workers[0]
     call = live.turn()

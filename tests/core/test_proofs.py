@@ -105,7 +105,10 @@ def play(kind, change, seed, *, recur=False, travel="ledger", next_life=next_lif
         with suppress(TurnedAway):
             agent.miss_a_reply()
     word = {"ending": rng.choice(["finished", "cancelled"]), "ack": last, "used": tuple(used)}
-    assert isinstance(run.declare(**word, one_agent=one_agent), commands.Declared)
+    if isinstance(answer := run.declare(**word, one_agent=one_agent), commands.Refused):
+        assert answer.code == "agent_unknown" and lives and not (last or one_agent)
+        answer = run.declare(**word | {"ending": "cancelled"})
+    assert isinstance(answer, commands.Declared)
 
     proven = {*used, last} - {None}
     if one_agent or not lives:

@@ -276,7 +276,7 @@ def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run
     if asks_again:
         run.arrive("again", sender=key(run, "a"))
     thread(run, "b", sender=key(run, "b"))
-    run.declare(ending="finished", used=("acked",))
+    run.declare(ending="cancelled", used=("acked",))
     for _ in range(2):
         assert run.trained() == ({"acked"} if asks_again else {"acked", "b1"})
         run.round_trip()
@@ -492,17 +492,22 @@ def test_an_ack_of_a_call_that_spanned_a_checkpoint_leaves_the_new_agent_its_pro
     assert run.trained() == {"x", "new1"}
 
 
-UNSAID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says who was rewarded.")
-
-
-@pytest.mark.parametrize("rewarded", ["new", pytest.param("old", marks=UNSAID)])
-def test_with_no_last_call_the_new_agent_counts_just_if_it_is_rewarded(run, rewarded):
+@pytest.mark.parametrize("rewarded", ["new", "old"])
+def test_after_a_restore_a_reward_must_say_whose_it_is(run, rewarded):
     run.call("x")
     run.round_trip()
     thread(run, "new", timeline=run.run.timeline)
     run.declare(ack="x")
-    run.declare(ending="finished")
+    assert run.declare(ending="finished").code == "agent_unknown"
+    run.declare(ending="finished", **{"ack": "x"} if rewarded == "old" else {"one_agent": True})
     assert run.trained() == ({"x"} if rewarded == "old" else {"x", "new1"})
+
+
+def test_a_rollout_that_began_after_the_restore_has_had_only_one_agent(run):
+    run.round_trip()
+    thread(run, "new", timeline=run.run.timeline)
+    assert run.declare(ending="finished").state == "finished"
+    assert run.trained() == {"new1"}
 
 
 @pytest.mark.parametrize("rewarded", ["old", pytest.param("new", marks=MASKED)])

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Generic, TypeVar
 
@@ -380,6 +380,10 @@ class Requests:
             except ApiError as error:  # Any that a trainer should not get has failed the run.
                 word.refusal = error.code
                 self._world.counts[f"trainer.refused.{error.code}"] += 1
+        if word.refusal == "agent_unknown":
+            if word.ack or word.latest or word.agent or word.one_agent or word.timeline == word.life == 1:
+                self._world.fail("error", f"{word} was refused, though it can be for only one agent.")
+            await self.say(replace(word, kind="cancel", asked_at=self._world.now, refusal=None))
 
     def declare_late(self, kind: str, rollout: str, delay_s: float, *, pinned: bool) -> None:
         """Once, and nobody waits for the answer. One that names no timeline is held up inside its host."""

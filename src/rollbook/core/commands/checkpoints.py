@@ -39,6 +39,8 @@ class Exclude(Message):
 
     epoch: int
     rollouts: list[str]
+    cancel: bool = False
+    """They are in doubt, so each also ends, unless a rewind has since begun another life."""
 
 
 class Doubts(Message):
