@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from tests.archives.paper import on_paper, world  # noqa: F401
 from tests.support.cluster import running_cluster
 from tests.support.s3 import running_s3
 from tests.support.scene import Scene

@@ -59,8 +59,9 @@ def listing(cluster, path):
 
 
 def files(location, pattern="*/*"):
-    """Without the journal, whose files are empty and belong to no checkpoint."""
-    return {file for file in Path(location).glob(pattern) if file.parent.name != "journal"}
+    """Without the journal and the marks, which are empty and belong to no checkpoint."""
+    found = (file for file in Path(location).glob(pattern) if file.suffix not in (".stands", ".line"))
+    return {file for file in found if file.parent.name != "journal"}
 
 
 def rot(file):

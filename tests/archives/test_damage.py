@@ -135,8 +135,8 @@ def test_files_with_a_sound_checksum_and_mangled_contents_are_refused_or_read(sa
 
     for pattern, kind in ("checkpoints/*", formats.Manifest), ("data/*.index", list[SavedRollout]):
         body = max((file.read_bytes() for file in files(location, pattern)), key=len)[35:]
-        with pytest.raises(ApiError, match="has format 12, and this release reads up to 11"):
-            archive.decode("file", sealed(b"\x0c" + body[1:]), kind)
+        with pytest.raises(ApiError, match="has format 13, and this release reads up to 12"):
+            archive.decode("file", sealed(b"\x0d" + body[1:]), kind)
         plain, refused = formats.zstandard.decompress(body[1:]), 0
         for _ in range(2000):
             source = rng.choice([plain, body[1:]])

@@ -47,14 +47,16 @@ def test_an_abandoned_future_is_never_taken_for_the_present(new_scene, tmp_path)
     kept = scene.agent().turn()
     namesake, newest = abandoned[0].take(), scene.checkpoint().take()
     assert save(namesake, location).error == load(scene, namesake, location).error == (409, "name_taken")
-    save(newest, location).ok()
+    assert save(newest, location).error == (409, "run_moved")
+    newest.restore().ok()
 
     successor = new_scene()
     successor.rollouts = scene.rollouts
     clones = loaded(successor, abandoned[1], location), loaded(successor, newest, location)
     assert clones[0].show()["epoch"] == clones[1].show()["epoch"]
     assert [set(each.kinds()) for each in clones] == [{first, lost}, {first, kept}]
-    assert dropped(location, 1) == [each.name for each in abandoned]
+    save(scene.checkpoint().take(), location).ok()
+    assert set(dropped(location, 1)) == {each.name for each in (*abandoned, newest)}
 
 
 def test_a_repair_does_not_put_a_checkpoint_after_those_of_its_successor(new_scene, tmp_path):

@@ -28,13 +28,10 @@ def test_a_job_that_was_cut_off_and_replaced_does_not_outrank_the_next(new_scene
     checkpoint(old, "later")
     with pytest.raises(RequestRejected):
         old.restore("no-such")
-    if setting:
-        with pytest.raises(NotSaved, match="no resume will take it"):
-            checkpoint(old, "last", wait_saved=True)
-    else:
-        old.save(checkpoint(old, "last").name, mount)
-    for name in "late", "later":
-        old.save(name, mount)
+    checkpoint(old, "last")
+    for name in "last", "late", "later":
+        with pytest.raises(RequestRejected, match="no resume will take it"):
+            old.save(name, mount)
     assert listed(archive) == ["first", "late", "later", "last", "next"]
     assert old.resume(mount).checkpoint.name == "next"
     old.save(checkpoint(old, "again").name, mount)
@@ -55,7 +52,7 @@ def test_a_job_that_was_cut_off_before_its_first_commit_does_not_outrank_the_nex
     assert listed(archive) == ["late", "next"]
 
 
-def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_path):
+def test_copies_go_before_what_came_of_them_and_move_no_run(new_scene, tmp_path):
     old = client(new_scene(options=["--archive", archive := tmp_path / "archive"]))
     new, copies = client(new_scene()), tmp_path / "copies"
     for name in "first", "second":
@@ -68,10 +65,10 @@ def test_copies_go_before_what_came_of_them_and_otherwise_last(new_scene, tmp_pa
     old.save(checkpoint(old, "later").name, copies)
     new.save(checkpoint(new, "last").name, copies)
     old.save(checkpoint(old, "best").name, copies)
-    assert listed(copies)[2:] == ["later", "best", "next", "last"]
+    assert listed(copies)[2:] == ["next", "later", "best", "last"]
     old.restore("best")
     old.save(checkpoint(old, "again").name, copies)
-    assert listed(copies)[-1] == "again"
+    assert listed(copies)[-2:] == ["again", "last"]
 
 
 def test_a_save_by_hand_from_another_cluster_does_not_replace_a_running_job(new_scene, tmp_path):

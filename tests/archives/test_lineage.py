@@ -1,404 +1,344 @@
-"""Random jobs on one archive, with wrong clocks, outages and prunes, against a model that has no dates.
-
-The model gives each checkpoint its parent. A resume must take the nearest ancestor of where the run stands
-that has its prefix and is still there. No prune by count may change that answer. The clusters here are
-their records and the real rules, and the archive is a real directory.
-"""
+"""Single stories of who may move an archive's run. `test_model.py` mixes them at random."""
 
 import asyncio
-import math
-import shutil
-from contextlib import suppress
-from itertools import count
-from random import Random
-from types import SimpleNamespace
+import os
+from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
-from rollbook.archive import journal, markers, pins, stores, upkeep
-from rollbook.archive.files import Archive, Manifest, encode, manifest_file
-from rollbook.archive.newest import find_needed, find_newest
-from rollbook.archive.parts import FindNeeded, FindNewest
-from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.journal import Event
-from rollbook.core.cluster.resuming import Archived, choose
-from rollbook.core.cluster.retention import begin_load, in_order, is_only_loaded
-from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.archive import markers, standing, upkeep
+from rollbook.archive.files import Archive
+from rollbook.archive.standing import Reporter
+from rollbook.core.cluster import retention
 from rollbook.core.errors import ApiError
-
-PREFIXES = "", "step-"
-
-
-@pytest.fixture(autouse=True)
-def unsynced(monkeypatch):
-    monkeypatch.setattr(stores.os, "fsync", lambda _: None)
+from rollbook.protocol.control.retention import CheckpointDeleter
+from tests.archives.paper import Cluster
 
 
-class Story:
-    def __init__(self, random, location):
-        self.random, self.archive, self.numbers, self.now = random, Archive(location), count(1), 1.8e9
-        self.parents, self.head, self.told, self.ticks = {}, None, [], count(1)
-        self.replaced, self.random_for_replaced = None, Random(0)
-        self.begin_cluster()
-
-    def begin_cluster(self):
-        self.run, self.kept, self.unsaved = Run(f"cluster{next(self.numbers)}", ("h0",), 1), {}, []
-        self.skew, self.down = self.random.choice((-86400, 0, 86400)), False
-
-    def clock(self):
-        self.now += 10 + next(self.ticks) / 1031
-        return self.now + self.skew
-
-    def ancestors(self):
-        name = self.head
-        while name:
-            yield name
-            name = self.parents[name]
-
-    def expected(self, prefix, among):
-        return next((name for name in self.ancestors() if name.startswith(prefix) and name in among), None)
-
-    async def archived(self, prefix, run=None):
-        try:
-            job = FindNewest(self.archive.location, (), prefix)
-            found = (await find_newest(job, run or Run("next", ("h0",), 1))).archived
-        except ApiError as error:
-            assert error.status == 404
-            found = Archived(used=error.code != "archive_empty")
-        return replace(found, is_own=True)
-
-    async def learn(self, beginning=True):
-        if not self.down:
-            await journal.join(self.archive, self.run, beginning=beginning)
-
-    async def save(self):
-        """As the `archive` setting does."""
-        await markers.note_history(self.archive, self.run)
-        for each in self.unsaved:
-            way = each.way(self.run.cluster)
-            own = way[-1].cluster == self.run.cluster
-            began = self.run.began(each.timeline) if own else math.inf
-            number = await journal.number_for(self.archive, way, in_step=True, may_add=own, began=began)
-            manifest = Manifest(
-                each, self.run.cluster, self.now, [], only_loaded=is_only_loaded(self.run, each)
-            )
-            data = encode(replace(manifest, number=number))
-            await self.archive.store.write(manifest_file(each.name), data, replace=False)
-        self.unsaved = []
-
-    async def commit(self, prefix=None):
-        await self.learn(beginning=False)
-        name = f"{prefix or self.random.choice(('step-', 'step-', 'debug-'))}{next(self.numbers)}"
-        attempt = Checkpoint(name, "rolling", self.run.epoch, self.run.timeline, id=name)
-        rolling = replace(self.run, rolling=barrier.Rolling(attempt, 1))
-        self.run, done, _ = barrier.advance(
-            rolling, replace(attempt, state="committed", committed_at=self.clock())
-        )
-        self.kept[name], self.parents[name], self.head = done, self.head, name
-        self.unsaved.append(done)
-
-    def take_in(self, loaded):
-        self.run, self.kept[loaded.name] = begin_load(self.run, loaded).run, loaded
-        self.run = replace(self.run, loading={})
-
-    async def load_another_runs(self):
-        name, date = f"{self.random.choice(('step-', 'debug-'))}{next(self.numbers)}", self.now
-        date += self.random.uniform(-200, 200)
-        self.take_in(Checkpoint(name, "committed", 3, 1, loaded_from="other", id=name, committed_at=date))
-        self.parents[name] = None
-        self.unsaved.append(self.kept[name])
-
-    async def load_an_older(self):
-        if not self.down and (names := sorted(set(await self.archive.names()) - self.kept.keys())):
-            self.take_in((await self.archive.manifest(self.random.choice(names))).loaded)
-
-    async def restore(self):
-        if self.kept and sum(not each.resumed for each in self.run.origins) < 12:
-            await self.learn()
-            self.head = self.random.choice(sorted(self.kept))
-            self.run = barrier.restore(self.run, self.kept[self.head], at=self.clock()).run
-            if self.random.random() < 0.7:  # Otherwise its save keeps failing, as on a full disk.
-                self.unsaved.append(self.kept[self.head])
-            else:
-                self.unsaved = [each for each in self.unsaved if each.name != self.head]
-
-    async def start_afresh(self):
-        await self.learn()
-        self.run, self.head = (
-            barrier.start_afresh(self.run, None, self.clock(), beside_archive=True).run,
-            None,
-        )
-
-    async def delete(self):
-        if saved := sorted(self.kept.keys() - {each.name for each in self.unsaved}):
-            del self.kept[self.random.choice(saved)]
-
-    async def outage(self):
-        self.down = not self.down
-
-    async def prune(self):
-        if not self.down:
-            before = [await self.archived(prefix) for prefix in PREFIXES]
-            await upkeep.prune(self.archive, self.random.randint(1, 3), ())
-            assert [await self.archived(prefix) for prefix in PREFIXES] == before
-
-    async def drop(self):
-        if not self.down and (names := sorted(await self.archive.names())):
-            await upkeep.prune(self.archive, None, [self.random.choice(names)])
-
-    async def next_job(self):
-        if self.down:
-            return
-        self.replaced = self.run, self.skew
-        self.begin_cluster()
-        archived = await self.archived("")
-        if not archived.newest:
-            await self.start_afresh()
-            return
-        await self.learn()
-        source, chosen = choose(self.run, [], archived, "")
-        self.take_in(chosen)
-        self.run = barrier.restore(self.run, chosen, None, self.clock(), source, chosen=False).run
-        # What the last job left unsaved is lost with it.
-        self.head = chosen.name
-
-    async def replaced_job_commits(self):
-        """Once a later job has moved the run, that changes nothing. Its cluster may have restarted."""
-        if self.down or not self.replaced:
-            return
-        if (found := (await self.archived("")).stands_since).number <= (
-            await journal.read(self.archive)
-        ).latest_of(self.replaced[0].cluster):
-            return
-        present = self.run, self.skew, self.kept, self.unsaved, self.head
-        (run, self.skew), self.kept, self.unsaved = self.replaced, {}, []
-        self.run = barrier.stamped(run, run.serial, self.random_for_replaced.randrange(2))
-        await self.commit("late-")
-        await self.save()
-        self.replaced, late = (self.run, self.skew), self.head
-        self.run, self.skew, self.kept, self.unsaved, self.head = present
-        assert (await self.archived("")).stands_since == found, self.told
-        await upkeep.prune(self.archive, None, [late])
-
-    async def check(self):
-        names, attempts = set(await self.archive.names()), in_order(self.kept.values())
-
-        async def checkpoints():
-            return attempts
-
-        for prefix in PREFIXES:
-            archived, expected = await self.archived(prefix), self.expected(prefix, names)
-            assert (archived.newest and archived.newest.name) == expected, self.told
-            if expected in self.kept:
-                view = SimpleNamespace(run=self.run, checkpoints=checkpoints)
-                needed = (await find_needed(FindNeeded(self.archive.location, (), ()), view)).needed
-                assert expected in needed.points, self.told
-            chosen = None
-            with suppress(ApiError):
-                chosen = choose(self.run, attempts, archived, prefix)[1]
-            # The cluster may not know how one that it has loaded fits into an earlier cluster's past.
-            allowed = {self.expected(prefix, names | self.kept.keys())}
-            allowed.add(self.expected(prefix, names | {n for n, e in self.kept.items() if not e.loaded_from}))
-            assert (chosen and chosen.name) in allowed | {expected}, self.told
-
-    async def play(self, steps):
-        acts = (
-            [self.commit] * 6 + [self.restore] * 3 + [self.outage, self.prune, self.next_job, self.delete] * 2
-        )
-        acts += [self.load_another_runs, self.load_an_older, self.load_an_older, self.drop, self.start_afresh]
-        await markers.note_prefix(self.archive, "step-")
-        await self.commit()
-        await self.save()
-        for _ in range(steps):
-            await (act := self.random.choice(acts))()
-            self.told.append((act.__name__, self.head))
-            if not self.down:
-                await self.save()
-                await self.check()
-            if self.random_for_replaced.random() < 0.3:
-                await self.replaced_job_commits()
+async def job_with(world, *names, location=None):
+    await (job := await world.job(location)).resume(prefix="step-")
+    for name in names:
+        assert await job.take(name)
+    return job
 
 
-@pytest.mark.parametrize("first", range(0, 60, 20))
-async def test_a_resume_takes_the_nearest_ancestor_that_is_left(first, tmp_path):
-    for seed in range(first, first + 20):
-        (location := tmp_path / "archive").mkdir()
-        await Story(Random(seed), str(location)).play(30)
-        shutil.rmtree(location)
+async def prune(world, keep=1):
+    return (await upkeep.prune(world.archive, keep, ())).dropped
 
 
-async def test_a_prune_by_count_drops_nothing_while_the_run_may_begin_from_any_loaded_checkpoint(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    for _ in range(3):
-        await story.load_another_runs()
-    await story.save()
-    assert not (await upkeep.prune(story.archive, 1, ())).dropped
-    await story.commit()
-    await story.save()
-    assert len((await upkeep.prune(story.archive, 1, ())).dropped) == 3
+async def drop(world, name):
+    await upkeep.prune(world.archive, None, [name])
 
 
-async def test_an_archive_whose_restored_checkpoint_was_dropped_last_is_as_good_as_new(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    for act in story.commit, story.save, story.restore, story.save, story.drop:
-        await act()
-    assert await markers.restores(story.archive) and not (await story.archived("")).used
+# No save, load or copy moves a run
 
 
-async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    await story.load_another_runs()
-    await story.save()
-    await story.archived("")
-    assert await story.archive.store.read(markers.loaded_file(*story.kept.values())) == b""
+@pytest.mark.parametrize("has_setting", [False, True])
+@pytest.mark.parametrize("through", ["its own cluster", "a scratch cluster"])
+async def test_another_run_s_checkpoint_is_only_a_copy(world, has_setting, through):
+    job = await job_with(world) if has_setting else world.outsider()
+    await job.take("step-1", world.location)
+    await (other := world.outsider()).take("step-900", backup := world.new_archive())
+    if through == "a scratch cluster":
+        await (other := world.outsider()).load("step-900", backup)
+    assert await other.save("step-900", world.location)
+    assert await world.next_would_take("step-") == "step-1"
+    assert await job.take("step-2", world.location)
+    await prune(world)
+    assert await world.next_would_take("step-") == "step-2"
+
+
+@pytest.mark.parametrize("how", ["resume", "restore"])
+async def test_an_evaluation_s_save_replaces_no_trainer_and_says_so(world, how):
+    trainer, evaluation = await job_with(world, "step-1"), world.outsider()
+    await evaluation.load("step-1", world.location)
+    await (evaluation.resume(world.location) if how == "resume" else evaluation.restore("step-1"))
+    assert not await evaluation.take("result", world.location)
+    await evaluation.restore("step-1")
+    assert await world.next_would_take() == "step-1"
+    assert await trainer.take("step-2") and await world.next_would_take() == "step-2"
+
+
+async def test_jobs_with_no_setting_go_on_from_each_other(world):
+    await (first := world.outsider()).take("step-1", world.location)
+    assert await (second := world.outsider()).resume(world.location) == "step-1"
+    assert await second.take("step-2", world.location)
+    assert not await first.take("step-late", world.location)
+    assert await world.next_would_take() == "step-2"
+
+
+async def test_a_backup_follows_its_run_through_restores_and_clusters(world):
+    backup, first = world.new_archive(), await job_with(world, "step-1", "step-2")
+    for name in "step-1", "step-2":
+        await first.save(name, backup)
+    await first.restore("step-1")
+    assert await world.next_would_take(location=backup) == "step-1"
+    await first.take("step-3", backup)
+    (second := Cluster(world, world.location)).archive = first.archive
+    await second.load("step-1")
+    await second.restore("step-1")
+    await second.take("step-4", backup)
+    assert await world.next_would_take(location=backup) == "step-4"
+
+
+async def test_a_cluster_that_only_resumes_replaces_nobody(world):
+    trainer = await job_with(world, "step-1")
+    await job_with(world)
+    assert await trainer.take("step-2") and await world.next_would_take() == "step-2"
+
+
+async def test_a_prune_by_count_drops_nothing_while_the_run_may_begin_from_any_loaded_checkpoint(world):
+    job, other, backup = await world.job(), world.outsider(), world.new_archive()
+    for name in "abc":
+        await other.take(name, backup)
+        await job.load(name, backup)
+        await job.save(name)
+    assert not await prune(world)
+    await job.take("own")
+    assert len(await prune(world)) == 3
+
+
+# A replaced job stays behind
 
 
 @pytest.mark.parametrize("skew", [-86400, 86400])
-@pytest.mark.parametrize("late", ["commit commit commit", "commit restore", "start_afresh commit"])
-async def test_what_a_replaced_job_saves_late_does_not_outrank_the_next_jobs(tmp_path, late, skew):
-    story = Story(Random(1), str(tmp_path))
-    story.skew = skew
-    for act in story.commit, story.save, story.outage, *(getattr(story, act) for act in late.split()):
-        await act()
-    cut_off, story.down = (story.run, story.unsaved), False
-    await story.next_job()
-    story.skew = 0
-    await story.commit()
-    await story.save()
-    story.run, story.unsaved = cut_off
-    await story.save()
-    await upkeep.prune(story.archive, 1, ())
-    assert await story.archive.names() == [story.head]
-    assert (await story.archived("")).newest.name == story.head
-
-
-@pytest.mark.parametrize("skew", [-86400, 86400])
-@pytest.mark.parametrize("successor", ["commit", "restore", "start_afresh commit"])
+@pytest.mark.parametrize("successor", ["commit", "restore", "fresh"])
 @pytest.mark.parametrize("restarts", [False, True])
-async def test_a_replaced_job_that_commits_again_stays_behind_and_is_told(
-    tmp_path, skew, successor, restarts
+async def test_a_replaced_job_that_commits_again_stays_behind_and_is_told(world, skew, successor, restarts):
+    old = await job_with(world, "step-1")
+    await old.pin("step-")
+    old.cut_off()
+    old.skew = skew
+    await old.commit("step-late")
+    (new := await job_with(world)).skew = 0
+    if successor == "restore":
+        await new.restore("step-1")
+    else:
+        await new.resume(prefix="step-", fresh=successor == "fresh")
+        assert await new.take("step-2")
+    point = await world.next_would_take()
+    old.mount()
+    if restarts:
+        old.restart()
+    assert not await old.save("step-late") and not await old.take("step-later")
+    await old.pin("step-", ["step-later"])
+    assert not (await markers.read(world.archive)).pins.let_go
+    await prune(world)
+    assert await world.next_would_take() == point
+    await old.restore("step-later")
+    assert await old.take("step-back") and await world.next_would_take() == "step-back"
+
+
+async def test_a_resume_that_falls_back_takes_no_late_checkpoint_of_a_replaced_job(world):
+    old = await job_with(world, "step-1")
+    new = await job_with(world)
+    await old.take("step-2a")
+    await new.take("step-2b")
+    await drop(world, "step-2b")
+    assert await world.next_would_take() == "step-1"
+
+
+@pytest.mark.parametrize("is_left", [False, True])
+async def test_a_reopened_cluster_resumes_nothing_that_a_later_fresh_start_gave_up(world, is_left):
+    old = await job_with(world, "step-1")
+    await (await world.job()).resume(fresh=True)
+    if not is_left:
+        await drop(world, "step-1")
+    assert await old.resume(prefix="step-") is None
+
+
+async def test_a_job_cannot_begin_before_it_has_reached_its_archive(world):
+    (early := Cluster(world, world.location)).cut_off()
+    for begin in early.look(), early.resume(fresh=True), early.commit("step-early"):
+        with pytest.raises(ApiError, match=r"no such directory|yet to read its archive"):
+            await begin
+    await job_with(world, "step-1")
+    early.mount()
+    await early.look()
+    with pytest.raises(ApiError, match="earlier cluster's checkpoints"):
+        await early.commit("step-early")
+
+
+async def test_a_cluster_that_is_given_another_run_s_archive_is_told_and_resumes_neither(world):
+    await job_with(world, "step-1")
+    await (other := world.outsider()).commit("other")
+    other.archive = world.location
+    assert not await other.save("other") and await other.resume() is None
+    assert await world.next_would_take() == "step-1"
+
+
+async def test_a_cluster_whose_directories_were_put_back_moves_the_run_only_by_a_restore(world):
+    put_back = (job := await job_with(world, "step-1")).copied()
+    job.restart()
+    await job.take("step-2")
+    put_back()
+    assert not await job.take("step-other") and await world.next_would_take() == "step-2"
+    await job.restore("step-other")
+    assert await job.take("step-3") and await world.next_would_take() == "step-3"
+
+
+async def test_a_cluster_whose_directories_were_put_back_resumes_what_it_had_saved_since(world):
+    put_back = (job := await job_with(world, "step-1")).copied()
+    await job.take("step-2")
+    put_back()
+    assert await job.resume(prefix="step-") == "step-2"
+
+
+async def test_clusters_that_begin_at_once_get_turns_of_their_own(world):
+    jobs = await asyncio.gather(*(world.job() for _ in range(8)))
+    found = (await standing.read(world.archive)).standing
+    assert len({found.turn_of(each.view.run) for each in jobs} - {None}) == len(jobs)
+
+
+async def test_a_late_request_for_a_turn_outranks_no_later_cluster(world):
+    old = await job_with(world, "step-1")
+    await job_with(world, "step-2")
+    await Reporter(Archive(old.archive), old.view, old.archive).begin(1)
+    assert not await old.take("step-late") and await world.next_would_take() == "step-2"
+
+
+# A restore is in the archive before it is answered
+
+
+async def test_a_restore_that_the_archive_has_missed_is_not_confirmed_until_a_repeat_tells_it(
+    world, monkeypatch
 ):
-    story = Story(Random(1), str(tmp_path))
-    story.skew = skew
-    await story.commit()
-    await story.save()
-    old = barrier.stamped(story.run, story.run.serial, 7) if restarts else story.run
-    await story.next_job()
-    story.skew = 0
-    for act in *successor.split(), "save":
-        await getattr(story, act)()
-    await markers.require_unreplaced(story.archive, story.run)
-    head, story.run, story.skew = story.head, old, skew
-    for act in story.commit, story.commit, story.save:
-        await act()
-    with pytest.raises(ApiError, match="no resume will take it"):
-        await markers.require_unreplaced(story.archive, story.run)
-    await pins.release_others(story.archive, story.run, "", [story.head], story.run.epoch)
-    assert bool((await pins.read(story.archive)).released) == (successor == "restore")
-    await upkeep.prune(story.archive, 1, ())
-    assert (await story.archived("")).newest.name == head
-    story.kept = {story.head: story.kept[story.head]}
-    await story.restore()
-    await story.commit()
-    await story.save()
-    await markers.require_unreplaced(story.archive, story.run)
-    assert (await story.archived("")).newest.name == story.head
+    job = await job_with(world, "step-1", "step-2")
+
+    async def cut_off(*_):
+        job.cut_off()
+
+    monkeypatch.setattr("rollbook.protocol.control.restoring.make_known", cut_off)
+    with pytest.raises(ApiError, match="a new cluster would not know it yet") as raised:
+        await job.restore("step-1")
+    assert raised.value.status == 503
+    job.mount()
+    await job.save_in_background("step-1")
+    assert await world.next_would_take() == "step-1"
 
 
-async def test_a_cluster_that_only_resumes_replaces_nobody(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    await story.commit()
-    await story.save()
-    trainer = story.run
-    await story.next_job()
-    story.run = trainer
-    await story.commit()
-    await story.save()
-    await markers.require_unreplaced(story.archive, trainer)
-    assert (await story.archived("")).newest.name == story.head
+async def test_many_restores_and_restarts_with_no_save_lose_no_way_back(world):
+    job = await job_with(world, "step-1", "step-given-up")
+    await job.restore("step-1")
+    for number in range(40):
+        await job.commit(name := f"debug-{number}")
+        await job.restore(name)
+        job.restart()
+    await job.take("debug-last")
+    assert await prune(world) == ["step-given-up"]
+    assert await world.next_would_take("step-") == "step-1"
 
 
-@pytest.mark.parametrize("reaches_it", [False, True])
-async def test_a_job_with_no_entry_stays_behind_one_that_went_on_from_it(tmp_path, reaches_it):
-    story = Story(Random(1), str(tmp_path))
-    story.skew, story.down = 86400, True
-    await story.commit()
-    old, loaded = story.run, replace(story.kept[story.head], loaded_from=story.run.cluster)
-    story.begin_cluster()
-    story.skew = 0
-    story.take_in(loaded)
-    for act in story.restore, story.commit, story.save:
-        await act()
-    head, story.run, story.skew, story.down = story.head, old, 86400, not reaches_it
-    await story.commit()
-    await story.save()
-    assert (await story.archived("")).newest.name == head
+async def test_an_archive_whose_restored_checkpoint_was_dropped_last_is_as_good_as_new(world):
+    await (await job_with(world, "step-1")).restore("step-1")
+    await drop(world, "step-1")
+    assert await (await world.job()).resume() == "fresh"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows which of the two began first.")
-async def test_a_job_that_began_before_it_reached_the_archive_stays_behind_its_successor(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    for act in story.outage, story.start_afresh, story.commit:
-        await act()
-    cut_off, story.down = (story.run, story.unsaved), False
-    for act in story.next_job, story.commit, story.save:
-        await act()
-    story.run, story.unsaved = cut_off
-    await story.save()
-    assert (await story.archived("")).newest.name == story.head
+async def test_a_resume_from_a_backup_that_is_ahead_moves_the_run_at_once(world):
+    lost = await job_with(world, "step-1")
+    await lost.take("step-2", backup := world.new_archive())
+    await (job := await world.job()).resume(backup)
+    await job.save_in_background("step-2")
+    assert await world.next_would_take() == "step-2"
 
 
-@pytest.mark.parametrize("skew", [-86400, 86400])
-async def test_a_fresh_start_while_the_archive_is_down_comes_after_all_that_it_has(tmp_path, skew):
-    story = Story(Random(1), str(tmp_path))
-    story.skew = skew
-    for act in story.commit, story.commit, story.save:
-        await act()
-    story.begin_cluster()
-    story.skew = 0
-    for act in story.outage, story.start_afresh, story.commit, story.outage, story.commit, story.save:
-        await act()
-    for _ in range(2):
-        await story.check()
-        await upkeep.prune(story.archive, None, [(await story.archived("")).newest.name])
-    assert not (await story.archived("")).newest
+# Pins
 
 
-async def test_clusters_that_join_at_once_get_numbers_of_their_own(tmp_path):
-    archive, names = Archive(str(tmp_path)), [f"cluster{number}" for number in range(8)]
-    await asyncio.gather(*(journal.join(archive, Run(name, ("h0",), 1)) for name in names))
-    found = await journal.read(archive)
-    assert len({found.covering(Event(name, 1.0)) for name in names}) == len(names)
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_pin_keeps_what_another_lets_go(world, order):
+    job = await job_with(world, "step-best-1", "step-2", "step-3", "step-4", "step-5")
+    for prefix, names in [("step-best-", None), ("step-", ["step-5"])][::order]:
+        await job.pin(prefix, names)
+    await job.thin()
+    assert await world.names() == {"step-best-1", "step-3", "step-4", "step-5"}
+    await job.pin("step-best-", [])
+    await job.thin()
+    assert "step-best-1" not in await world.names()
 
 
-@pytest.mark.parametrize("evaluated", [False, True])
-async def test_a_cluster_whose_directories_were_put_back_goes_on_after_its_abandoned_future(
-    tmp_path, evaluated
-):
-    story = Story(Random(1), str(tmp_path))
-    story.skew = 0
-    await story.commit()
-    copy, story.skew = story.run, 86400
-    for act in story.commit, story.save:
-        await act()
-    if evaluated:
-        await story.next_job()
-    story.run, story.skew = barrier.stamped(copy, copy.serial, 7), 0
-    for act in story.commit, story.save:
-        await act()
-    assert (await story.archived("")).newest.name == story.head
+async def test_a_pin_lets_no_other_run_s_checkpoint_go(world):
+    job = await job_with(world, "step-1")
+    await world.outsider().take("step-900", world.location)
+    await job.pin("step-", [])
+    assert (await markers.read(world.archive)).pins.let_go.keys() == {"step-1"}
 
 
-async def test_an_earlier_release_s_marks_keep_their_meaning_and_come_before_the_journal(tmp_path):
-    story = Story(Random(1), str(tmp_path))
-    for epoch, name in enumerate(["a_1", "good", "bad"], 1):
-        old = Checkpoint(name, "committed", epoch, 1, id=name, committed_at=4e9 + epoch, format=5)
-        await story.archive.store.write(manifest_file(name), encode(Manifest(old, "old", 0, [], format=9)))
-    await story.archive.store.write("checkpoints/4000000009.5_4000000002.0_good.restored", b"")
-    story.parents, story.head = {"a_1": None, "good": "a_1"}, "good"
-    for act in story.check, story.next_job, story.commit, story.save, story.check:
-        await act()
-    for expected in "good", "a_1":
-        await upkeep.prune(story.archive, None, [(await story.archived("")).newest.name])
-        assert (await story.archived("")).newest.name == expected
+async def test_a_pin_reaches_an_archive_that_is_saved_to_by_request_but_releases_nothing_there(world):
+    await (job := world.outsider()).pin("best-")
+    for name in "best-1", "best-2", "step-3", "step-4", "step-5", "step-6":
+        await job.take(name, world.location)
+    await job.pin("best-", ["best-1"])
+    await (await world.job()).thin()
+    assert await prune(world) == ["best-2", "step-3", "step-4", "step-5"]
+
+
+async def test_the_next_cluster_has_the_run_s_pins_and_none_is_ever_dropped(world):
+    job = await job_with(world, "step-1")
+    for number in range(70):
+        await job.pin(f"best-{number}.")
+    await (job := await job_with(world, "best-0.", "other", "step-2")).resume(prefix="step-")
+    outcomes = await CheckpointDeleter(job.view, dry_run=True).keep_last(1, "")
+    assert {each.name: each.reason for each in outcomes} == {
+        "step-1": None,
+        "best-0.": "pinned",
+        "other": None,
+    }
+
+
+async def test_a_pin_past_the_limit_is_refused_but_never_a_job_s(world):
+    job = world.outsider()
+    for number in range(retention.MOST_PINS):
+        await job.pin(f"best-{number}.")
+    with pytest.raises(ApiError, match="1024 pins"):
+        await job.pin("one-more")
+    await job.pin("job-0123abcd.")
+    assert all(retention.is_pinned(job.view.run, name) for name in ("best-0.", "job-0123abcd.x"))
+
+
+async def test_a_pin_that_comes_while_a_count_reads_the_archive_is_heeded(world):
+    job = await job_with(world, "step-1", "step-2")
+
+    async def read_back(*_):
+        await job.pin("step-1")
+        return ""
+
+    deleter = CheckpointDeleter(job.view, dry_run=False, why_unsaved=read_back)
+    assert [each.reason for each in await deleter.keep_last(1, "")] == ["pinned"]
+
+
+async def test_a_branch_holds_the_checkpoint_of_its_parent_that_it_names(world):
+    parent, branch = "job-aaaaaaaa.", "job-bbbbbbbb."
+    first = await job_with(world, *(f"{parent}{number}" for number in range(5)))
+    await (second := await world.job()).load(f"{parent}0")
+    await second.restore(f"{parent}0")
+    await second.take(f"{branch}0")
+    await second.pin(branch, [f"{parent}0", f"{branch}0"])
+    assert await first.take(f"{parent}5")
+    await first.pin(parent, [f"{parent}5"])
+    assert await prune(world) == [f"{parent}{number}" for number in range(1, 5)]
+    await second.pin(branch, [f"{branch}0"])
+    assert await prune(world) == [f"{parent}0"]
+
+
+async def test_a_release_that_the_archive_has_missed_fails_and_one_that_it_has_wakes_the_thinning(world):
+    job = await job_with(world, "step-1")
+    job.cut_off()
+    with pytest.raises(ApiError, match="no such directory"):
+        await job.pin("step-", [])
+    job.mount()
+    await job.pin("step-", [])
+    assert job.view.run.releases == 1
+
+
+async def test_a_host_that_may_not_delete_still_saves_beside_a_lapsed_marker(world, monkeypatch):
+    async def denied(_, name):
+        raise ApiError(424, "archive_unavailable", "AccessDenied")
+
+    monkeypatch.setattr(type(world.archive.store), "delete", denied)
+    job = await job_with(world, "step-1")
+    for marker in Path(world.location).glob("busy/*"):
+        os.utime(marker, (0, 0))
+    assert await job.take("step-2")
+    assert len(list(Path(world.location).glob("busy/*"))) == 2

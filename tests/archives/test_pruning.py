@@ -88,13 +88,15 @@ def test_the_newest_is_kept_in_whatever_order_they_were_saved_or_repaired(new_sc
         assert names(location) == [checkpoint.name for checkpoint in taken]
 
     successor = new_scene()
+    client(successor).resume(location, fresh=True)
     successor.agent().turn()
     newest = successor.checkpoint().take()
     save(newest, location).ok()
     for file in files(location, "data/*.index"):
         file.unlink()
-    for checkpoint in (newest, *taken):
-        save(checkpoint, location).ok()
+    save(newest, location).ok()
+    for checkpoint in taken:
+        assert save(checkpoint, location).error == (409, "run_moved")
     rollbook("archive", "prune", location, "--keep", 1)
     assert rollbook("archive", "verify", location) == f"{newest.name}: sound\n"
 

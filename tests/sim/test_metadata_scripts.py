@@ -187,7 +187,7 @@ async def records_of_format_1_are_upgraded_through_a_flaky_store(stage):
     store.flakiness = 0.2
     for name in stage.workers:
         stage.start(name, Metadata(stage.program(name)).upgrade_records())
-    await stage.until(lambda: store.run.format == 9)
+    await stage.until(lambda: store.run.format == 10)
     store.flakiness = 0
     await asyncio.sleep(5)
     records = [

@@ -39,6 +39,10 @@ _SMALL_BYTES = 2**16
 _BINS, _ANNOUNCED = "dropping", ".deleting"
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 _NO_DIRECTORY = "there is no such directory. Mount it, or create it for a new run"
+_MOUNT_POINT = (
+    "it is a mount point, and so would pass for a new run's archive whenever nothing is mounted there. "
+    "Create a directory inside it, and name that"
+)
 _FAILURES = exceptions.BaseError, OSError, ValueError
 _ABSENT = FileNotFoundError, exceptions.NotFoundError
 
@@ -102,6 +106,11 @@ async def require_directory(store: Store) -> None:
     """A missing directory lists as empty. A missing bucket fails by itself."""
     if isinstance(store, Directory):
         await store.require()
+
+
+async def require_no_mount_point(store: Store) -> None:
+    if isinstance(store, Directory):
+        await store.require_no_mount_point()
 
 
 async def create_directory(store: Store) -> None:
@@ -206,6 +215,10 @@ class Directory:
     async def require(self) -> None:
         if not await self._glance("", paths.is_directory):
             raise unusable(self._root, _NO_DIRECTORY)
+
+    async def require_no_mount_point(self) -> None:
+        if await self._glance("", paths.is_mount_point):
+            raise unusable(self._root, _MOUNT_POINT)
 
     async def create(self) -> None:
         await self._do("", make_directory)

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import uuid
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Literal
 
 from rollbook.archive.stores import Store
@@ -60,18 +60,21 @@ async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> As
 
 
 async def is_saving(store: Store) -> bool:
-    """It removes the markers that a newer one shows to have lapsed."""
+    return bool(await _saves(store))
+
+
+async def _saves(store: Store) -> set[str]:
+    """Their markers. It removes those that a newer one shows to have lapsed, if the host may delete."""
     markers = await store.entries(_FOLDER)
-    now, found = max((marker.modified for marker in markers.values()), default=0), False
-    for name, marker in markers.items():
-        if now - marker.modified > STALE_S:
+    now = max((marker.modified for marker in markers.values()), default=0)
+    lapsed = {name for name, marker in markers.items() if now - marker.modified > STALE_S}
+    with suppress(ApiError):
+        for name in sorted(lapsed):
             await store.delete(name)
-        else:
-            found |= name.endswith(".save")
-    return found
+    return {name for name in markers.keys() - lapsed if name.endswith(".save")}
 
 
 async def others_are_saving(store: Store) -> bool:
     """It takes a turn, since only a marker of its own can show that another has lapsed."""
     async with turn(store, "save") as mine:
-        return any(name != mine and name.endswith(".save") for name in await store.entries(_FOLDER))
+        return bool(await _saves(store) - {mine})

@@ -47,7 +47,7 @@ def _open(archive: Archive, name: str | None) -> Offline:
         return Offline(archive, asyncio.run(archive.manifest(name)))
     if not (manifests := asyncio.run(archive.manifests())):
         raise ApiError(404, "unknown_checkpoint", f"There are no checkpoints in {archive.location}.")
-    if not (found := asyncio.run(markers.standing(archive, manifests))):
+    if not (found := asyncio.run(markers.read(archive)).point(manifests)):
         what = f"The run has given up every checkpoint in {archive.location}."
         raise ApiError(409, "no_resume_point", f"{what} Choose one with --checkpoint.")
     return Offline(archive, found)

@@ -5,6 +5,7 @@ error, as `Path.glob` does from Python 3.13 and `Path.exists` from 3.14.
 """
 
 import os
+import re
 import stat
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -27,6 +28,19 @@ def is_directory(path: Path) -> bool:
 
 def is_file(path: Path) -> bool:
     return (found := status(path)) is not None and stat.S_ISREG(found.st_mode)
+
+
+def is_link(path: Path) -> bool:
+    try:
+        return stat.S_ISLNK(os.lstat(path).st_mode)
+    except FileNotFoundError:
+        return False
+
+
+def is_mount_point(path: Path) -> bool:
+    """Unlike `os.path.ismount`, it also sees a directory that is bound from the same file system."""
+    escaped = re.sub(rb"[ \t\n\\]", lambda found: b"\\%03o" % ord(found[0]), bytes(path.resolve()))
+    return any(line.split(b" ")[1] == escaped for line in Path("/proc/self/mounts").read_bytes().splitlines())
 
 
 def inside(folder: Path, pattern: str = "*") -> list[Path]:

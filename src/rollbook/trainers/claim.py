@@ -26,9 +26,19 @@ class Claim:
     """It has a thread of its own, so that it answers the cluster while an agent blocks the agents' loop."""
 
     def __init__(
-        self, book: AsyncRollbook, name: str, on_notice: Callable[[float], object], *, take_over: bool
+        self,
+        book: AsyncRollbook,
+        name: str,
+        place: str,
+        on_notice: Callable[[float], object],
+        *,
+        take_over: bool,
     ) -> None:
-        """`on_notice` is told, once, how many seconds the cluster will wait for a last save."""
+        """`on_notice` is told, once, how many seconds the cluster will wait for a last save.
+
+        Jobs with one `place` follow each other, as when a killed job's directory has been emptied.
+        """
+        self._place = place
         self._on_notice, self._noticed = on_notice, False
         self._book, self.name, self._take_over = book, name, take_over
         self._holder, self._pid = uuid4().hex, os.getpid()
@@ -80,7 +90,8 @@ class Claim:
                 await self._claim()
 
     async def _claim(self) -> None:
-        await self._book.claim(self.name, self._holder, follows=self._follows, take_over=self._take_over)
+        for follows in filter(None, (self._follows, self._place)):
+            await self._book.claim(self.name, self._holder, follows=follows, take_over=self._take_over)
         self._held, self._take_over = True, False
 
     async def _say_saved(self) -> None:

@@ -1,117 +1,122 @@
-"""The order of a run's commits and restores, across the clusters that share its archive. No clock sets it.
+"""Where the run of an archive stands, and which cluster may move it. No clock has a say.
 
-Inside one cluster, each commit and restore gets a later *date* than the one before, whatever the clock says.
-Between clusters, the archive's *journal* decides. It is a numbered list, and each entry says that what one
-cluster does after some date of its own comes next. A cluster takes a *turn* there only as it begins: when it
-is new, and at a restore or a resume. A commit takes none. So whatever a replaced job still commits or saves
-comes before all that its successor does.
+The archive stores the answer as a *mark*: the end of the way (`way.py`) of the cluster that has the run.
+A cluster takes a numbered *turn* before each restore or resume, and when it finds the archive unused. Its
+marks carry that number, and the mark with the highest counts. A commit, a save and a load take no turn, so
+nothing that a replaced job still does, and no copy, outranks the job that replaced it.
 
-See journal/which-checkpoint-is-newest.md.
+A restore is marked at once. A resume that only takes what the archive offers is marked with its first commit,
+so a cluster that resumes to look at a checkpoint replaces nobody. See journal/where-a-run-stands.md.
 """
 
-from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
 
-_CLUSTERS_KEPT = 8
-_TURN = 10**6
-"""A turn has this many numbers, so a restart can take one without passing another cluster.
+from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.cluster.way import Leg, Reach, Way, reach_of, short_id
 
-Earlier releases left no gaps, and their numbers are all lower."""
-
-
-class Event(Struct, frozen=True, array_like=True):
-    """A commit or a restore."""
-
-    cluster: str
-    date: float
-    early: bool = False
-    """An earlier release made it, which kept no journal. It comes before the first entry."""
+NO_HOME = "none"
 
 
-class Place(NamedTuple):
-    """An event's, in one archive. The later event has the greater one."""
-
-    number: float
-    """That of the journal's entry, or 0 before the first."""
-    date: float
-
-
-class Entry(NamedTuple):
+class Turn(NamedTuple):
     number: int
     cluster: str
-    after: float
-    """It covers that cluster's events with later dates, until an entry with a higher number does."""
-    stamp: int = 0
-    """The `Run.stamp` of the cluster then. A cluster whose directories were put back has another."""
+    """Its `short_id`."""
+    left: int = 0
+    """The turn is for the cluster's timelines after this one."""
 
 
-class Journal(Struct, frozen=True):
-    entries: tuple[Entry, ...] = ()
+class Mark(NamedTuple):
+    turn: int
+    serial: int
+    stamp: int
+    """These two name the version of the run's record that the mark was made from."""
+    cluster: str
+    """Its `short_id`."""
+    home: str
+    """The `home_of` that cluster. Empty if unknown, as in an archive of an earlier release."""
+    way: Way
+    """Its last legs. A fresh start has none."""
+
+
+def home_of(setting: str | None) -> str:
+    """What tells clusters apart whose `archive` settings differ."""
+    return short_id(setting.rstrip("/")) if setting else NO_HOME
+
+
+class Standing(Struct, frozen=True):
+    """What an archive says of its run."""
+
+    turns: tuple[Turn, ...] = ()
+    mark: Mark | None = None
+    reach: Reach = {}
+    """Of that mark."""
+    links: frozenset[tuple[str, Leg]] = frozenset()
+    newest: Checkpoint | None = None
+    """The checkpoint at which the run stands, as a load would record it, if the manifests were read."""
 
     @property
-    def last(self) -> int:
-        return max((each.number for each in self.entries), default=0)
+    def last_turn(self) -> int:
+        return max([0, *(each.number for each in self.turns), self.mark.turn if self.mark else 0])
 
-    @property
-    def next_turn(self) -> int:
-        return (self.last // _TURN + 1) * _TURN
+    def turn_of(self, run: Run, timeline: int | None = None) -> int | None:
+        """That of the cluster's present timeline, or of an earlier one."""
+        own, timeline = short_id(run.cluster), timeline or run.timeline
+        return max((e.number for e in self.turns if e.cluster == own and e.left < timeline), default=None)
 
-    def latest_of(self, cluster: str) -> int | None:
-        return max((each.number for each in self.entries if each.cluster == cluster), default=None)
+    def is_marked_by(self, run: Run) -> bool:
+        return bool(self.mark and self.mark.cluster == short_id(run.cluster))
 
-    def is_alone(self, cluster: str, number: int) -> bool:
-        return all(each.cluster == cluster for each in self.entries if each.number == number)
+    def has_passed(self, run: Run) -> bool:
+        """Whether the run has moved since the cluster's last turn. `run` must be read after the archive."""
+        turn, mark = self.turn_of(run), self.mark
+        if not mark:
+            return False
+        if self.is_marked_by(run) and (turn or 0) <= mark.turn:
+            return not run.follows(mark.serial, mark.stamp)  # Its directories were put back from a copy.
+        if turn is not None:
+            return turn < mark.turn
+        return any(leg.line in self.reach for leg in run.open_way[-1:])
 
-    def due(self, cluster: str, stamp: int, *, beginning: bool) -> int | None:
-        """The number of the entry that a cluster needs before it acts, if any.
+    def reach_of(self, run: Run) -> Reach:
+        return reach_of(run.open_way, self.links)
 
-        After a start it needs one within its turn, since its directories may have been put back from a copy.
-        So it does after another cluster's save by hand, which takes no turn.
-        """
-        if (own := self.latest_of(cluster)) is None:
-            return self.next_turn
-        turn = [each for each in self.entries if each.number // _TURN == own // _TURN]
-        top, is_shared = max(each.number for each in turn), any(each.cluster != cluster for each in turn)
-        if beginning and (is_shared or top < self.last):
-            return self.next_turn
-        if self.is_alone(cluster, top) and any((each.number, each.stamp) == (top, stamp) for each in turn):
-            return None
-        return top + 1 if (top + 1) % _TURN else None
+    def leads_to(self, run: Run) -> bool:
+        """Whether the cluster has come through the checkpoint at which this stands, so it gives up none."""
+        return bool(self.newest and self.newest.is_within(self.reach_of(run), ""))
 
-    def passed_at(self, cluster: str) -> int | None:
-        """The last number of that cluster's turn, if another has taken a later one."""
-        own = self.latest_of(cluster)
-        return None if own is None or (end := (own // _TURN + 1) * _TURN - 1) >= self.last else end
-
-    def covering(self, event: Event) -> int | None:
-        """The event's number. None if its cluster had not reached this archive by then."""
-        if event.early:
-            return 0
-        own = (each for each in self.entries if each.cluster == event.cluster)
-        return max((each.number for each in own if each.after < event.date), default=None)
-
-    def first_of(self, cluster: str) -> int | None:
-        return min((each.number for each in self.entries if each.cluster == cluster), default=None)
-
-    def place(self, event: Event, otherwise: float = 0) -> Place:
-        """`otherwise` is the number for a cluster that has no entry at all."""
-        number = self.covering(event)
-        return Place((self.first_of(event.cluster) or otherwise) if number is None else number, event.date)
+    def is_related_to(self, run: Run) -> bool:
+        return not self.reach.keys().isdisjoint(self.reach_of(run))
 
 
-def before_turn_of(number: int) -> int:
-    """For whatever the cluster with that number has gone on from, or replaced."""
-    first = (number + 1) // _TURN * _TURN
-    return first - 1 if first else number
+def may_mark_own(standing: Standing, run: Run) -> bool:
+    """In the archive of the cluster's `archive` setting."""
+    if not standing.mark:
+        return run.has_moved or bool(run.way)
+    if not run.has_moved or standing.has_passed(run):
+        return False
+    return standing.is_marked_by(run) or standing.turn_of(run) is not None or standing.leads_to(run)
 
 
-def has_passed(way: Iterable[Event], event: Event) -> bool:
-    """Whether that way back has the event, or a later one of its cluster."""
-    return any(each.cluster == event.cluster and each.date >= event.date for each in way)
+def may_mark_other(
+    standing: Standing, run: Run, home: str, saving: Checkpoint | None, *, is_source: bool
+) -> bool:
+    """In an archive that requests save to, which may be another run's. `is_source` if the run came from it.
 
-
-def shortened(way: Sequence[Event]) -> tuple[Event, ...]:
-    """The first stays, since it tells that two checkpoints have a common past."""
-    return (*way[:1], *way[1:][1 - _CLUSTERS_KEPT :])
+    The run passes to another cluster only as that saves a commit which goes on with it, and only if both have
+    the same `archive` setting or none. Anything else that is saved there is a copy.
+    """
+    mark = standing.mark
+    on_way = bool(saving and saving.is_within(standing.reach_of(run), run.cluster))
+    if not mark:
+        return on_way
+    if not run.has_moved or standing.has_passed(run):
+        return False
+    related = is_source or standing.is_related_to(run)
+    if standing.is_marked_by(run):
+        return on_way or (related and mark.turn > 0)  # With no turn, it has only left copies there.
+    if not (on_way and saving and saving.is_by(run.cluster) and mark.home in ("", home)):
+        return False
+    is_backup = mark.home == home != NO_HOME
+    return standing.leads_to(run) or (related and (is_backup or standing.turn_of(run) is not None))

@@ -149,7 +149,7 @@ class Metadata:
 
 
 def _counting(listed_in: Run, records: list[Checkpoint]) -> Callable[[Run, object], Change | None]:
-    upgraded = Change(replace(listed_in, format=9, kept=digest_of(records)))
+    upgraded = Change(replace(listed_in, format=10, kept=digest_of(records)))
     return lambda run, _: upgraded if run.serial == listed_in.serial else None
 
 

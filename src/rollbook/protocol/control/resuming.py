@@ -27,6 +27,9 @@ class Saves(Protocol):
 
     async def newest(self, prefix: str) -> Archived: ...
 
+    async def is_past_own(self, checkpoint: Checkpoint) -> bool:
+        """If it is `foreign`: whether that one came through the checkpoint at which the other stands."""
+
     async def load(self, name: str, timeline: int) -> Checkpoint: ...
 
 
@@ -52,8 +55,8 @@ async def resume(
     view, guard = process.view, Guard("restore", request_id, after)
     try:
         guard.require((await view.read(timeline=timeline)).run)
-        archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
         while view.run.timeline == timeline:
+            archived = None if fresh else await saves.newest(claim.prefix) if saves else Archived()
             await _try(process, ledger, timeline, guard, saves, archived, claim, beginning)
     except ApiError as error:
         await restoring.note_refusal(view, guard, error, timeline)
@@ -88,6 +91,8 @@ async def _try(
         )
 
     chosen_in, source, checkpoint = await choice()
+    if archived and archived.as_of not in (None, chosen_in.committed_at):
+        return
     if claim.has_other_prefix(chosen_in, source) and await restoring.is_used(ledger, chosen_in):
         raise other_prefix(chosen_in)
     saved = archived.newest if archived else None
@@ -108,6 +113,10 @@ async def _try(
             return
     if checkpoint:
         await restoring.require_intact(ledger, checkpoint)
+    # A cluster that takes what an archive offers moves the run only with its first commit.
+    moves = chosen_in.has_moved and not (archived and archived.decides)
+    if saves and saves.foreign and checkpoint and not moves:
+        moves = await saves.is_past_own(checkpoint)
 
     def write(run: Run, stored: Checkpoint | None) -> Change | None:
         if checkpoint:
@@ -117,10 +126,9 @@ async def _try(
             return None
         run = claim.staked(run)
         if checkpoint:
-            chosen = bool(saves and saves.foreign and source == "archive")
-            return barrier.restore(run, checkpoint, guard.request, process.unix_time(), source, chosen=chosen)
+            return barrier.restore(run, checkpoint, guard.request, process.unix_time(), source, moves=moves)
         return barrier.start_afresh(
-            run, guard.request, process.unix_time(), beside_archive=bool(saves), chosen=not archived
+            run, guard.request, process.unix_time(), beside_archive=bool(saves), moves=not archived
         )
 
     name = checkpoint.name if checkpoint else None
