@@ -19,7 +19,9 @@ A path that forgets to report a reply now costs an unconfirmed call, where it ma
 
 A close alone cannot be told from a killed sandbox, for which no commit should wait 10 s. So the client also sends `pending-`, which only lengthens the wait.
 
-A client that cannot run for about a second still looks stopped, as under an extension that keeps Python's lock. Its later word cannot undo the row, but keeps it out of samples.
+A client must still run to close anything. As first built, every client had about a second, and a tester's script then got 22 unread rows among 100 long replies, on three busy cores: the HTTP client shares Python's lock with its agents.
+So `exec`, which has a process of its own, says that it is `prompt` and gets 1.5 s. Any other client passes for paused only at the end of the whole wait, which is 10 s in a commit and 2.8 s in a hold.
+One that cannot run for that long looks stopped. Its later word cannot undo the row, but keeps it out of samples.
 
 ## Endings
 
@@ -44,6 +46,7 @@ That would have doubled the requests of agents with long generations, so a recei
 ## What it costs
 
 - A commit waits up to 10 s for a running agent that does not read, where it took about 1 s and made a row. Calls flow meanwhile.
+- A sandbox that stays paused through a commit keeps that waiting for about 2 s under `exec`, and 9 s under the HTTP client. Both took about 1 s.
 - An agent that reads over 0.2 s late costs a connection and one small request. A call that is given up costs one too.
 - The ending of a stopped agent whose reply is under way waits 0.5 s for a receipt. If its worker is frozen, it waits until that wakes or is fenced.
 - The ruler's call stayed within 0.1% of its budget of instructions.

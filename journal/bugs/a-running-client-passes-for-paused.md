@@ -11,6 +11,6 @@
 
 **Cause.** A worker took silence on a connection that still answers probes for a paused sandbox. So each path on which a client said nothing, or said it late, made a row.
 
-**Fix.** A reply's connection stays out of the pool until the agent has read the reply, and is closed after 0.2 s or on any other way out. The worker's kernel shows that, however late the words are. Words other than "read" go alone. [The design](../unread-rows.md).
+**Fix.** A reply's connection stays out of the pool until the agent has read the reply, and is closed after 0.2 s or on any other way out. The worker's kernel shows that, however late the words are. Words other than "read" go alone. A client that shares its agent's process is given 10 s to do so. [The design](../unread-rows.md).
 
 **Tests.** `agent/test_behaviours.py`; `agent/test_failover.py`, `test_a_reply_that_comes_as_its_call_is_cancelled_is_reported_and_its_connection_closed`.

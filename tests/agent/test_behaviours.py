@@ -36,8 +36,9 @@ def wait():
 read = lambda: reply.read()
 """
 AGENT = """
-import json, os, signal, sys
+import ctypes, json, os, signal, sys
 signal.signal(signal.SIGUSR1, signal.default_int_handler)
+signal.signal(signal.SIGUSR2, lambda *_: ctypes.PyDLL(None).sleep(5))
 %s
 try:
     wait()
@@ -78,6 +79,7 @@ BEHAVIOURS = {
     "closes the reply unread": Behaviour(None, False, held="close"),
     "closes it late": Behaviour(None, False, busy="close"),
     "closes it after the commit": Behaviour(None, False, after="close"),
+    "keeps Python's lock, and then closes it": Behaviour(None, False, held="hog close"),
     "exits with it unread": Behaviour(None, False, held="exit"),
     "gives the call up": Behaviour(None, False, held="interrupt"),
     "is killed": Behaviour(None, False, held="kill"),
@@ -118,6 +120,8 @@ class Sandbox:
                     signal.SIGKILL
                 )
                 self.agent.wait_for_fates("abandoned")
+            elif step == "hog":
+                self._process.send_signal(signal.SIGUSR2)
             elif step == "generate":
                 self.agent.let_generate()
             elif step == "cancel":

@@ -30,7 +30,8 @@ script = Scripts()
 SHARD_TRUSTS_THE_WORKER = Plant(Ruling.end_claim, "cause == PAUSED", "False")
 
 
-def by_receipt(connection, *, tunnelled=True):
+def by_receipt(connection, *, tunnelled=True, prompt=True):
+    connection.is_prompt = prompt
     connection.exchange.by_receipt, connection.exchange.tunnelled = True, tunnelled
     return connection
 
@@ -134,7 +135,7 @@ async def a_sandbox_with_no_proxy_stays_paused_through_the_commit(stage):
     assert counts == (1, 0) and took_s < 3, "It is no row."
 
 
-@script(Plant(ReceiptWait.look, "if heard_at == -math.inf:", "if False:"), "waited")
+@script(Plant(ReceiptWait.look, "if heard_at == -math.inf", "if False"), "waited")
 async def one_that_dies_as_its_kernel_takes_the_reply_leaves_no_row(stage):
     connection, commit = await held(stage, tunnelled=False)
     connection.at_step["settled"] = lambda: connection.leave("close")
@@ -142,7 +143,7 @@ async def one_that_dies_as_its_kernel_takes_the_reply_leaves_no_row(stage):
     assert counts == (0, 1) and took_s < 2, "The commit waited."
 
 
-@script(Plant(ReceiptWait.look, "if heard_at > self", "if now() > self"), "is a row")
+@script(Plant(ReceiptWait.look, "if heard_at > due", "if now() > due"), "is a row")
 async def nor_does_one_that_vanishes_then(stage):
     connection, commit = await held(stage, tunnelled=False)
     connection.at_step["settled"] = lambda: connection.leave("silent")
@@ -252,6 +253,21 @@ async def a_client_that_says_that_its_agent_has_yet_to_read_does_not_pass_for_pa
     await connection.over
     await give_receipt(stage, connection, read=False, pending=True)
     assert await committing == (0, 1), "It is a row."
+
+
+@script(Plant(ReceiptWait.look, "_PROMPT_S if self._prompt", "_PROMPT_S if True"), "is a row")
+async def a_client_that_its_agent_starves_for_seconds_does_not_pass_for_paused(stage):
+    connection, commit = await held(stage, tunnelled=False, prompt=False)
+    committing = asyncio.ensure_future(commit())
+    await asyncio.sleep(8)
+    await give_receipt(stage, connection, read=False)
+    assert await committing == (0, 1), "It is a row."
+
+
+@script(Plant(ReceiptWait.look, "longest - timing.PROBE", "longest"), "no row")
+async def such_a_client_has_its_row_if_it_stays_paused(stage):
+    _, commit = await held(stage, tunnelled=False, prompt=False)
+    assert await commit() == (1, 0), "It is no row."
 
 
 @script(Plant(Attempt.wake, 'why == "hold"', "False"), "no row")

@@ -8,12 +8,15 @@ import asyncio
 import math
 
 from rollbook.core.call import NO_RECEIPT, NO_ROOM, NOT_READ_YET, PAUSED, RESET, TAKEN, UNKNOWN, UNREAD
+from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now, running_loop
 from rollbook.protocol.workers.sending import Send
 
 _LOOK_S = 0.25
+_PROMPT_S = 1.5
+"""A client with a process of its own has said something by then, if it runs."""
 
 
 class ReceiptWait:
@@ -26,11 +29,11 @@ class ReceiptWait:
     _read: bool | None = None
     _maybe_unread = False
     """Some send of the reply was left unread, and the receipt does not say whether it was this one."""
-    _taken_at = math.inf
+    _taken_at = _closed_at = math.inf
 
-    def __init__(self, send: Send, caller: Caller, *, direct: bool, replay: bool) -> None:
-        """`direct` says that the socket's other end is the client's own."""
-        self._send, self._caller, self._direct, self._replay = send, caller, direct, replay
+    def __init__(self, send: Send, caller: Caller, request: CallRequest, *, replay: bool) -> None:
+        self._send, self._caller, self._replay = send, caller, replay
+        self._direct, self._prompt = request.direct, request.prompt
 
     def hear(self, *, read: bool, here: bool = False) -> None:
         """What does not come `here` comes from the shard, which has already acted on it."""
@@ -53,17 +56,21 @@ class ReceiptWait:
             return None
         self._taken_at = min(self._taken_at, now())
         counted = held or send.hurried_at < math.inf
-        deadline = self._deadline(counted, paused)
+        longest = self._deadline(counted, paused)
+        deadline = min(longest, max(self._taken_at, send.wanted_at) + timing.RECEIPT)
         may_be_stopped = self._direct and not (self._maybe_unread or self.client_runs)
         if (counted or send.hold_at < math.inf) and may_be_stopped and send.outcome is TAKEN:
             # A client that runs closes the connection unless its agent reads the reply at once. So if its own
             # kernel has the reply, and answers a probe after the receipt was due, the client is stopped.
+            # One in its agent's process can be starved for seconds, so it gets all the time there is.
+            due = self._counted_since + _PROMPT_S if self._prompt else longest - timing.PROBE
             heard_at = now() - self._caller.quiet_s()
-            if heard_at > self._counted_since + timing.RECEIPT:
+            if heard_at > due:
                 send.cause = PAUSED
                 return None
-            if heard_at == -math.inf:  # It has closed the connection, but its word may be on its way.
-                deadline = min(deadline, self._counted_since + 2 * timing.RECEIPT)
+            if heard_at == -math.inf and self._prompt:  # It has closed, but its word may be on its way.
+                self._closed_at = min(self._closed_at, now())
+                deadline = min(deadline, self._closed_at + 2 * timing.RECEIPT)
         if not send.called_off and (left_s := deadline - now()) > 0:
             return min(left_s, _LOOK_S)
         if send.outcome is TAKEN:
@@ -84,8 +91,8 @@ class ReceiptWait:
         elif counted:
             latest = self._send.hurried_at + timing.TAKING + timing.RECEIPT
             own = min(self._counted_since + timing.COMMIT_SILENCE, latest)
-        elif self._send.hold_at < math.inf:  # A stopped client's kernel needs time to answer a probe.
-            own = max(taken_at + timing.CLIENT_SILENCE, self._counted_since + 2 * timing.KEEP_ALIVE)
+        elif self._direct and self._send.hold_at < math.inf:  # A stopped client's kernel must be probed.
+            own = max(taken_at + timing.CLIENT_SILENCE, self._counted_since + _PROMPT_S + timing.PROBE)
         else:  # In a pause, its sandbox may have been frozen just before it could send the receipt.
             own = math.inf if paused else taken_at + timing.CLIENT_SILENCE
-        return min(own, max(taken_at, self._send.wanted_at) + timing.RECEIPT)
+        return own

@@ -15,7 +15,7 @@ MOVED = "rollbook-moved"
 GIVEN_UP = "rollbook-given-up"
 """A retry count and an idempotency key. See `GivenUp`."""
 _GIVEN_UP = re.compile(r"([0-9]{1,9}):(.+)")
-_DELIVERY = re.compile(r"receipt(?:\s*;\s*from=(\S{1,64}):([0-9]{1,5}))?")
+_DELIVERY = re.compile(r"receipt(?:\s*;\s*from=(\S{1,64}):([0-9]{1,5})(\s*;\s*prompt)?)?")
 MOST = 64
 _RECEIPT = re.compile(r"\s*([0-9]{1,18})(?:\.([0-9]{1,9}))?:(unread-|pending-)?([\w-]{1,200})\s*", re.ASCII)
 
@@ -40,15 +40,15 @@ def parse_given_up(header: str) -> GivenUp:
     return GivenUp(key_digest(found[2]), int(found[1]))
 
 
-def parse_delivery(header: str | None, transport: asyncio.Transport | None) -> tuple[bool, bool]:
-    """`CallRequest.by_receipt` and `CallRequest.direct`."""
+def parse_delivery(header: str | None, transport: asyncio.Transport | None) -> tuple[bool, bool, bool]:
+    """`CallRequest.by_receipt`, `direct` and `prompt`."""
     if header is None:
-        return False, False
+        return False, False, False
     if not (found := _DELIVERY.fullmatch(header)):
-        message = "`Rollbook-Delivery` is `receipt`, or `receipt; from=ADDRESS:PORT`."
+        message = "`Rollbook-Delivery` is `receipt`, then perhaps `; from=ADDRESS:PORT`, then `; prompt`."
         raise ApiError(400, "invalid_request", message)
     peer = transport and transport.get_extra_info("peername")
-    return True, bool(peer and found[1] and (found[1], int(found[2])) == peer[:2])
+    return True, bool(peer and found[1] and (found[1], int(found[2])) == peer[:2]), bool(found[3])
 
 
 def header_line(timeline: int, life: int, call: str) -> bytes:

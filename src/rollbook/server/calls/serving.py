@@ -72,7 +72,8 @@ class Calls:
         key = http.headers.get("idempotency-key")
         retry = whole_number(http.headers.get("x-stainless-retry-count", ""))
         read = receipts.parse(header := http.headers.get(receipts.HEADER))
-        by_receipt, direct = receipts.parse_delivery(http.headers.get(receipts.DELIVERY), http.transport)
+        delivery = http.headers.get(receipts.DELIVERY)
+        by_receipt, direct, prompt = receipts.parse_delivery(delivery, http.transport)
         parent = named_parent(http.headers)
         socket = self.relay.socket_for(http.headers, http.transport)
         with self.paused.watching(socket), self.room.seat_call(rollout, Try(retry or 0, key)) as seat:
@@ -94,6 +95,7 @@ class Calls:
                 source=upstreams.role.source,
                 by_receipt=by_receipt,
                 direct=direct,
+                prompt=prompt,
                 moved=bool(key) and receipts.MOVED in http.headers,
             )
             reached = arrival.current().reached
