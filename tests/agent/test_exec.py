@@ -357,6 +357,16 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
         exchange.answer()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reset does not show how much was read.")
+def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(own, send, monkeypatch):
+    monkeypatch.setattr(receipts, "READ_S", 3600)
+    exchange, rest = send(), b"data: [DONE]\n\n"
+    own.next().answer(b'data: {"choices":[{"finish_reason":"stop"}]}\n\n' + rest, more=RECEIPT)
+    exchange._socket.recv(len(exchange._socket.recv(2**16, socket.MSG_PEEK).removesuffix(rest)))
+    exchange.close()
+    assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
+
+
 def test_an_agent_that_gives_its_own_receipts_is_left_to(own, send):
     exchange = send({"Rollbook-Receipts": "1:earlier"})
     assert own.next().answer(more=RECEIPT).headers["rollbook-receipts"] == "1:earlier"
