@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rollbook import CheckpointRefused, Rollbook
+from rollbook import AsyncRollbook, CheckpointRefused, Rollbook
 from tests.support.waiting import until
 
 
@@ -48,6 +48,28 @@ def test_the_next_checkpoint_sees_the_last_one_through(scene, book, kind):
         assert attempt.wait().snapshots[agent.rollout] == attempt.name
         rows = [row.id for row in book.checkpoint_calls(attempt.name) if row.rollout == agent.rollout]
         assert rows == calls[: number + 1]
+
+
+def test_the_next_checkpoint_waits_for_a_commit_that_another_thread_is_waiting_for(scene, book, monkeypatch):
+    exchange, _ = scene.agent().being_sent()
+    with book.checkpoint(scene.checkpoint().name, only_each=True, wait=False) as attempt:
+        pass
+    steps, step = [], AsyncRollbook._step
+
+    async def noting(self, name, action, *rest):
+        steps.append(action)
+        return await step(self, name, action, *rest)
+
+    monkeypatch.setattr(AsyncRollbook, "_step", noting)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(attempt.wait)
+        until(lambda: steps, "the wait")
+        beginning = pool.submit(book.prepare, name := scene.checkpoint().name)
+        until(lambda: len(steps) > 1, "the next checkpoint's first request")
+        exchange.answer()
+        assert (waiting.result().state, beginning.result().state) == ("committed", "prepared")
+    assert steps == ["commit", "commit", "prepare"]
+    book.abort(name)
 
 
 @pytest.mark.parametrize("begin", ["prepare", "open"])

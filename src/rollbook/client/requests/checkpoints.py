@@ -251,6 +251,12 @@ class CheckpointRequests(Requests):
 
     async def _see_commits_through(self) -> None:
         """Only one attempt can be open, and this client may have gone on from its last before the end."""
+        for awaited, awaited_name in list(self._awaited.items()):  # Another task or thread reports on these.
+            with suppress(CheckpointRefused, RequestRejected):
+                body = commits.body_of(awaited.arguments) | {"wait_saved": False}
+                await self._step(
+                    awaited_name, "commit", body | await self._attempt(awaited_name, awaited.found["epoch"])
+                )
         for subject in self._unanswered.subjects():
             for request in self._unanswered.about(subject):
                 if (name := request.found.get("left_running")) and self._unanswered.take(request):
@@ -368,7 +374,8 @@ class CheckpointRequests(Requests):
         return latest.epoch
 
     async def _send_commit(self, name: str, request: Request, *, wait: bool = True) -> Checkpoint:
-        request.found.pop("left_running", None)
+        if request.found.pop("left_running", None):
+            self._awaited[request] = name
         try:
             if "epoch" not in request.found:  # Apart, so that a command has noted it before it sends.
                 with self._unanswered.sending(request):
@@ -383,6 +390,8 @@ class CheckpointRequests(Requests):
             if sequel := commits.sequel(request, answer):
                 self._unanswered.keep(sequel)
             raise
+        finally:
+            self._awaited.pop(request, None)
         if found.state in _OPEN or unsaved:
             request.repeated, request.found["left_running"] = True, name
             self._unanswered.keep(request)
