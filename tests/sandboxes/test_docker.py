@@ -16,7 +16,7 @@ def test_each_child_of_a_fork_keeps_its_tag_on_an_engine_that_rewrites_them_all(
             with suppress(threading.BrokenBarrierError):
                 both.wait(0.2)  # It waits for the other, if the driver lets that in.
             tags[:] = [*before, words[-1]]
-        return b"id"
+        return b""
 
     monkeypatch.setattr(Docker, "_run", podman)
     Docker("image").fork("saved", dict.fromkeys("ab", Caller("http://rollbook.invalid/r/a", "key")))

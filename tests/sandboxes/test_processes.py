@@ -14,6 +14,7 @@ from rollbook.trainers.sandboxes import (
     SnapshotMissing,
     check_driver,
 )
+from rollbook.trainers.sandboxes.local import VERSION
 from tests.support.waiting import until
 
 CALLER = Caller("http://rollbook.invalid/r/a/v1", "k")
@@ -76,7 +77,7 @@ def test_a_snapshot_that_is_incomplete_or_newer_is_listed_and_not_restored(drive
     driver.start("a", WAITS, CALLER)
     driver.snapshot("a", "s")
     file = driver.directory / "snapshots/s/launch.json"
-    file.write_text(json.dumps(json.loads(file.read_text()) | {"version": 2}))
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"version": VERSION + 1}))
     with pytest.raises(SandboxError, match="newer release"):
         driver.restore("b", "s", CALLER)
     file.unlink()

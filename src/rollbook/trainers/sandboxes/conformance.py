@@ -1,6 +1,7 @@
 """A test of a driver against what `Sandboxes` promises. It needs no cluster, and sends no packet."""
 
 import json
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -13,7 +14,16 @@ TEXT = 'it\'s "$(touch ran)" `touch ran`; \\ é\n--help'
 """As a task's text may be."""
 DATA = bytes(range(256))
 PROGRAM = b"""
-import json, os, sys, time
+import json, os, socket, sys, time
+
+def mounts():
+    if os.environ["CHECKERS_ROOT"] == "%d %d" % (os.stat("/").st_dev, os.stat("/").st_ino):
+        # It is not isolated, and these would be the machine's own.
+        return []
+    with open("/proc/self/mounts") as file:
+        found = {line.split()[1] for line in file}
+    found = [each for each in found if each.split("/")[1] not in ("proc", "sys", "dev", "run")]
+    return [each for each in found if os.path.isdir(each) and os.access(each, os.W_OK)]
 
 def write(path, value):
     with open(path + ".new", "w") as file:
@@ -24,10 +34,24 @@ def write(path, value):
 
 print("to stdout", flush=True)
 print("to stderr", file=sys.stderr, flush=True)
-seen = json.load(open("seen")) if os.path.exists("seen") else {"runs": 0, "keys": []}
+seen = json.load(open("seen")) if os.path.exists("seen") else {"runs": 0, "keys": [], "marks": []}
 seen.update(runs=seen["runs"] + 1, words=sys.argv[1:], text=os.environ["TEXT"])
 if not os.path.lexists("link"):
     os.symlink("/proc/self/environ", "link")
+    seen["age_s"] = time.time() - os.path.getmtime("program.py")
+    seen["streams"] = [os.path.exists("/dev/std" + each) for each in ("in", "out", "err")]
+    try:
+        seen["localhost"] = socket.gethostbyname("localhost")
+    except OSError as error:
+        seen["localhost"] = str(error)
+    os.remove("removed/file")
+    os.rmdir("removed")
+    os.mkdir("removed")
+    for folder in mounts():
+        seen["marks"].append(folder + "/.rollbook-check-%s" % os.urandom(4).hex())
+        open(seen["marks"][-1], "w").close()
+seen["lacks"] = [each for each in seen["marks"] if not os.path.exists(each)]
+seen["removed"] = os.listdir("removed")
 while True:
     with open(os.environ["ROLLOUT_FILE"]) as file:
         said = file.read().strip()
@@ -77,6 +101,7 @@ class _Check:
         self.driver, self.prefix, self.patience_s = driver, prefix, patience_s
         self.first, self.copy, self.ending, self.ended = (f"{prefix}{n}" for n in range(4))
         self.running_snapshot, self.ended_snapshot = f"{prefix}Running.1", f"{prefix}ended_1"
+        self.own_file = f"{driver.own_folder or '.rollbook'}/checked"
 
     def run(self) -> None:
         self.start()
@@ -108,13 +133,17 @@ class _Check:
 
     def start(self) -> None:
         driver, name = self.driver, self.first
-        files = {"program.py": PROGRAM, "a folder/da'ta": DATA}
+        files = {"program.py": PROGRAM, "a folder/da'ta": DATA, "removed/file": b"", self.own_file: DATA}
         command = ["python3", "-S", "program.py", TEXT, ""]
-        driver.start(name, command, _caller("first"), env={"TEXT": TEXT}, files=files)
+        env = {"TEXT": TEXT, "CHECKERS_ROOT": f"{os.stat('/').st_dev} {os.stat('/').st_ino}"}
+        driver.start(name, command, _caller("first"), env=env, files=files)
         seen = self.seen(name, "first")
         _expect("Words and variables arrive unchanged", (seen["words"], seen["text"]), ([TEXT, ""], TEXT))
         _refused("No shell reads them", FileNotFoundError, driver.read, name, "ran")
         _expect("Files arrive unchanged", driver.read(name, "a folder/da'ta"), DATA)
+        _expect("Files are dated by the start", abs(seen["age_s"]) < 86_400, True)
+        _expect("/dev has the three streams", seen["streams"], 3 * [True])
+        _expect("localhost has an address", seen["localhost"], "127.0.0.1")
         with suppress(FileNotFoundError):
             _expect("A link leads nowhere outside", driver.read(name, "link").count(b"ROLLOUT_FILE="), 1)
         _refused("A name is used once", SandboxError, driver.start, name, ["true"], _caller("second"))
@@ -129,6 +158,9 @@ class _Check:
         driver.fork(snapshot, {self.copy: _caller("copy"), self.ending: _caller("exit")})
         seen = self.seen(self.copy, "copy")
         _expect("A copy has the disk, and only its own key", seen["keys"], ["first", "copy"])
+        _expect("A copy has what was written to each mount", seen["lacks"], [])
+        _expect("What was removed stays so", seen["removed"], [])
+        _expect("A copy has rollbook's own files", driver.read(self.copy, self.own_file), DATA)
         _expect("The command runs again unless memory is kept", seen["runs"], 1 if driver.keeps_memory else 2)
         _expect("A copy has its words and variables", (seen["words"], seen["text"]), ([TEXT, ""], TEXT))
         _expect("The original runs on", driver.state(self.first), "running")

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path, PurePosixPath
-from typing import BinaryIO
+from typing import IO, BinaryIO
 
 from rollbook.trainers.sandboxes.protocol import MOST_READ_BYTES, SandboxError
 
@@ -92,13 +92,21 @@ def make_under(root: Path, folder: PurePosixPath) -> None:
     path.mkdir(parents=True, exist_ok=True)
 
 
-def read_whole(file: BinaryIO, path: object) -> bytes:
+def read_whole(file: IO[bytes], path: object) -> bytes:
     pieces, size = [], 0
     while piece := file.read(2**20):
         pieces.append(piece)
         if (size := size + len(piece)) > MOST_READ_BYTES:
             raise SandboxError(f"{path} is over {MOST_READ_BYTES >> 20} MiB.")
     return b"".join(pieces)
+
+
+def read_end(file: IO[bytes], last: int) -> bytes:
+    """The last bytes of a stream, however long it is."""
+    data = b""
+    while more := file.read(2**20):
+        data = (data + more)[-last:]
+    return data
 
 
 def sync_tree(root: Path) -> None:

@@ -4,6 +4,7 @@ sandboxes/NAME/     launch.json, pid, rollout/caller (its ROLLOUT_FILE), and its
 snapshots/NAME/     its disk and memory, and launch.json, which is written last
 """
 
+import errno
 import fcntl
 import os
 import shutil
@@ -16,7 +17,14 @@ import msgspec
 
 from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.contents import EXIT, OUTPUT, exit_code_in, first_files
+from rollbook.trainers.sandboxes.contents import (
+    EXIT,
+    OUTPUT,
+    OWN_FOLDER,
+    exit_code_in,
+    first_files,
+    from_root,
+)
 from rollbook.trainers.sandboxes.protocol import (
     OUTPUT_BYTES,
     Caller,
@@ -26,15 +34,16 @@ from rollbook.trainers.sandboxes.protocol import (
     SnapshotMissing,
     State,
     checked_name,
-    checked_path,
 )
 
-VERSION = 1
-"""Of a snapshot's folder."""
+VERSION = 2
+"""Of a snapshot's folder. In 1, a container's layer was a folder, and a machine named no CPU or image."""
 CALLER_BYTES = 2**16
 """ROLLOUT_FILE is padded with spaces to one size, since a memory image may have it open."""
 ENDING_S = 2.0
 """How long a sandbox that is ending may take to be gone."""
+_DAMAGE = errno.EIO, errno.EBADMSG, 117
+"""What a file system answers for a file that it has lost. The last is Linux's EUCLEAN."""
 
 
 class Launch(msgspec.Struct):
@@ -49,6 +58,7 @@ class Launch(msgspec.Struct):
 class Local(Sandboxes):
     workdir = PurePosixPath("work")
     """From the root of the sandbox's disk."""
+    own_folder: str | None = f"/{OWN_FOLDER}"
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self.directory = Path(directory).resolve()
@@ -64,7 +74,7 @@ class Local(Sandboxes):
         env: Mapping[str, str] | None = None,
         files: Mapping[str, bytes] | None = None,
     ) -> None:
-        given = first_files(command, self.workdir, files)
+        given = first_files(command, files, self.workdir, self.own_folder)
         launch = Launch(type(self).__name__, [*command], dict(env or {}))
         with self._new_box(name, launch, caller) as box:
             self._new_disk(box, given)
@@ -76,7 +86,7 @@ class Local(Sandboxes):
             launch = _launch_in(box)
             target.mkdir()
             try:
-                launch.exit_code = self._capture(box, target)
+                launch.exit_code, launch.version = self._capture(box, target), VERSION
                 (target / "launch.json").write_bytes(msgspec.json.encode(launch))
             except BaseException:
                 self.delete(snapshot)
@@ -122,7 +132,7 @@ class Local(Sandboxes):
         return "lost" if (code := self._exit_code(box)) is None else code
 
     def read(self, name: str, path: str) -> bytes:
-        return self._read(self._existing(name), self.workdir / checked_path(path))
+        return self._read(self._existing(name), from_root(path, self.workdir, self.own_folder))
 
     def output(self, name: str) -> bytes:
         with suppress(FileNotFoundError):
@@ -176,14 +186,14 @@ class Local(Sandboxes):
         return launch
 
     @contextmanager
-    def _held(self, box: Path) -> Iterator[None]:
-        """One change to a sandbox at a time, whichever process makes it."""
+    def _held(self, box: Path, *, wait: bool = True) -> Iterator[None]:
+        """One change to a sandbox at a time, whichever process makes it. It may raise `BlockingIOError`."""
         try:
             descriptor = os.open(box, os.O_RDONLY)
         except FileNotFoundError:
             raise SandboxLost(f"There is no sandbox {box.name}.") from None
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
             if not os.fstat(descriptor).st_nlink:
                 raise SandboxLost(f"The sandbox {box.name} was stopped.")
             yield
@@ -224,9 +234,15 @@ class Local(Sandboxes):
         return None
 
     def _exit_code(self, box: Path) -> int | None:
-        with suppress(FileNotFoundError):
+        """A sandbox whose disk is damaged has none, and must not keep the others' states from being told."""
+        try:
             return exit_code_in(self._read(box, EXIT, last=8))
-        return None
+        except (FileNotFoundError, SandboxLost):
+            return None
+        except OSError as error:
+            if error.errno not in _DAMAGE:
+                raise
+            return None
 
     # The disk. These are for one that is a folder.
 
@@ -235,11 +251,12 @@ class Local(Sandboxes):
 
     def _new_disk(self, box: Path, files: Mapping[PurePosixPath, bytes]) -> None:
         root = self._root(box)
-        for folder in {self.workdir, EXIT.parent, *(path.parent for path in files)}:
+        for folder in {self.workdir, OWN_FOLDER, *(path.parent for path in files)}:
             host.make_under(root, folder)
         for path, data in files.items():
             (root / path).unlink(missing_ok=True)
             (root / path).write_bytes(data)
+            (root / path).chmod(0o644)
 
     def _save_disk(self, box: Path, target: Path) -> None:
         host.copy(box / "disk", target / "disk")

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from rollbook.trainers.sandboxes.contents import HOST_NAME
 from rollbook.trainers.sandboxes.limits import CAPABILITIES, Limits
 
 _REFUSED_CALLS = (
@@ -49,7 +50,7 @@ def configuration(
     caller = {"destination": "/run/rollout", "type": "bind", "source": str(box / "rollout")}
     return {
         "ociVersion": "1.0.2",
-        "hostname": "sandbox",
+        "hostname": HOST_NAME,
         "root": {"path": str(box / "root")},
         "process": {
             "args": [*words],

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.contents import EXIT, supervised
+from rollbook.trainers.sandboxes.contents import OWN_FOLDER, supervised
 from rollbook.trainers.sandboxes.local import Launch, Local
 from rollbook.trainers.sandboxes.protocol import SandboxLost
 
@@ -22,12 +22,13 @@ class Processes(Local):
     """
 
     keeps_memory = False
+    own_folder = f"../{OWN_FOLDER}"
 
     def _boot(self, box: Path, launch: Launch) -> int:
         work, nowhere = self._root(box) / self.workdir, subprocess.DEVNULL
         env = {"PATH": os.environ.get("PATH", os.defpath), "HOME": str(work), **launch.env}
         env["ROLLOUT_FILE"] = str(box / "rollout/caller")
-        words = supervised(launch.command, self._root(box) / EXIT.parent)
+        words = supervised(launch.command, self._root(box) / OWN_FOLDER)
         process = subprocess.Popen(
             words, cwd=work, env=env, stdin=nowhere, stdout=nowhere, stderr=nowhere, start_new_session=True
         )

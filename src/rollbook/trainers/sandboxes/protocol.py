@@ -60,6 +60,11 @@ class Sandboxes(Protocol):
 
     keeps_memory: bool
     """Whether a restored sandbox goes on where it was. If not, its command runs again on the saved disk."""
+    own_folder: str | None = None
+    """A folder of the disk outside the working directory, for rollbook's files, as the command names it.
+
+    `start` and `read` take paths in it too. If there is none, an agent that cleans up removes those files.
+    """
 
     def start(
         self,

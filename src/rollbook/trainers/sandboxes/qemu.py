@@ -3,27 +3,46 @@
 import json
 import math
 import os
-import re
 import shutil
 import signal
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path, PurePosixPath
 from typing import Any
 
 from rollbook.system import paths
 from rollbook.trainers.sandboxes import host
-from rollbook.trainers.sandboxes.contents import SANDBOX_ENV, supervised
+from rollbook.trainers.sandboxes.contents import HOST_NAME, SANDBOX_ENV, hosts_file, supervised
 from rollbook.trainers.sandboxes.limits import Limits
 from rollbook.trainers.sandboxes.local import Launch, Local
+from rollbook.trainers.sandboxes.machine_disks import NOBODY, Disk, Images, read_overlaid
 from rollbook.trainers.sandboxes.network import SANDBOX_ADDRESS, SANDBOX_GATEWAY, Bridge, inside
-from rollbook.trainers.sandboxes.protocol import MOST_READ_BYTES, SandboxError
+from rollbook.trainers.sandboxes.protocol import SandboxError, SandboxLost, SnapshotMissing, State
 
-NOBODY = 65534
 _PARTS = "vmlinuz", "initrd.gz", "root.img"
+_PROCESSOR = "Nehalem"
+"""The first with x86-64-v2, which NumPy needs. Any host has it, so a snapshot can go on anywhere."""
+WAKE_EVERY_S = 5.0
+_SET_UP = f"""
+import os
+for number, name in enumerate(["stdin", "stdout", "stderr"]):
+    os.symlink("/proc/self/fd/%d" % number, "/dev/" + name)
+os.chmod("/dev/shm", 0o1777)
+with open("/proc/sys/kernel/hostname", "w") as file:
+    file.write("{HOST_NAME}")
+"""
+"""What a container's runtime does for it, and programs expect."""
+_AFTER_SET_UP = (
+    "/bin/sh",
+    "-c",
+    'PATH=/usr/local/bin:/usr/bin:/bin python3 -I -S -c "$0" && exec "$@"',
+    _SET_UP,
+)
 
 
 class Qemu(Local):
@@ -48,6 +67,40 @@ class Qemu(Local):
             raise ValueError(f"{machine} has no {missing[0]}. scripts/build-sandbox-machine makes that.")
         super().__init__(directory)
         self.network, self.limits = network or Bridge(), limits or Limits()
+        self._images = Images(self.directory / "images", self.machine / "root.img")
+        self._images.drop_all_but(self._images_in_use())
+        self._woken: dict[Path, float] = {}
+
+    def state(self, name: str) -> State:
+        if (state := super().state(name)) == "running":
+            self._wake(self._box(name))
+        return state
+
+    def _wake(self, box: Path) -> None:
+        """QEMU pauses a machine whose write finds the host's disk full. Once woken, it writes again."""
+        if time.monotonic() - self._woken.setdefault(box, time.monotonic()) < WAKE_EVERY_S:
+            return
+        self._woken[box] = time.monotonic()
+        with suppress(OSError, SandboxError), self._held(box, wait=False), _monitor(box, 1.0) as monitor:
+            if monitor.ask("query-status")["status"] == "io-error":
+                monitor.ask("cont")
+
+    def _images_in_use(self) -> set[str]:
+        found = set()
+        for file in self.directory.glob("*/*/image"):
+            with suppress(OSError):  # It was just deleted, or is a container's link.
+                found.add(file.read_text())
+        return found
+
+    def _image(self, folder: Path) -> Path:
+        """The one that a sandbox or a snapshot started on. Those of version 1 do not say."""
+        if not paths.exists(folder / "image"):
+            return self.machine / "root.img"
+        if not (found := self._images.find((folder / "image").read_text())):
+            raise SnapshotMissing(
+                f"{folder.name} is from another build of {self.machine}. Copy that folder whole."
+            )
+        return found
 
     # The disk is a file system in a file, whose folder `upper` the machine lays over its root.
 
@@ -57,43 +110,49 @@ class Qemu(Local):
     def _new_disk(self, box: Path, files: Mapping[PurePosixPath, bytes]) -> None:
         """`_boot` packs this folder, once the command is in it too."""
         (box / "seed/work").mkdir(parents=True)
-        super()._new_disk(box, files)
+        (box / "image").write_text(self._images.keep_current())
+        super()._new_disk(box, {**hosts_file(Disk(self._image(box)).read), **files})
+
+    def _save_disk(self, box: Path, target: Path) -> None:
+        super()._save_disk(box, target)
+        with suppress(FileNotFoundError):
+            shutil.copy(box / "image", target)
+
+    def _load_disk(self, box: Path, source: Path) -> None:
+        self._image(source)
+        with suppress(FileNotFoundError):
+            shutil.copy(source / "image", box)
+        super()._load_disk(box, source)
+        os.chown(box / "disk", NOBODY, NOBODY)
 
     def _read(self, box: Path, path: PurePosixPath, *, last: int | None = None) -> bytes:
-        if "\n" in str(path):
-            raise ValueError(f"{str(path)!r} has a line break.")
-        quoted = '"/upper/{}"'.format(str(path).replace('"', '""'))
-        found = re.search(rb"Type: regular.*?Size: (\d+)", self._inspect(box, f"stat {quoted}"), re.DOTALL)
-        if not found:
-            raise FileNotFoundError(f"No plain file: {path}")
-        if int(found[1]) > MOST_READ_BYTES:
-            raise SandboxError(f"{path} is over {MOST_READ_BYTES >> 20} MiB.")
-        return self._inspect(box, f"cat {quoted}")[-(last or 0) :]
-
-    def _inspect(self, box: Path, request: str) -> bytes:
-        """As nobody, and without mounting it, since the machine chose every byte of that file system."""
-        with (box / "disk").open("rb") as disk:
-            words = ["debugfs", "-R", request, "/dev/stdin"]
-            return subprocess.run(
-                words,
-                stdin=disk,
-                capture_output=True,
-                check=False,
-                user=NOBODY,
-                group=NOBODY,
-                extra_groups=[],
-            ).stdout
+        try:
+            return read_overlaid(box / "disk", self._image(box), path, last)
+        except SnapshotMissing as error:
+            raise SandboxLost(str(error)) from None
 
     # The machine
 
     def _boot(self, box: Path, launch: Launch) -> int:
         env = SANDBOX_ENV | launch.env | {"ROLLOUT_FILE": "/dev/vdc"}
-        start = {"words": supervised(launch.command), "env": env, "cwd": f"/{self.workdir}"}
+        start = {
+            "words": [*_AFTER_SET_UP, *supervised(launch.command)],
+            "env": env,
+            "cwd": f"/{self.workdir}",
+        }
         (self._root(box) / ".rollbook/start.json").write_text(json.dumps(start))
         host.make_file_system(box / "disk", self.limits.disk_mib, "-d", box / "seed")
         shutil.rmtree(box / "seed")
-        (box / "hardware").write_text(json.dumps([self.limits.memory_mib, math.ceil(self.limits.cpus)]))
+        (box / "hardware").write_text(
+            json.dumps([self.limits.memory_mib, math.ceil(self.limits.cpus), _PROCESSOR])
+        )
         return self._run(box)
+
+    @cached_property
+    def _as_nobody(self) -> str:
+        """QEMU 9.1 brought the second option, and 10.0 removed the first."""
+        old = b"\n-runas " in host.run("qemu-system-x86_64", "-help")
+        return f"-runas {NOBODY}:{NOBODY}" if old else f"-run-with user={NOBODY}:{NOBODY}"
 
     def _run(self, box: Path, *more: str) -> int:
         """Every path is from the sandbox's folder, since QEMU's options could not spell them all."""
@@ -101,12 +160,14 @@ class Qemu(Local):
         os.chown(box / "disk", NOBODY, NOBODY)  # QEMU opens it again after each snapshot.
         box.chmod(0o755)
         (box / "machine").symlink_to(self.machine)
-        memory_mib, cpus = json.loads((box / "hardware").read_text())
-        options = f"""-m {memory_mib} -smp {cpus} -nodefaults -no-user-config -display none -no-reboot
-            -runas {NOBODY}:{NOBODY} -sandbox on,obsolete=deny,spawn=deny
+        (box / "root.img").symlink_to(self._image(box))
+        # A snapshot of version 1 has QEMU's default processor.
+        memory_mib, cpus, processor, *_ = *json.loads((box / "hardware").read_text()), "qemu64"
+        options = f"""-m {memory_mib} -smp {cpus} -cpu {processor} -nodefaults -no-user-config -display none
+            -no-reboot {self._as_nobody} -sandbox on,obsolete=deny,spawn=deny
             -qmp unix:monitor,server=on,wait=off -kernel machine/vmlinuz -initrd machine/initrd.gz
-            -drive file=machine/root.img,format=raw,if=virtio,readonly=on
-            -drive file=disk,format=raw,if=virtio,cache=unsafe
+            -drive file=root.img,format=raw,if=virtio,readonly=on
+            -drive file=disk,format=raw,if=virtio,cache=unsafe,werror=stop,rerror=stop
             -drive file=rollout/caller,format=raw,if=virtio,readonly=on
             -netdev tap,id=n,ifname=tap0,script=no,downscript=no
             -device virtio-net-pci,netdev=n,romfile=""".split()
@@ -172,6 +233,7 @@ class Qemu(Local):
                 os.kill(pid, signal.SIGKILL)
 
     def _release(self, box: Path) -> None:
+        self._woken.pop(box, None)
         self.network.detach(box)
 
 
@@ -202,9 +264,9 @@ class _Monitor:
 
 
 @contextmanager
-def _monitor(box: Path) -> Iterator[_Monitor]:
+def _monitor(box: Path, limit_s: float = host.LIMIT_S) -> Iterator[_Monitor]:
     with socket.socket(socket.AF_UNIX) as sock, sock.makefile("rb") as lines:
-        sock.settimeout(host.LIMIT_S)
+        sock.settimeout(limit_s)
         folder = os.open(box, os.O_PATH)
         try:
             sock.connect(f"/proc/self/fd/{folder}/monitor")  # A socket's path has at most 107 bytes.
