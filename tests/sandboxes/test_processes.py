@@ -1,5 +1,6 @@
 """The driver that needs no runtime, and through it what all the drivers for this machine share."""
 
+import errno
 import json
 import os
 import signal
@@ -41,6 +42,36 @@ def test_the_check_fails_a_driver_whose_copies_keep_the_originals_key(tmp_path):
     with pytest.raises(AssertionError, match="its own key"):
         check_driver(driver := Careless(tmp_path), patience_s=3)
     assert (driver.sandboxes(), driver.snapshots()) == ({}, [])
+
+
+def test_the_check_fails_a_driver_whose_copies_get_removed_files_back(tmp_path):
+    class Careless(Processes):
+        def _load_disk(self, box, source):
+            super()._load_disk(box, source)
+            (box / "disk/work/removed/file").touch()
+
+    with pytest.raises(AssertionError, match="removed stays so"):
+        check_driver(Careless(tmp_path))
+
+
+def test_a_sandbox_whose_exit_cannot_be_read_is_lost_and_the_others_are_listed(driver, monkeypatch):
+    def damaged(*_, **__):
+        raise OSError(errno.EIO, "Input/output error")
+
+    driver.start("a", ["true"], CALLER)
+    driver.start("b", WAITS, CALLER)
+    until(lambda: driver.state("a") == 0, "its end")
+    monkeypatch.setattr(driver, "_read", damaged)
+    assert driver.sandboxes() == {"a": "lost", "b": "running"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The output is a plain file, which `>` empties."
+)
+def test_a_command_that_opens_dev_stderr_keeps_its_earlier_output(driver):
+    driver.start("a", ["sh", "-c", "echo first; echo second >/dev/stderr"], CALLER)
+    until(lambda: driver.state("a") == 0, "its end")
+    assert driver.output("a") == b"first\nsecond\n"
 
 
 def test_another_process_finds_a_sandbox_and_sees_it_die(driver):

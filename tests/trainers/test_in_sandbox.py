@@ -19,7 +19,7 @@ from aiohttp import ClientResponseError
 from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.trainers import AgentFailed, SandboxLost
 from rollbook.trainers.rewinding import Rewinder
-from rollbook.trainers.sandboxes import Caller, Processes, SandboxError
+from rollbook.trainers.sandboxes import Caller, Processes, SandboxError, under_exec
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, run, saved
 
@@ -416,6 +416,44 @@ for n in json.load(open("task.json")):
 
 @pytest.mark.parametrize(("choices", "trained"), [([1], 1), ([2, 1], 1), ([1, 2], 0)])
 def test_a_reply_is_not_the_last_call_if_the_next_request_was_rejected(launch, lab, choices, trained):
+    runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS]), tries=1)
+    assert len(runner.start("a", choices).result(PATIENCE_S).samples) == trained
+
+
+CLEANS = "os.system('find . -mindepth 1 -delete')\n"
+
+
+def test_an_agent_that_cleans_its_directory_keeps_the_note_of_its_last_call(launch, lab):
+    runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS + CLEANS]), tries=1)
+    assert [len(runner.start(str(each), each).result(PATIENCE_S).samples) for each in ([1], [1, 2])] == [1, 0]
+
+
+@pytest.mark.parametrize("own_folder", [Processes.own_folder, None])
+def test_a_command_runs_again_on_a_disk_whose_directory_it_has_cleaned(lab, own_folder):
+    script = "ls -A; test -e ../cleaned && exit; find . -mindepth 1 -delete"
+    script += "; touch ../cleaned; echo ready; sleep 600"
+    command, files = under_exec(["sh", "-c", script], own_folder, {"task.json": b"{}"})
+    lab.boxes.start("a", command, caller := Caller("http://127.0.0.1:9/r/a", "key"), files=files)
+    until(lambda: b"ready" in lab.boxes.output("a"), "its cleaning")
+    lab.boxes.snapshot("a", "s")
+    lab.boxes.restore("b", "s", caller)
+    until(lambda: lab.boxes.state("b") != "running", "its end")
+    assert lab.boxes.state("b") == 0
+    assert lab.boxes.output("b") == b"task.json\nready\n" + (b"task.json\n" if own_folder else b"")
+
+
+@pytest.mark.parametrize(("choices", "trained"), [([1], 1), ([1, 2], 0)])
+def test_a_note_in_the_working_directory_still_names_the_last_call(
+    launch, lab, monkeypatch, choices, trained
+):
+    """As in a sandbox that 0.4.0 began."""
+
+    def start(*words, **more):
+        monkeypatch.undo()
+        Processes.start(lab.boxes, *words, **more)
+
+    lab.boxes.start = start
+    monkeypatch.setattr(lab.boxes, "own_folder", None)
     runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS]), tries=1)
     assert len(runner.start("a", choices).result(PATIENCE_S).samples) == trained
 

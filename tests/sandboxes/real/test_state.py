@@ -19,6 +19,7 @@ from rollbook.trainers.sandboxes import (
     SandboxError,
     SandboxLost,
     SnapshotMissing,
+    check_driver,
     host,
     machine_disks,
     qemu,
@@ -219,6 +220,13 @@ def test_a_mount_that_no_snapshot_would_have_is_refused(driver, tmp_path):
         assert driver.sandboxes() == {}
     variant(driver, f"--volume={tmp_path}:/data:ro").start("a", ["ls", "/data"], CALLER)
     assert printed(driver, "a") == ""
+
+
+@only("podman")
+def test_the_check_fails_a_driver_that_loses_a_volume(driver, monkeypatch):
+    monkeypatch.setattr("rollbook.trainers.sandboxes.docker._WRITABLE_MOUNTS", "{{if false}}{{end}}")
+    with pytest.raises(AssertionError, match="each mount"):
+        check_driver(variant(driver, "--volume=/data"))
 
 
 @only("podman")

@@ -70,6 +70,7 @@ def check_driver(driver: Sandboxes, *, patience_s: float = 120.0) -> None:
     """Raises `AssertionError` at the first promise that the driver breaks. The image needs `python3`.
 
     It makes four sandboxes and two snapshots, whose names begin with `check-`, and removes them.
+    It leaves an empty file, `.rollbook-check-*`, in any writable mount that outlives them.
     """
     prefix = f"check-{uuid4().hex[:8]}-"
     try:

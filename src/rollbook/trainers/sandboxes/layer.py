@@ -48,9 +48,8 @@ def has_lost_writes(mounted: Path) -> bool:
 
     ext4 counts each such failure, of data as a warning and of its own records as an error.
     """
-    if not mounted.is_mount():
+    if not (found := paths.status(mounted)) or (device := found.st_dev) == mounted.parent.stat().st_dev:
         return False
-    device = mounted.stat().st_dev
     name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
     counts = (Path("/sys/fs/ext4", name, each) for each in ("errors_count", "warning_count"))
     return any(int(each.read_text()) for each in counts if paths.exists(each))  # Linux 5.9 added the second.

@@ -88,11 +88,11 @@ class Images:
 
     def find(self, wanted: str) -> Path | None:
         places = self._folder / wanted, self._current
-        return next((each for each in places if paths.exists(each) and _id_of(each) == wanted), None)
+        return next((each for each in places if paths.is_file(each) and _id_of(each) == wanted), None)
 
     def drop_all_but(self, needed: Container[str]) -> None:
         """A file that still has another name takes no room, and may be another driver's current image."""
-        for each in self._folder.iterdir():
+        for each in paths.inside(self._folder):
             with suppress(FileNotFoundError):
                 if each.name not in needed and each.stat().st_nlink == 1:
                     each.unlink()

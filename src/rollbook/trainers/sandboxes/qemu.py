@@ -87,9 +87,9 @@ class Qemu(Local):
 
     def _images_in_use(self) -> set[str]:
         found = set()
-        for file in self.directory.glob("*/*/image"):
-            with suppress(OSError):  # It was just deleted, or is a container's link.
-                found.add(file.read_text())
+        for each in paths.inside(self.directory / "sandboxes") + paths.inside(self.directory / "snapshots"):
+            with suppress(FileNotFoundError, IsADirectoryError):  # It names none, or is a container's.
+                found.add((each / "image").read_text())
         return found
 
     def _image(self, folder: Path) -> Path:
@@ -162,7 +162,7 @@ class Qemu(Local):
         (box / "machine").symlink_to(self.machine)
         (box / "root.img").symlink_to(self._image(box))
         # A snapshot of version 1 has QEMU's default processor.
-        memory_mib, cpus, processor, *_ = *json.loads((box / "hardware").read_text()), "qemu64"
+        memory_mib, cpus, processor = [*json.loads((box / "hardware").read_text()), "qemu64"][:3]
         options = f"""-m {memory_mib} -smp {cpus} -cpu {processor} -nodefaults -no-user-config -display none
             -no-reboot {self._as_nobody} -sandbox on,obsolete=deny,spawn=deny
             -qmp unix:monitor,server=on,wait=off -kernel machine/vmlinuz -initrd machine/initrd.gz
