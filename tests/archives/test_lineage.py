@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from rollbook.archive import markers, standing, upkeep
-from rollbook.archive.files import Archive
+from rollbook.archive.files import Archive, Damaged
 from rollbook.archive.standing import Reporter
 from rollbook.core.cluster import retention
 from rollbook.core.errors import ApiError
@@ -342,3 +342,37 @@ async def test_a_host_that_may_not_delete_still_saves_beside_a_lapsed_marker(wor
         os.utime(marker, (0, 0))
     assert await job.take("step-2")
     assert len(list(Path(world.location).glob("busy/*"))) == 2
+
+
+# Prunes
+
+
+async def test_a_prune_chooses_again_if_another_drops_a_checkpoint_that_it_is_reading(world, monkeypatch):
+    await job_with(world, "step-1", "step-2", "step-3", "step-4")
+
+    async def overtaken(*_):
+        monkeypatch.setattr(upkeep, "verify", verify)
+        await drop(world, "step-3")
+        raise Damaged(world.location, "a pack", "is missing")
+
+    verify = upkeep.verify
+    monkeypatch.setattr(upkeep, "verify", overtaken)
+    assert await prune(world, 2) == ["step-1"]
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="A killed prune looks like one that is suspended.")
+async def test_a_name_can_be_saved_again_after_a_prune_that_had_announced_its_deletion_was_killed(world):
+    job = await job_with(world, "step-1")
+    await world.archive.store.write(f"checkpoints/step-1.manifest.{'0' * 16}.deleting", b"")
+    await job.save("step-1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That archive may be gone for good.")
+async def test_a_lost_cluster_s_last_restore_is_known_to_a_backup_that_was_away(world):
+    job = world.outsider()
+    for name in "step-1", "step-2":
+        await job.take(name, world.location)
+    away = Path(world.location).rename(world.folder / "away")
+    await job.restore("step-1")
+    away.rename(world.location)
+    assert await world.next_would_take() == "step-1"

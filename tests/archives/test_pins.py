@@ -85,3 +85,17 @@ def test_a_good_checkpoint_does_not_make_way_for_a_damaged_one(new_scene, tmp_pa
     scene.cluster.start()
     until(lambda: "names a damaged file" in scene.cluster.logs(), "the refusal")
     assert saved(archive) == ["good", "rotten"]
+
+
+def test_an_archive_that_requests_have_saved_to_hears_of_a_pin_and_a_restore_once_it_is_back(
+    new_scene, tmp_path
+):
+    book, archive = client(new_scene()), tmp_path / "archive"
+    for name in "best", "good", "bad":
+        book.save(checkpoint(book, name).name, archive)
+    archive.rename(tmp_path / "away")
+    book.pin("best")
+    book.restore("good")
+    (tmp_path / "away").rename(archive)
+    until(lambda: rollbook("archive", "list", archive).splitlines()[-1].startswith("good"), "it to be told")
+    assert "best stays" in rollbook("archive", "prune", archive, "--keep", 1)

@@ -2,6 +2,7 @@
 
 import shutil
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -45,7 +46,7 @@ def test_a_folder_that_is_renamed_while_the_others_are_read_is_found(home, monke
         return real(path)
 
     monkeypatch.setattr(module, step, renaming)
-    assert home.named().checkpoints == {"of-a", "of-b", "of-c"}
+    assert home.named()[0] == {"of-a", "of-b", "of-c"}
 
 
 @pytest.mark.parametrize("how", ["damaged", "on an unmounted disk", "unmounted"])
@@ -61,10 +62,17 @@ def test_nothing_is_taken_for_unnamed_while_a_folder_cannot_be_read(home, tmp_pa
         home.named()
 
 
+def test_each_file_is_read_once_for_a_resume_and_all_later_saves(home, monkeypatch):
+    monkeypatch.setattr(files, "read", read := Mock(wraps=files.read))
+    assert len(home.readable()) == 3
+    (home.path / "a").rename(home.path / "d")
+    assert home.named()[0] == {"of-a", "of-b", "of-c"} and read.call_count == 3
+
+
 def test_a_link_to_a_folder_that_has_been_deleted_stops_nothing(home):
     (home.path / "latest").symlink_to("a")
     shutil.rmtree(home.path / "a")
-    assert home.named().checkpoints == {"of-b", "of-c"}
+    assert home.named()[0] == {"of-b", "of-c"}
 
 
 def test_a_job_keeps_the_checkpoint_of_a_folder_that_it_cannot_read(small_cluster, tmp_path):

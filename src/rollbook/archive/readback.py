@@ -164,13 +164,15 @@ async def read_back(
     deadline: float,
     *,
     afresh: bool = False,
+    again: bool = False,
     tell: Tell | None = None,
 ) -> float:
     """Raises what a load would, or gives the time after which all of it was read.
 
     A part that has been read after `since` is not read again.
     At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result,
-    unless that one asks `afresh`, or damage has been marked since.
+    unless that one asks `afresh`, or damage has been marked since. With `again`, that later request first
+    reads all that it has the time for, so the earlier reading counts only for the rest.
     """
     await archive.require_files(manifest)
     reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
@@ -180,6 +182,11 @@ async def read_back(
         if not kept.task.done():
             raise unread
         del reader.readings[key]
+    if again and (kept := reader.readings.get(key)) and kept.is_sound and kept.since < since:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(0, deadline - now())):
+                await reader.read(archive, manifest, since, tell)
+                return since
     if own := key not in reader.readings:
         task = asyncio.create_task(reader.read(archive, manifest, since, tell))
         reader.readings[key] = _Reading(manifest, task, since, markers)

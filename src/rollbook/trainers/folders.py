@@ -6,7 +6,6 @@ names it.
 
 import errno
 import os
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -20,14 +19,21 @@ ID = "_rollbook-id-"
 """Opens the name of an empty file, whose random ending makes the directory one job's."""
 _READINGS = 20
 
+_Errors = tuple[type[Exception], ...]
 _Version = tuple[int, int, int, int]
 """Of a folder's file. Renaming the folder does not change it."""
 
 
 class Names(NamedTuple):
+    """All that is kept of a folder's file, which has every agent's snapshot and so is read only once."""
+
     checkpoints: set[str]
     snapshots: set[str]
     """Those of sandboxes."""
+    with_snapshots: set[str]
+    """The checkpoints for which any snapshot was taken."""
+    saves: set[tuple[str, int | None]]
+    """The checkpoint of each step that the file has, and that step."""
 
 
 class Directory:
@@ -42,25 +48,30 @@ class Directory:
         """What all jobs at this path have in common. Up to release 0.4.0 it was their id."""
         self._names: dict[_Version, Names] = {}
 
-    def named(self) -> Names:
-        """It raises unless it has read every folder, and none was renamed or rewritten meanwhile.
-
-        A file has every agent's snapshot, so each is read only once, and only its names are kept.
-        """
-        for _ in range(_READINGS):
-            with suppress(_Moved):
-                before = _versions(self.path)
-                for folder, version in before.items():
-                    self._names[version] = self._names.get(version) or _names_in(folder)
-                if _versions(self.path) == before:
-                    break
-        else:
-            raise OSError(f"The folders of {self.path} keep changing as they are read.")
+    def named(self) -> tuple[set[str], set[str]]:
+        """The checkpoints and the sandboxes' snapshots that must stay. It raises unless it is sure of all."""
+        found = self._read(()).values()
         if not paths.exists(self._id):
             raise OSError(f"{self._id} is gone, so the job's folders may not be mounted there.")
-        self._names = {version: self._names[version] for version in before.values()}
-        found = self._names.values()
-        return Names({name for each in found for name in each[0]}, {id for each in found for id in each[1]})
+        checkpoints = {name for each in found for name in each.checkpoints}
+        return checkpoints, {id for each in found for id in each.snapshots}
+
+    def readable(self) -> dict[Path, Names]:
+        """The folders that this job could resume from."""
+        return self._read((OSError,))
+
+    def _read(self, passing_over: _Errors) -> dict[Path, Names]:
+        """It goes on until no folder has been renamed or rewritten during a whole reading."""
+        for _ in range(_READINGS):
+            with suppress(_Moved):
+                before = _versions(self.path, passing_over)
+                for folder, version in before.items():
+                    with suppress(*passing_over):
+                        self._names[version] = self._names.get(version) or _names_in(folder)
+                if _versions(self.path, passing_over) == before:
+                    self._names = {each: self._names[each] for each in before.values() if each in self._names}
+                    return {folder: self._names[at] for folder, at in before.items() if at in self._names}
+        raise OSError(f"The folders of {self.path} keep changing as they are read.")
 
 
 class _Moved(Exception):
@@ -81,22 +92,25 @@ def _id_file(directory: Path) -> Path:
     return min(paths.inside(directory, f"{ID}*"))
 
 
-def _versions(directory: Path) -> dict[Path, _Version]:
+def _versions(directory: Path, passing_over: _Errors) -> dict[Path, _Version]:
     found = {}
-    for folder in _folders(directory):
-        if status := paths.status(folder / saved.FILE):
-            found[folder] = status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
-        elif not paths.exists(folder):
-            if not paths.is_link(folder):
-                raise _Moved
-            if not paths.inside(folder.resolve().parent):
-                raise OSError(f"{folder} links to a disk that is not mounted. Mount it, or delete the link.")
+    for folder in paths.inside(directory):
+        with suppress(*passing_over):
+            # A volume's root has a folder that only root may enter.
+            if folder.name != "lost+found" and (version := _version_of(folder)):
+                found[folder] = version
     return found
 
 
-def _folders(directory: Path) -> Iterator[Path]:
-    """A volume's root has one that only root may enter."""
-    return (each for each in paths.inside(directory) if each.name != "lost+found")
+def _version_of(folder: Path) -> _Version | None:
+    if status := paths.status(folder / saved.FILE):
+        return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+    if not paths.exists(folder):
+        if not paths.is_link(folder):
+            raise _Moved
+        if not paths.inside(folder.resolve().parent):
+            raise OSError(f"{folder} links to a disk that is not mounted. Mount it, or delete the link.")
+    return None
 
 
 def _names_in(folder: Path) -> Names:
@@ -107,5 +121,10 @@ def _names_in(folder: Path) -> Names:
     if not found:
         raise _Moved
     files = [each for each in (found, found.earlier) if each]
-    ids = {snapshot for file in files for _, snapshot in file.snapshots() if isinstance(snapshot, str)}
-    return Names({name for file in files for name in file.checkpoints()}, ids)
+    snapshots = [each for file in files for each in file.snapshots()]
+    return Names(
+        {name for file in files for name in file.checkpoints()},
+        {snapshot for _, snapshot in snapshots if isinstance(snapshot, str)},
+        {name for name, _ in snapshots},
+        {(file.checkpoint, file.step) for file in files},
+    )

@@ -1,0 +1,12 @@
+# A deletion trusted an earlier reading of a copy that had since rotted
+
+**Found by** the project, which had listed it as left open. An outside tester, a model, showed it.
+
+**How it showed.** A slow reading of the archive ended, a bit then flipped, and the next request deleted the cluster's copy.
+
+**Cause.** A reading that outlasted its request counted for a day.
+
+**Fix.** A deletion first reads again all that it has the time for, which is 20 s, and the earlier reading counts only for the rest. So a slow archive's deletion takes 20 s longer. A dry run does not.
+The rest is left: reading it all again would hold a trainer's `keep_last` up for a whole reading at each step, and rot can as well come a moment after it.
+
+**Test.** `tests/archives/test_custody.py`: `test_a_deletion_finds_rot_that_came_after_an_earlier_reading`, whose slow case is expected to fail.
