@@ -1,9 +1,12 @@
 """Clusters of one or two hosts, whose control store has one etcd member, with disks that are lost or old."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
+from typer.testing import CliRunner
 
+from rollbook.cli import host as host_commands
 from tests.cluster.support import column, described, operate, recover
 from tests.support.cluster import health, running_cluster
 from tests.support.waiting import until
@@ -167,3 +170,14 @@ def test_the_last_of_two_hosts_drains_the_dead_one_after_a_restart(tmp_path):
         assert recover(cluster, "--accept-loss").returncode == 0
         cluster.wait_until_healthy()
         assert before in listed(cluster, first, "kept")
+
+
+def test_a_replacement_that_was_interrupted_can_be_repeated_and_no_other_shrinks_the_cluster(tmp_path):
+    with running_cluster(tmp_path / "c", hosts=1, workers=1, options=["--shards", 2]) as cluster:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(host_commands._Operator, "wait", Mock(side_effect=KeyboardInterrupt))
+            words = ["replace", "h0", "h1", "--dir", str(cluster.dir)]
+            assert CliRunner().invoke(host_commands.app, words).exit_code
+        assert column(operate(cluster, "add", "h1"), "copies") == {"h0": 2, "h1": 2}
+        assert "--fewer-copies" in operate(cluster, "replace", "h1", "h0", code=1)
+        assert column(operate(cluster, "replace", "h0", "h1"), "copies") == {"h0": 0, "h1": 2}

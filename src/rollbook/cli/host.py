@@ -46,6 +46,7 @@ class _Operator:
         self._config = config
         self.own_address: str | None = None
         self.plain_http = False
+        self.replaced: str | None = None
 
     def add(self, name: str, address: str | None, port: int | None, rack: str | None) -> None:
         from rollbook.config import ConfigError, load
@@ -59,7 +60,7 @@ class _Operator:
                 raise ConfigError("On its own machine, `rollbook up` chooses the port.")
             config = local_config.in_rack(local_config.with_host(self._directory, name), name, rack)
             address, port = config.site(name)
-            self.book.add_host(name, address=address, port=port, rack=rack)
+            self.book.add_host(name, address=address, port=port, rack=rack, replaces=self.replaced)
             local_config.change_hosts(self._directory, config)
             return
         if filed := self._config and load(self._config).racks().get(name):
@@ -74,7 +75,7 @@ class _Operator:
                     f"`rollbook init --config {self._config}` for a certificate that names it."
                 )
             address, port = config.sites().get(name, (None, None))
-        self.book.add_host(name, address=address, port=port, rack=rack)
+        self.book.add_host(name, address=address, port=port, rack=rack, replaces=self.replaced)
 
     def _add_machine(
         self, directory: Path, name: str, address: str, port: int | None, rack: str | None
@@ -89,7 +90,9 @@ class _Operator:
             directory, self.book.hosts(), address, self.own_address, plain_http=self.plain_http
         )
         config = local_config.in_rack(spreading.with_machine(directory, name, address, port), name, rack)
-        self.book.add_host(name, address=address, port=port or config.site(name)[1], rack=rack)
+        self.book.add_host(
+            name, address=address, port=port or config.site(name)[1], rack=rack, replaces=self.replaced
+        )
         local_config.change_hosts(directory, config)
         files = f"{directory / local_config.CONFIG_NAME} and {config.certificates}"
         typer.echo(f"Copy {plain(files)} to {name}, side by side (`scp -rp`), and run there:", err=True)
@@ -293,9 +296,10 @@ def replace(
         if old == new or not (known.find(old) or known.find(new)):
             names = ", ".join(host.name for host in known.hosts)
             raise ValueError(f"OLD must be one of the hosts {names}, and NEW must be another host.")
+        operator.replaced = old
         operator.add(new, address, port, rack)
         operator.wait(lambda hosts: None if (h := hosts.find(new)) and h.running else hosts.until_added(new))
-        operator.book.drain_host(old, fewer_copies=not known.find(new))  # Then as many stay as there were.
+        operator.book.drain_host(old)
         operator.wait(lambda hosts: hosts.until_drained(old))
 
 

@@ -90,10 +90,21 @@ class Operations(Requests):
         return parse(Hosts, answer)
 
     async def add_host(
-        self, name: str, *, address: str | None = None, port: int | None = None, rack: str | None = None
+        self,
+        name: str,
+        *,
+        address: str | None = None,
+        port: int | None = None,
+        rack: str | None = None,
+        replaces: str | None = None,
     ) -> Hosts:
-        """Make it a member, end its drain or change its rack. It gets its share once its node runs."""
-        return await self._change_host(name, "add", not_none(address=address, port=port, rack=rack))
+        """Make it a member, end its drain or change its rack. It gets its share once its node runs.
+
+        The host that it `replaces` can then be drained without `fewer_copies`.
+        """
+        return await self._change_host(
+            name, "add", not_none(address=address, port=port, rack=rack, replaces=replaces)
+        )
 
     async def drain_host(self, name: str, *, fewer_copies: bool = False) -> Hosts:
         """Start moving its copies and its etcd member to other hosts. `hosts` shows the progress.

@@ -74,9 +74,16 @@ def note_etcd(run: Run, host: str, *, lacking: bool) -> Change | None:
     return Change(replace(run, without_etcd=(*others, host) if lacking else others))
 
 
-def add(run: Run, host: str, site: Site | None, ports: int, rack: str | None = None) -> Change | None:
-    """`site` may be left out for a member. A host uses `ports` ports."""
+def add(
+    run: Run, host: str, site: Site | None, ports: int, rack: str | None = None, replaces: str | None = None
+) -> Change | None:
+    """`site` may be left out for a member. A host uses `ports` ports.
+
+    If this makes the host active, the one that it `replaces` may be drained however few hosts there are.
+    """
     change = _add(run, host, site, ports)
+    if change and change.run and replaces in active(run):
+        change = Change(replace(change.run, replacing=run.replacing | {replaces: host}))
     return put_in_rack(change.run if change and change.run else run, host, rack) or change
 
 
@@ -103,11 +110,12 @@ def drain(run: Run, host: str, *, fewer_copies: bool = False) -> Change | None:
         return None
     if not (left := len(active(run)) - 1):
         raise ApiError(409, "too_few_hosts", f"Host {host} is the last. Add a host first.")
-    if left < COPIES and not fewer_copies:
+    if left < COPIES and not fewer_copies and host not in run.replacing:
         why = f"Without {host}, each shard would have only {'one copy' if left == 1 else 'two copies'}"
         advice = "Add a host first, or accept that with --fewer-copies (`fewer_copies`)."
         raise ApiError(409, "too_few_hosts", f"{why}, and the loss of a host would stop the run. {advice}")
-    return Change(replace(run, draining=(*run.draining, host)))
+    replacing = {old: new for old, new in run.replacing.items() if host not in (old, new)}
+    return Change(replace(run, draining=(*run.draining, host), replacing=replacing))
 
 
 def holds(run: Run, placements: Sequence[Placement], host: str) -> str | None:

@@ -66,8 +66,9 @@ async def add(
     timeline: int | None = None,
     guard: Guard = _UNNAMED,
     rack: str | None = None,
+    replaces: str | None = None,
 ) -> None:
-    await _change(view, lambda run: hosts.add(run, host, site, ports, rack), timeline, guard)
+    await _change(view, lambda run: hosts.add(run, host, site, ports, rack, replaces), timeline, guard)
 
 
 async def drain(

@@ -24,7 +24,7 @@ async def add(request: Request) -> dict[str, Any]:
     if body.rack and not re.fullmatch(HOST_NAME, body.rack):
         raise ApiError(400, "invalid_request", RACK_NAME_RULE)
     ports, guard = config.ports_per_host, request.guard("hosts", body)
-    await hosts.add(request.view, request.host, site, ports, body.timeline, guard, body.rack)
+    await hosts.add(request.view, request.host, site, ports, body.timeline, guard, body.rack, body.replaces)
     return _answer(request)
 
 
