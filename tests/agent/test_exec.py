@@ -20,7 +20,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from rollbook import Rollbook
-from rollbook.relay import bundle, keep_alives, receipts, retrying
+from rollbook.relay import bundle, keep_alives, reading, receipts, retrying
 from rollbook.relay.caller import Caller
 from rollbook.relay.door import Relay
 from rollbook.relay.following import Following
@@ -325,12 +325,12 @@ def test_the_first_keep_alive_comes_just_before_the_agent_would_give_up(
 
 
 def test_a_receipt_is_given_only_once_the_agent_has_read_its_reply(own, send, monkeypatch):
-    looks, real = [], receipts.queued_bytes
-    monkeypatch.setattr(receipts, "queued_bytes", lambda *ends: looks.append(1) or real(*ends))
+    looks, real = [], reading.counts_of
+    monkeypatch.setattr(reading, "counts_of", lambda *ends: looks.append(1) or real(*ends))
     monkeypatch.setattr(receipts, "RIDE_WAIT_S", 0)
     exchange = send()
     own.next().answer(more=RECEIPT)
-    until(lambda: len(looks) > 6, "the relay to see it unread")
+    until(lambda: len(looks) > 9, "the relay to see it unread")
     assert own.receipts.get(timeout=PATIENCE_S) == "1:pending-c" and own.receipts.empty()
     exchange.answer()
     assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
@@ -357,13 +357,29 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
         exchange.answer()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reset does not show how much was read.")
 def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(own, send, monkeypatch):
     monkeypatch.setattr(receipts, "READ_S", 3600)
-    exchange, rest = send(), b"data: [DONE]\n\n"
-    own.next().answer(b'data: {"choices":[{"finish_reason":"stop"}]}\n\n' + rest, more=RECEIPT)
-    exchange._socket.recv(len(exchange._socket.recv(2**16, socket.MSG_PEEK).removesuffix(rest)))
+    exchange, last = send(), b'data: {"choices":[{"finish_reason":"stop"}]}\n\n'
+    own.next().answer(b"data: {}\n\n" * 1000 + last + b"data: [DONE]\n\n", more=RECEIPT)
+    read = b""
+    while not read.endswith(last):
+        read += exchange._socket.recv(1)
     exchange.close()
+    assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An agent that read nothing sends that reset too."
+)
+def test_a_reply_is_read_though_its_agent_resets_before_the_relay_looks(own, send, monkeypatch):
+    has_reset, real = threading.Event(), reading.wait_for_reading
+    monkeypatch.setattr(
+        "rollbook.relay.door.wait_for_reading", lambda *a, **k: has_reset.wait(PATIENCE_S) and real(*a, **k)
+    )
+    exchange = send()
+    own.next().answer(more=RECEIPT)
+    exchange._socket.recv(2**16)
+    exchange.reset(), has_reset.set()
     assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
 
 
@@ -514,7 +530,7 @@ except ChildProcessError:
 
 
 def test_the_relay_waits_for_a_receipt_that_it_has_yet_to_write_down(own, container, tmp_path):
-    late = "    pause_s = 0.005\n"
+    late = "(0.005, 4)\n"
     assert late in bundle.source()
     (relay := tmp_path / "relay.py").write_text(bundle.source().replace(late, f"{late}    time.sleep(1)\n"))
     agent = "import os, urllib.request as u\n"

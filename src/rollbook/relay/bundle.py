@@ -9,7 +9,7 @@ import re
 
 MODULES = (
     *("__init__", "messages", "retrying", "pieces", "caller", "workers", "following", "receipts"),
-    *("keep_alives", "keys", "last_reply", "exchange", "door", "outlasting", "command"),
+    *("reading", "keep_alives", "keys", "last_reply", "exchange", "door", "outlasting", "command"),
 )
 """Each comes after those that it imports."""
 _OWN_IMPORT = re.compile(r"^from rollbook\.relay\.\w+ import (\([^)]*\)|.*)\n", re.MULTILINE)

@@ -18,6 +18,8 @@ OF_ONE_CONNECTION = {
     b"expect",
 }
 MODEL_CALL = re.compile(r"/(completions|messages|responses|generate)/?(\?|$)")
+WHY_IT_ENDED = re.compile(rb'"(?:finish|stop)_reason": ?["{]')
+"""In the event at which an agent may stop reading a stream. Any number of token ids may follow it there."""
 
 
 class AgentLeft(Exception):

@@ -4,9 +4,7 @@ A call is not delivered until its receipt comes. That rides on the next call if 
 word goes alone, and first to the worker that sent the reply, which is waiting for it.
 """
 
-import select
 import socket
-import struct
 import threading
 import time
 from collections import deque, namedtuple
@@ -15,7 +13,7 @@ from contextlib import contextmanager, suppress
 
 from rollbook.relay.caller import Moved
 from rollbook.relay.following import Following, NoCaller
-from rollbook.relay.messages import in_background, ready
+from rollbook.relay.messages import in_background
 from rollbook.relay.retrying import (
     GIVEN_UP,
     READ_S,
@@ -29,55 +27,7 @@ from rollbook.relay.retrying import (
     pending,
     unread,
 )
-from rollbook.relay.workers import TICK_S, Cluster, Worker
-
-_LOOK_AT_AGENT_S = READ_S / 2
-_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
-
-
-def queued_bytes(source: "tuple[str, int]", target: "tuple[str, int]") -> "tuple[int, int]":
-    """Those that a socket of this machine has yet to read, and to have acknowledged. See sock_diag(7)."""
-    ends = struct.pack("!HH16s16s", source[1], target[1], *map(socket.inet_aton, (source[0], target[0])))
-    request = struct.pack("=BBxxi36sIii", socket.AF_INET, socket.IPPROTO_TCP, -1, ends, 0, -1, -1)
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as kernel:
-        kernel.send(struct.pack("=IHH8x", 16 + len(request), _SOCK_DIAG_BY_FAMILY, 1) + request)
-        answer = kernel.recv(4096)
-    if struct.unpack_from("=H", answer, 4)[0] != _SOCK_DIAG_BY_FAMILY:
-        raise OSError("the kernel knows no such socket")
-    return struct.unpack_from("=II", answer, 72)
-
-
-def send_to_agent(agent: socket.socket, data: bytes, meanwhile: "Callable[[], None]") -> None:
-    """A long reply leaves only as fast as the agent reads."""
-    rest = memoryview(data)
-    while rest:
-        try:
-            rest = rest[agent.send(rest, socket.MSG_DONTWAIT) :]
-        except BlockingIOError:
-            ready({agent: select.POLLOUT}, _LOOK_AT_AGENT_S)
-            meanwhile()
-
-
-def wait_for_reading(agent: socket.socket, meanwhile: "Callable[[], None]") -> bool:
-    """Whether the agent reads all that it was sent, before it closes or writes to its connection.
-
-    Only Linux tells what another socket has left unread. Elsewhere the agent gets one tick to refuse it.
-    Either way, it may have thrown that away by a reset, which the socket's error then shows.
-    """
-    pause_s = 0.005
-    while True:
-        stirred = ready({agent: select.POLLIN}, pause_s)
-        try:
-            ours, its = agent.getsockname(), agent.getpeername()
-            read = (stirred or not queued_bytes(ours, its)[1]) and not queued_bytes(its, ours)[0]
-        except (OSError, AttributeError):
-            ready({agent: select.POLLIN}, TICK_S)
-            return True
-        if read or stirred:
-            return bool(read)
-        meanwhile()
-        pause_s = min(4 * pause_s, _LOOK_AT_AGENT_S)
-
+from rollbook.relay.workers import Cluster, Worker
 
 Receipt = namedtuple("Receipt", ["cluster", "giver", "text"])
 """The giver is the worker that sent the reply."""
