@@ -46,7 +46,7 @@ That would have doubled the requests of agents with long generations, so a recei
 ## What it costs
 
 - A commit waits up to 10 s for a running agent that does not read, where it took about 1 s and made a row. Calls flow meanwhile.
-- A sandbox that stays paused through a commit keeps that waiting for about 2 s under `exec`, and 9 s under the HTTP client. Both took about 1 s.
+- A sandbox that stays paused through a commit keeps that waiting for about 2 s under `exec`, and 10 s under the HTTP client. Both took about 1 s.
 - An agent that reads over 0.2 s late costs a connection and one small request. A call that is given up costs one too.
 - The ending of a stopped agent whose reply is under way waits 0.5 s for a receipt. If its worker is frozen, it waits until that wakes or is fenced.
 - The ruler's call stayed within 0.1% of its budget of instructions.

@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
+
 from rollbook.core.commands import Declare
 from rollbook.core.request import Receipt
 from rollbook.core.shard import receipts
@@ -23,7 +25,7 @@ from rollbook.sim.requests import collect
 from rollbook.sim.rewinds import rewind
 from tests.sim.retrying import Client
 from tests.sim.rolling_steps import committed, opened, state_of_hold
-from tests.sim.stage import Scripts, perform
+from tests.sim.stage import KnownBug, Scripts, perform
 from tests.sim.support import generating_until
 
 script = Scripts()
@@ -255,7 +257,7 @@ async def a_client_that_says_that_its_agent_has_yet_to_read_does_not_pass_for_pa
     assert await committing == (0, 1), "It is a row."
 
 
-@script(Plant(ReceiptWait.look, "_PROMPT_S if self._prompt", "_PROMPT_S if True"), "is a row")
+@script(Plant(ReceiptWait.__init__, "request.prompt", "True"), "is a row")
 async def a_client_that_its_agent_starves_for_seconds_does_not_pass_for_paused(stage):
     connection, commit = await held(stage, tunnelled=False, prompt=False)
     committing = asyncio.ensure_future(commit())
@@ -301,3 +303,17 @@ def test_a_script_passes_only_with_its_rule(function, undone, symptom, shape):
         assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
     failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug, reason="A paused sandbox's kernel sends the same packets.")
+def test_a_client_that_cannot_run_for_a_whole_commit_has_no_row_if_it_then_leaves_the_reply():
+    counts = []
+
+    async def starved(stage):
+        connection, commit = await held(stage, tunnelled=False, prompt=False)
+        counts.append(await commit())
+        await give_receipt(stage, connection, read=False)
+
+    assert perform(starved, 1, pause_limit_s=28, clock_skew=0) is None
+    if counts != [(0, 1)]:
+        raise KnownBug(counts)

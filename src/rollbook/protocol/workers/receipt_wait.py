@@ -65,7 +65,7 @@ class ReceiptWait:
             # One in its agent's process can be starved for seconds, so it gets all the time there is.
             due = self._counted_since + _PROMPT_S if self._prompt else longest - timing.PROBE
             heard_at = now() - self._caller.quiet_s()
-            if heard_at > due:
+            if heard_at > due and (self._prompt or now() >= longest):
                 send.cause = PAUSED
                 return None
             if heard_at == -math.inf and self._prompt:  # It has closed, but its word may be on its way.
