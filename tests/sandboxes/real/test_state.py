@@ -165,6 +165,20 @@ print(lock.acquire(False), open("second").read(), sorted(os.listdir()))
     assert printed(driver, "b") == "False kept\n ['ready', 'second']"
 
 
+@only("criu")
+@pytest.mark.parametrize("folder", ["/work/a/b", "/tmp/a"])
+def test_a_watch_on_a_folder_is_kept(driver, folder):
+    before = f"""
+import ctypes, os
+os.makedirs(folder := {folder!r})
+watch = ctypes.CDLL(None).inotify_init()
+ctypes.CDLL(None).inotify_add_watch(watch, folder.encode(), 0x100)  # IN_CREATE
+"""
+    saved(driver, before, "open(folder + '/new', 'w')\nprint(b'new' in os.read(watch, 99))")
+    driver.restore("b", "s", COPY)
+    assert printed(driver, "b") == "True"
+
+
 def test_an_exported_image_gets_its_own_names(tidy, tmp_path):
     (image := tmp_path / "image").mkdir()
     (upper := tmp_path / "upper/etc").mkdir(parents=True)
