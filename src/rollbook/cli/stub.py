@@ -58,8 +58,6 @@ def stub(
       # Timing like a coding agent's model, for a large run.
       rollbook stub --processes 4 --latency 5 --latency-p99 80 --tokens 300
     """
-    import resource
-
     from rollbook.stub import LogNormal, Model
     from rollbook.stub.answers import Engine
     from rollbook.stub.partial import Rests
@@ -67,6 +65,7 @@ def stub(
     from rollbook.stub.script import read_script
     from rollbook.stub.server import serve
     from rollbook.stub.vocabulary import Real, Toy
+    from rollbook.system.open_files import raise_open_file_limit
 
     def distribution(option: str, median: float, p99: float | None) -> LogNormal:
         try:
@@ -103,9 +102,7 @@ def stub(
     if limited and processes > 1:
         raise typer.BadParameter("Ranks, slots and a prefix cache need it to be 1.", param_hint="--processes")
 
-    # Every generation under way holds a socket, and the usual soft limit is 1,024.
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (10_240 if hard == resource.RLIM_INFINITY else hard, hard))
+    raise_open_file_limit()
 
     url = f"http://{f'[{listen}]' if ':' in listen else listen}:{port}/v1"
     if as_json:

@@ -24,6 +24,7 @@ from rollbook.host.process import child, describe_exit, run_until_signalled, sen
 from rollbook.host.readiness import readiness
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.system.durable import make_directory, open_private, sync_directory, write_private
+from rollbook.system.open_files import raise_open_file_limit
 
 STOP_GRACE_S = 8.0
 DRAIN_S = 3.0
@@ -46,7 +47,7 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
     """Runs until signalled. Raises `ConfigError` if the cluster cannot start."""
     directory = directory.resolve()
     machine.require_kernel()
-    machine.raise_open_file_limit()
+    raise_open_file_limit()
     with machine.claim_dir(directory, "rollbook up"):
         planned = plan(directory, wishes)
         config = planned.config

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import resource
 import shutil
 import socket
 import time
@@ -94,13 +93,6 @@ def require_free_ports(address: str, ports: Iterable[int], advice: str) -> None:
                         f"Cannot listen on port {port} of {address}: {cause(error)}. {advice}"
                     ) from error
                 time.sleep(0.02)
-
-
-def raise_open_file_limit() -> int:
-    """Each open call takes two sockets, and the usual soft limit is 1,024."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
-    return hard
 
 
 def require_kernel() -> None:
