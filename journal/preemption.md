@@ -111,4 +111,4 @@ Where the signal reaches every process, as under Slurm, the async agents of a jo
 
 ### What the rule cannot see
 
-A signal that comes over a second before any notice still passes for the agent's own failure, since nothing tells the two apart. So does one that goes only to tools on other machines.
+A signal that comes over a second before any notice still passes for the agent's own failure, since nothing tells the two apart. So does one that goes only to tools on other machines. Both are [known issues](../docs/known-issues.md).

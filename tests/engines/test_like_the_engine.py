@@ -59,11 +59,12 @@ def test_a_calls_parameters_are_its_arguments(formats, name):  # noqa: F811
 
 
 QWEN = {"temperature": 0.6, "top_p": 0.95, "top_k": 20}
+PENALTIES = {"presence_penalty": 1.5, "frequency_penalty": -1}
 ALL_GIVEN = QWEN | {"min_p": 0, "repetition_penalty": 1}
 
 
 def with_model_defaults(name, *, shows=True):
-    """An engine whose model has the settings of `QWEN`."""
+    """An engine whose model has the settings of `QWEN`, and `PENALTIES` too if it `shows` those."""
 
     async def complete(request):
         temperature = (await request.json()).get("temperature") or QWEN["temperature"]
@@ -78,7 +79,7 @@ def with_model_defaults(name, *, shows=True):
         return web.json_response(reply | ({} if name == "sglang" else {"kv_transfer_params": None}))
 
     async def about(_):
-        settled = QWEN | {"min_p": 0.0, "repetition_penalty": 1.0}
+        settled = QWEN | {"min_p": 0.0, "repetition_penalty": 1.0} | (shows if shows == PENALTIES else {})
         return web.json_response(
             {"sampling_params": settled, "sampling_defaults": "openai" if shows else "model"}
         )
@@ -100,6 +101,9 @@ def with_model_defaults(name, *, shows=True):
         ("vllm", True, "text", {"temperature": 1}, {"top_p": 0.95, "top_k": 20}),
         ("vllm", True, "chat", {"temperature": 0}, {}),
         ("vllm", False, "chat", {}, {"defaults": "unknown"}),
+        ("vllm", False, "chat", ALL_GIVEN, {"defaults": "unknown"}),
+        ("vllm", False, "chat", ALL_GIVEN | {"presence_penalty": 0, "frequency_penalty": 0}, {}),
+        ("vllm", PENALTIES, "chat", ALL_GIVEN, PENALTIES),
         ("sglang", False, "chat", {"temperature": 1}, {"defaults": "unknown"}),
         ("sglang", False, "chat", ALL_GIVEN, {}),
         ("sglang", False, "text", {}, {}),

@@ -9,6 +9,7 @@ from aiohttp import web
 from rollbook.config import Engine
 from rollbook.engines.servers.setup import Setup
 from rollbook.engines.vetting import objection
+from rollbook.trainers.sampling import truncation
 from rollbook.wire import rows
 from tests.engines.hard_reciters import STRICT, Penalised, Splitting
 from tests.engines.reciter import (
@@ -150,6 +151,15 @@ async def test_a_span_says_if_sglang_made_a_grammar_of_its_tools(always_thinks, 
     engine = Constraining(WORK, of_any_tools=of_any_tools, always_thinks=always_thinks)
     async with asking(engine.serve()) as upstreams:
         assert await tool_grammar_in_span(upstreams, tools=TOOLS) == shown
+
+
+@pytest.mark.parametrize("tools, may_be_truncated", [(TOOLS, False), (STRICT, True)])
+async def test_strict_tools_need_a_mask_where_the_server_does_not_show_its_grammars(tools, may_be_truncated):
+    chat = request([user("Hi")], tools=tools, top_p=1, top_k=-1, min_p=0)
+    async with asking(Constraining(WORK, of_any_tools=False, always_thinks=True).serve()) as upstreams:
+        made = await upstreams.generate("r", chat.for_engine, tools=chat.tool_use)
+    shown = json.loads(rows.delta_of(chat.row(b"{}", made, None)[1]).origin.sampling)
+    assert (shown["tool_grammar"], bool(truncation(shown))) == ("unknown", may_be_truncated)
 
 
 async def test_a_server_that_is_silent_about_its_grammars_costs_no_reply(monkeypatch):

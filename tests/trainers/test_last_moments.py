@@ -169,6 +169,17 @@ def test_a_failure_with_no_notice_is_the_agents_own(launch):
     assert start(launch(agent, tries=1), "a").result(PATIENCE_S).reward == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the agent's own failure.")
+@pytest.mark.parametrize("reach", ["this machine, after the gap", "only the tool's machine"])
+def test_a_tool_that_a_signal_ends_with_no_notice_within_the_gap_is_rewound(launch, reach):
+    runner = launch(agent := Struck(ends=True), tries=1)
+    agent.strike.set()
+    result = start(runner, "a").result(PATIENCE_S)
+    if reach == "this machine, after the gap":
+        runner._on_sigterm().result(PATIENCE_S)
+    assert result.reward == 1
+
+
 @pytest.mark.parametrize("signal_first", [True, False])
 @pytest.mark.parametrize(("left_s", "before", "overdue"), [(9, 2, 4), (600, 190, 210), (0, 0, 1)])
 def test_snapshots_get_a_third_of_the_clusters_notice(

@@ -24,6 +24,7 @@ def test_a_sequence_has_the_oldest_versions_that_its_tokens_can_have(first, rang
     sample = SimpleNamespace(spans=[Span("c", 1, 3, True, first)], weight_versions=ranges, **arrays)
     [sequence] = sequences(SimpleNamespace(samples=[sample]))
     assert (sequence.versions, sequence.unlabelled) == (versions, unlabelled)
+    assert min(sequence.steps) == (0 if unlabelled else 1)
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ class Sequence:
     versions: list[str]
     """Of the weights that generated its trained tokens, or else the oldest that can have."""
     unlabelled: bool = False
-    """Some of those tokens have neither, so they may be as old as the rollout."""
+    """Some of those tokens have neither, so they may be of any weights, as after a server's restart."""
     sampling_mask: Candidates | None = None
     top_logprobs: Candidates | None = None
     """These two are of the response's tokens."""
@@ -29,6 +29,12 @@ class Sequence:
     """Of all its tokens but the last."""
     images: tuple[str, ...] = ()
     """As `data:` URLs."""
+
+    @property
+    def steps(self) -> list[int]:
+        """Of its `versions`. A token whose version names no step counts as step 0's, the oldest there is."""
+        steps = [int(version) if version.isdecimal() else 0 for version in self.versions]
+        return steps + [0] * self.unlabelled
 
 
 def nothing(token: int) -> Sequence:

@@ -127,8 +127,7 @@ def outputs(result: Result, step: int, seconds: float, end: int, width: int = 0)
     """
     found = []
     for sequence in sequences(result) or [nothing(end)]:
-        steps = [int(version) for version in sequence.versions if version.isdecimal()]
-        steps += [step] * (sequence.unlabelled or not steps)
+        steps = sequence.steps or [step]
         extra = {"min_global_steps": min(steps), "max_global_steps": max(steps), "rollout": result.rollout}
         found.append(
             Output(
