@@ -8,8 +8,7 @@
 
 **Fix.** It searches the whole stream, and knows `/generate`'s form too.
 
-Under `exec`, the same happened if the agent's read ended just behind that event, since `[DONE]` then lay unread in its socket. The relay now sends the rest of a stream over 4 KiB only once the agent has read that far.
-Waiting for the kernel's acknowledgement added 46 ms to each such call, even with two single bytes at the end, so the relay compares the two sockets' byte counts instead.
-With a stand-in for the worker on busy cores, the median call of 5 KB then took 8.0 ms against 7.9, and one of 194 KB took 20 or 21 against 16.
+Under `exec`, the same happened if the agent's read ended just behind that event, since `[DONE]` then lay unread in its socket. The relay now allows for that rest, and [learns how much was unread](a-reply-that-was-read-and-reset-is-unconfirmed.md) if the agent resets.
+We first held the rest back until the agent had read that far. Waiting for the kernel's acknowledgement added 46 ms to each such call. Comparing the sockets' byte counts still took a stream of 194 KB from 16 ms to 20.
 
 **Tests.** `agent/test_exec.py`, `test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason`; `agent/test_exact_delivery.py`, `test_a_stream_is_delivered_if_the_agent_reads_as_far_as_why_it_ended`.

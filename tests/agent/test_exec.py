@@ -325,8 +325,8 @@ def test_the_first_keep_alive_comes_just_before_the_agent_would_give_up(
 
 
 def test_a_receipt_is_given_only_once_the_agent_has_read_its_reply(own, send, monkeypatch):
-    looks, real = [], reading.counts_of
-    monkeypatch.setattr(reading, "counts_of", lambda *ends: looks.append(1) or real(*ends))
+    looks, real = [], reading.state_of
+    monkeypatch.setattr(reading, "state_of", lambda *ends: looks.append(1) or real(*ends))
     monkeypatch.setattr(receipts, "RIDE_WAIT_S", 0)
     exchange = send()
     own.next().answer(more=RECEIPT)
@@ -359,6 +359,7 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
 
 def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(own, send, monkeypatch):
     monkeypatch.setattr(receipts, "READ_S", 3600)
+    monkeypatch.setattr(reading, "_LOOK_AT_AGENT_S", PATIENCE_S)
     exchange, last = send(), b'data: {"choices":[{"finish_reason":"stop"}]}\n\n'
     own.next().answer(b"data: {}\n\n" * 1000 + last + b"data: [DONE]\n\n", more=RECEIPT)
     read = b""
@@ -368,19 +369,16 @@ def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(ow
     assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="An agent that read nothing sends that reset too."
-)
-def test_a_reply_is_read_though_its_agent_resets_before_the_relay_looks(own, send, monkeypatch):
-    has_reset, real = threading.Event(), reading.wait_for_reading
-    monkeypatch.setattr(
-        "rollbook.relay.door.wait_for_reading", lambda *a, **k: has_reset.wait(PATIENCE_S) and real(*a, **k)
-    )
+@pytest.mark.parametrize(("left", "word"), [(0, "1:c"), (1, "1:unread-c")])
+def test_a_reset_before_the_relay_looks_does_not_hide_what_was_read(own, send, monkeypatch, left, word):
+    has_reset, real = threading.Event(), reading.Reading.wait
+    monkeypatch.setattr(reading.Reading, "wait", lambda *given: has_reset.wait(PATIENCE_S) and real(*given))
+    monkeypatch.setattr(reading, "_LOOK_AT_AGENT_S", PATIENCE_S)
     exchange = send()
     own.next().answer(more=RECEIPT)
-    exchange._socket.recv(2**16)
+    exchange._socket.recv(len(exchange._socket.recv(2**16, socket.MSG_PEEK)) - left)
     exchange.reset(), has_reset.set()
-    assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
+    assert own.receipts.get(timeout=PATIENCE_S) == word
 
 
 def test_an_agent_that_gives_its_own_receipts_is_left_to(own, send):
@@ -530,9 +528,11 @@ except ChildProcessError:
 
 
 def test_the_relay_waits_for_a_receipt_that_it_has_yet_to_write_down(own, container, tmp_path):
-    late = "(0.005, 4)\n"
+    late = "self._agent, 0.005\n"
     assert late in bundle.source()
-    (relay := tmp_path / "relay.py").write_text(bundle.source().replace(late, f"{late}    time.sleep(1)\n"))
+    (relay := tmp_path / "relay.py").write_text(
+        bundle.source().replace(late, f"{late}        time.sleep(1)\n")
+    )
     agent = "import os, urllib.request as u\n"
     agent += "u.urlopen(os.environ['OPENAI_BASE_URL'] + '/responses', b'{}').read()"
     with run(own, sys.executable, "-c", agent, launcher=(*container, sys.executable, relay)) as process:

@@ -8,11 +8,11 @@ from contextlib import closing, suppress
 
 from rollbook.relay.exchange import Exchange
 from rollbook.relay.following import Following
-from rollbook.relay.keys import Calls
+from rollbook.relay.keys import Call, Calls
 from rollbook.relay.last_reply import LastReply
 from rollbook.relay.messages import AgentLeft, NotHttp, Reader, in_background, ready, refusal
-from rollbook.relay.reading import cut_at_its_end, send_to_agent, wait_for_reading
-from rollbook.relay.receipts import Outbox
+from rollbook.relay.reading import Reading, send_to_agent
+from rollbook.relay.receipts import Handover, Outbox
 from rollbook.relay.retrying import FLUSH_S
 from rollbook.relay.workers import TICK_S
 
@@ -60,21 +60,23 @@ class Relay:
                 if replied and exchange.call:
                     self._last.answer(number, exchange.call)
                 handover = exchange.handover
-                reply, rest = cut_at_its_end(agent, rest) if handover else (rest, b"")
-                send_to_agent(agent, reply, handover.look if handover else lambda: None)
-                sent, reply, request.body = True, b"", b""
-                if request.closes and not rest:
-                    agent.shutdown(socket.SHUT_WR)
-                drained = handover and wait_for_reading(agent, handover.look, soon=bool(rest))
-                if handover and drained and self._calls.is_read(call, agent):
-                    handover.read()
-            if rest:
-                self._calls.end(call, agent, unread=False)  # A reset from now on throws no reply away.
-                agent.sendall(rest)
-                if request.closes:
-                    agent.shutdown(socket.SHUT_WR)
+                with closing(Reading(agent, rest, closes=request.closes)) as reading:
+                    send_to_agent(agent, rest, handover.look if handover else lambda: None)
+                    sent, rest, request.body = True, b"", b""
+                    with suppress(OSError):  # It may have read the reply and reset already.
+                        if request.closes:
+                            agent.shutdown(socket.SHUT_WR)
+                    if handover and self._is_read(reading, handover, call, agent):
+                        handover.read()
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)
         finally:
             self._calls.end(call, agent, unread=not sent)
         return not request.closes
+
+    def _is_read(self, reading: Reading, handover: Handover, call: Call, agent: socket.socket) -> bool:
+        read = reading.wait(handover.look) and self._calls.is_read(call, agent)
+        if read or reading.came_before_reset():
+            self._calls.note_read(call, agent)
+            return True
+        return False

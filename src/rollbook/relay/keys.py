@@ -93,6 +93,12 @@ class Calls:
             call.look()
             return call.agent is agent and call.answered
 
+    def note_read(self, call: Call, agent: socket.socket) -> None:
+        """No reset of that connection has thrown the reply away, or can."""
+        with self._lock:
+            if call.agent in (agent, None):
+                call.agent, call.answered = None, True
+
     def end(self, call: Call, agent: socket.socket, *, unread: bool) -> None:
         with self._lock:
             if call.agent is agent:
