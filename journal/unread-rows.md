@@ -41,6 +41,8 @@ That would have doubled the requests of agents with long generations, so a recei
 ## Wrong guesses
 
 - A retry first evicted its earlier try at once, if that had not written. The simulator showed a held reply drawn again, where it used to be replayed. A retry now only stops renewals.
+- A tester of the first version found three new bugs. The late word also masked a reply that the trainer had acked by its id, in 5 of 20 runs of an agent that stops its stream early: an ending now records which call it only inferred.
+  `"latest"` refused a slowly read reply whose receipt was 10 ms behind, so it now waits up to 1 s. And a stalled first try's 408 counted as its client's word that the retry's reply was unread.
 - The planted bug `no_second_permission` was hidden by the new guard, so it now removes both.
 
 ## What it costs

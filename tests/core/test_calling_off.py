@@ -29,8 +29,8 @@ def leave_unread(run, call="a"):
     run.declare(receipts=(Receipt(run.run.timeline, call, read=False),))
 
 
-def finish(run):
-    answer = run.declare(ending="finished", latest=True)
+def finish(run, **more):
+    answer = run.declare(ending="finished", latest=True, **more)
     return answer.code if isinstance(answer, commands.Refused) else type(answer).__name__
 
 
@@ -96,7 +96,23 @@ def test_latest_waits_to_hear_whether_the_last_reply_was_read(run, is_read):
 
 def test_latest_is_no_reply_that_was_unread_when_its_client_last_spoke(run):
     run.call("a", outcome=UNKNOWN, cause=NOT_READ_YET)
-    assert finish(run) == "latest_unknown"
+    assert (finish(run), finish(run, waited=True)) == ("Wait", "latest_unknown")
+    read(run, "a")
+    assert finish(run) == "Declared"
+
+
+@pytest.mark.parametrize("ending", [{"ack": "a"}, {"used": ("a",), "latest": True}])
+def test_a_word_that_the_trainers_ack_has_overtaken_masks_nothing(run, ending):
+    run.call("a", outcome=UNKNOWN, cause=NO_RECEIPT)
+    run.declare(ending="finished", **ending)
+    leave_unread(run)
+    assert run.trained() == {"a"}
+
+
+def test_a_refused_try_says_nothing_of_a_reply_that_has_left(run):
+    run.call("a", key=b"k")
+    run.declare(given_up=GivenUp(b"k", 0, unread=False))
+    assert finish(run) == "Declared"
 
 
 @pytest.mark.parametrize(("outcome", "cause"), [(TAKEN, PAUSED), (UNKNOWN, NO_RECEIPT)])

@@ -58,6 +58,8 @@ class Declare(Message):
     """Nothing shows that the id was ever given to an agent, so one that the shard lacks is a mistake."""
     given_up: GivenUp | None = None
     """Like `receipts`, it comes with nothing else."""
+    waited: bool = False
+    """It has waited long enough for the receipt of an agent that was still reading."""
     obeyed: bool = False
     """It has been answered with `sending`, so it does nothing more, and only waits for those sends."""
 

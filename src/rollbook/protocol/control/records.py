@@ -41,7 +41,7 @@ async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
 
     In a pause, the word acts at once but belongs to the next epoch.
     """
-    deadline, backoff, ended_now = now() + timing.LEDGER_PATIENCE, 0.002, False
+    began, backoff, ended_now = now(), 0.002, False
     while True:
         answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
         if isinstance(answer, commands.Declared):
@@ -49,7 +49,8 @@ async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
             if not answer.sending:
                 return replace(answer, ended_now=ended_now)
             word = replace(word, obeyed=True)
-        if now() >= deadline:
+        word = replace(word, waited=now() >= began + 2 * timing.RECEIPT)
+        if now() >= began + timing.LEDGER_PATIENCE:
             raise ApiError(503, "sending", f"A reply is being sent to {word.rollout}. Ask again.")
         await asyncio.sleep(backoff)
         backoff = min(2 * backoff, timing.HEARTBEAT)

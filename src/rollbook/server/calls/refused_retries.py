@@ -34,7 +34,7 @@ class RefusedRetries:
         """For a request that has shown its rollout's key. A client that gives receipts speaks for itself."""
         if not (key := (this := try_in(headers)).key) or receipts.DELIVERY in headers:
             return
-        self._waiting[rollout, GivenUp(key_digest(key), this.retries)] = now()
+        self._waiting[rollout, GivenUp(key_digest(key), this.retries, unread=False)] = now()
         if len(self._waiting) > _MOST_WAITING:
             del self._waiting[next(iter(self._waiting))]
         if self._telling < _AT_ONCE:
