@@ -93,7 +93,7 @@ async def serve(folder):
     from rig.internals import home_of, named
     from rollbook.config import load
 
-    home_of("put_off_death").put_off_death = asyncio.Event().wait  # Its timer is on the kernel's clock.
+    home_of("put_off_death").put_off_death = lambda *_: asyncio.Event().wait()  # The kernel times it.
     from rollbook.server import keeper, worker
 
     def spawn(role, work):

@@ -74,11 +74,11 @@ async def test_a_turn_takes_as_many_of_a_crowd_as_it_has_time_for(cost_s, each_t
     assert order == list(range(200))
 
 
-async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, monkeypatch):
+async def test_a_request_that_waits_too_long_is_refused_before_a_reply_is(full, monkeypatch):
     monkeypatch.setattr(timing, "OVERLOADED", -1)
     waits = full.for_reply(), full.for_reply(), full.for_request(retry=False)
     _, reply, request = await asyncio.gather(*waits, return_exceptions=True)
-    assert reply is None
+    assert isinstance(reply, float)
     assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
 
 

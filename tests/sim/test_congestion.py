@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 
+from rollbook.protocol import timing
 from rollbook.protocol.congestion import Congestion
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.quorum import Quorum
@@ -35,12 +36,14 @@ def test_windows_that_ignore_how_long_rows_take_flood_it():
 @pytest.mark.parametrize(
     "undone",
     [
-        Plant(Quorum._tick, "_ROUNDS * min", "0 * min"),
+        Plant(Quorum._aim, "_ROUNDS * min", "0 * min"),
         Plant(Feed._appended, "self._trip_s + reply.waited_s", "0"),
     ],
     ids=["no room for rounds", "rounds pass for queues"],
 )
-def test_slow_rounds_starve_it_without(undone):
+def test_slow_rounds_starve_it_without(undone, monkeypatch):
+    for limit in "IN_LINE", "ADMISSION":  # Or its rows would give up before the share is known.
+        monkeypatch.setattr(timing, limit, 100)
     assert share_of_capacity(0.3, 4, 100_000, undone) < 0.9
 
 

@@ -5,6 +5,8 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import keeper_name, shard_of
 from rollbook.core.cluster.space import Room, Thresholds
@@ -16,10 +18,13 @@ from rollbook.protocol.keepers import janitor, log, membership, quorum, reading
 from rollbook.protocol.keepers.disk_budget import DiskBudget, Filling
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.open_rows import OpenRows
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.space import headroom, watch_space
+from rollbook.sim.connection import Connection
 from rollbook.sim.disk import OpenFile
+from rollbook.sim.history import Generated
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
 from tests.sim.support import SEEDS
@@ -204,11 +209,40 @@ async def a_full_disk_stands_aside_until_it_has_room(stage):
         await stage.health()
 
 
+@script(Plant(OpenRows.refusal, "if not fits:", "if False:"), "ran out", shards=3)
+async def calls_that_a_pause_gathers_leave_room_to_delete(stage):
+    generate, request = Connection.generate, Connection._request
+
+    async def generate_large(self, call, *more):
+        draft = await generate(self, call, *more)
+        draft = replace(draft, row=draft.row + bytes(RECORD))
+        self._world.history.calls[call] = Generated(self.exchange, draft.history_digest, draft.row)
+        return draft
+
+    with (
+        patch.object(Connection, "generate", generate_large),
+        patch.object(Connection, "_request", lambda self: replace(request(self), size=RECORD)),
+        small_disks(stage, dict.fromkeys(stage.cluster.hosts, SIZE // 5)),
+    ):
+        prepared, calls = await stage.prepare(stage.workers[0], "c"), []
+        for number in range(120):
+            calls.append(stage.send(stage.workers[number % 3]))
+            await asyncio.sleep(0.01)
+        await stage.requests.commit("c", prepared.epoch)
+        await asyncio.gather(*(call.over for call in calls))
+        assert {call.exchange.error for call in calls} == {None, "disk_full"}
+        assert all(call.exchange.read or not call.exchange.generated for call in calls)
+        await delete(stage, await store(stage, RECORD))
+        prepared = await stage.prepare(stage.workers[0], "d")
+        assert (await stage.requests.commit("d", prepared.epoch)).state == "committed"
+
+
 @script(Plant(Replica._follow, "request.starved and", "False and"), "never ended")
 async def a_full_disk_that_stands_aside_gains_by_deletions(stage, kept=0):
     janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.
     with ExitStack() as stack:
         with patch.object(janitor.Janitor, "_compact", lambda _: asyncio.sleep(0)):
+            await asyncio.sleep(1)  # A compaction that has begun goes on for as long as it finds work.
             full, names = stage.leader, await store(stage, 300_000)
             await asyncio.sleep(3)
             await store(stage, 50_000)

@@ -67,16 +67,18 @@ def test_no_call_waits_30_s_before_the_model_or_after_it_and_few_tries_reach_the
     stalls_after_s, step_s
 ):
     before_s, after_s, tries = stall_beside_a_pause(stalls_after_s, step_s=step_s)
-    assert before_s < LONGEST_S > after_s and tries < 300
+    assert before_s < LONGEST_S > after_s and tries < 100
 
 
 def test_rows_in_line_would_each_spend_their_patience_in_turn():
-    assert stall_beside_a_pause(27, Plant(Window.give_up, "if self.moving", "if True"))[1] > LONGEST_S
+    in_turn = Plant(Window.give_up, "if self.moving", "if True")
+    assert stall_beside_a_pause(27)[1] < 1.25 * timing.LEDGER_PATIENCE
+    assert stall_beside_a_pause(27, in_turn)[1] > timing.IN_LINE
 
 
 def test_commands_would_be_tried_without_rest():
     restless = Plant(shard_client._longest_backoff_s, "timing.UNHURRIED", "timing.HEARTBEAT / 2")
-    assert stall_beside_a_pause(27, restless)[2] > 600
+    assert stall_beside_a_pause(27, restless)[2] > 1.5 * stall_beside_a_pause(27)[2]
 
 
 async def the_only_follower_that_has_an_arrival_is_the_first_to_be_dropped(stage):

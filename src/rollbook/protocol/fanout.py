@@ -31,7 +31,7 @@ from rollbook.protocol.messages import (
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import Deferred, Expected, ask, beside, every, running_loop
+from rollbook.protocol.waiting import Deferred, Expected, Signal, ask, beside, every, now, running_loop
 
 T = TypeVar("T")
 Told = TypeVar("Told", bound=Observe | Poll | Reopen)
@@ -69,6 +69,9 @@ class Fanout:
         self._leads = {placement.leader: shard for shard, placement in enumerate(process.view.placements)}
         self._first: dict[str, asyncio.Task[dict[str, Reply]]] = {}
         self._reached: set[str] = set()
+        self._late: dict[str, Reply] = {}
+        """Answers that came after their tries were over. Each serves for that worker's next."""
+        self._answered = Signal()
         for host, members in self._by_host.items():
             self._first |= dict.fromkeys(members, process.crew.spawn(self._gather(host, members)))
 
@@ -104,7 +107,28 @@ class Fanout:
             if not isinstance(reply, Unanswered | Declined):
                 self._reached.add(worker)
             return reply
-        return await self._routes.ask(worker, self._request, self._seconds)
+        return await self._ask_alone(worker)
+
+    async def _ask_alone(self, worker: str) -> Reply | None:
+        """An answer to any earlier try counts too, or a worker that is always late would never be heard."""
+        asked, failed = now(), False
+
+        def hear(reply: Reply | None) -> None:
+            nonlocal failed
+            if not (failed := reply is None or type(reply) is Unanswered) and reply:
+                self._late[worker] = reply
+                self._routes.heard(worker)
+            self._answered.fire()
+
+        if worker not in self._late:
+            self._routes.post(
+                worker, self._request, timing.REPORT, tried := Expected(self._process.crew, hear)
+            )
+            running_loop().call_later(timing.REPORT, tried.cancel)
+            await self._answered.until(lambda: failed or worker in self._late, self._seconds)
+        if worker not in self._late:
+            await self._routes.missed(worker, asked)
+        return self._late.pop(worker, None)
 
     async def _gather(self, host: str, workers: list[str]) -> dict[str, Reply]:
         if self._direct:

@@ -16,6 +16,8 @@ from rollbook.core.commands.tracing import *
 
 class Answers(Message):
     answers: list["Answer"]
+    strained: bool = False
+    """The leader is short of CPU. It then answers even a single command of a call in this way."""
 
 
 Rolling = Hold | Release | FindHold | Overrule | ListUncut | ReadProgress

@@ -1,8 +1,9 @@
 """Which new call gets the generation of which abandoned one.
 
-A sandbox's snapshot may drop its connections. The abandoned call's worker then keeps the generation, as an
-*orphan*, and the shard names it to one equal request. The tokens go from worker to worker. The shard has no
-clock, so it may name an orphan that has expired, and the new call then generates afresh.
+A sandbox's snapshot may drop its connections, and a slow ledger may fail a finished reply. The abandoned
+call's worker then keeps the generation, as an *orphan*, and the shard names it to one equal request. The
+tokens go from worker to worker. The shard has no clock, so it may name an orphan that has expired, and the
+new call then generates afresh.
 """
 
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 
 LEFT = ("client_left", "client_silent")
-"""Apart from a retry, the only causes that leave an orphan."""
+"""Apart from a retry and the ledger's own delay, the only causes that leave an orphan."""
 
 
 def note_lapse(entry: Entry, rollout: str) -> None:
@@ -53,8 +54,9 @@ def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
 
 def leave_orphan(entry: Entry, call: Call, cause: str, interruption: Interruption) -> None:
     """Only in the entry that abandons the call, so that a late copy cannot undo the trainer's word."""
-    left = call.state is DROPPED and cause in LEFT and not (call.adoption and call.adoption.given_up)
-    if left and (interruption == "pause" or was_held(entry.book, call)):
+    left = call.state is DROPPED and (cause in LEFT or interruption == "delay")
+    given_up = call.adoption and call.adoption.given_up
+    if left and not given_up and (interruption != "roll" or was_held(entry.book, call)):
         entry.add(facts.Orphaned(call.rollout, call.id))
 
 

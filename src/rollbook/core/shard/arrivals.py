@@ -28,7 +28,6 @@ from rollbook.core.shard.state.branch import DISPLACED, OVERTAKEN, Branch
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
 _KEPT_REFUSALS = 2 * limits.REMEMBERED_REQUESTS
-_BUSY = "Calls are coming faster than the ledger can store them. Try again."
 
 
 def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answer:
@@ -80,8 +79,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         return refusal
     # A reply or a generation that is waiting for this request costs nothing more, and must not be lost.
     awaited = repeat or (equal and any(call.adoption and call.adoption.orphaned for call in equal))
-    if not awaited and (after_s := entry.admission(not parent.id, command.kept_back + (not retry))):
-        return Refused(503, commands.BUSY, _BUSY, retry_after_s=after_s)
+    if not awaited and (refusal := entry.admission(command, not parent.id)):
+        return refusal
     if repeat:
         action, earlier, rivals, _ = repeat
         if action is Action.WAIT:

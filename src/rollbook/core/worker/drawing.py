@@ -50,6 +50,8 @@ class Drawing:
     saved: list[bytes] | None = None
     """Those, once they have been asked for."""
     saved_draws: int = 0
+    unread_s: float = 0.0
+    """How long the engine's last answer waited for this worker to read it."""
     engine: str = ""
     usage: tuple[int, int] | None = None
     unrecorded: bool = False

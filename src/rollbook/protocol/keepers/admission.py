@@ -11,10 +11,12 @@ import math
 from rollbook.core import commands
 from rollbook.core.backlog import CALM_S, STANDING_S, Backlog
 from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.keepers.open_rows import OpenRows
 from rollbook.protocol.waiting import now
 
 SHORT_S = 1.0
 """In a lasting overload, a row waits for about this long."""
+_BUSY = "Calls are coming faster than the ledger can store them. Try again."
 _LEAST_CALLS = 2
 _RECOUNT_S = 0.5
 _GENERATIONS = 64
@@ -65,11 +67,15 @@ class _Calls:
 class Admission:
     """A first call's row holds a whole history. A crowd of those must not shut out the running rollouts."""
 
-    def __init__(self, log: Log) -> None:
-        self._kinds = _Calls(log, first=False), _Calls(log, first=True)
+    def __init__(self, log: Log, rows: OpenRows) -> None:
+        self._kinds, self._rows = (_Calls(log, first=False), _Calls(log, first=True)), rows
 
-    def __call__(self, first: bool, new: int) -> int:
-        return self._kinds[first].refusal_s(new)
+    def __call__(self, arrival: commands.Arrive, first: bool) -> commands.Refused | None:
+        if after_s := self._kinds[first].refusal_s(arrival.kept_back + (not arrival.request.retry)):
+            return commands.Refused(503, commands.BUSY, _BUSY, retry_after_s=after_s)
+        return self._rows.refusal(arrival)
 
     def stored(self, record: commands.Record) -> None:
+        assert record.draft
+        self._rows.stored(record.attempt, len(record.draft.row))
         self._kinds[not record.built_on or record.built_on.basis is None].stored(record.delay)

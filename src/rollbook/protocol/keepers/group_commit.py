@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from rollbook.protocol.messages import NotLeader, Reply
 from rollbook.protocol.waiting import Deferred, now, running_loop
@@ -32,6 +32,9 @@ class GroupCommit:
     @property
     def outstanding(self) -> bool:
         return bool(self._waiters) and self._waiters[0][0] <= self.pushed
+
+    def held(self) -> Iterator[Reply]:
+        return (reply for _, _, reply in self._waiters)
 
     def push_within(self, longest_s: float) -> None:
         """Nobody may ask for a longer wait than this, so a push that is planned is soon enough."""

@@ -1,4 +1,4 @@
-"""The generations that a worker keeps for calls which a snapshot or another client's retry ended.
+"""The generations that a worker keeps for calls which a snapshot, a retry or a slow ledger ended.
 
 Each goes to the first call that asks for it, and to no other. That call may itself be abandoned while it
 waits, and then its wait is an orphan too, so a generation lasts through any number of snapshots.
@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from rollbook.core import commands
 from rollbook.core.commands import Draft, Interruption
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, Elsewhere
 from rollbook.core.shard.adoption import LEFT
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
@@ -38,6 +38,8 @@ class _Orphan:
     wanted: bool = False
     """The shard has said that a retry may have it."""
     adopter: str | None = None
+    delayed_in: str | None = None
+    """Its rollout, while it is `unannounced`."""
     changed: Signal = field(default_factory=Signal)
 
     def expire_in(self, seconds: float) -> None:
@@ -50,6 +52,8 @@ class Orphans:
         self._process, self._gate, self._ledger = process, gate, ledger
         self.crew = process.crew
         self._kept: dict[str, _Orphan] = {}
+        self.unannounced: dict[str, dict[str, _Orphan]] = {}
+        """By rollout and call, those that a slow ledger has left and has yet to hear of."""
         self._checkpoint = math.inf
         """The epoch of the pause or the roll that is under way."""
         self._reopened_at = -math.inf
@@ -68,12 +72,14 @@ class Orphans:
         if gate.epoch > self._checkpoint:
             self._reopened_at = now()
             for orphan in self._kept.values():
-                if orphan.expires == math.inf:
+                if orphan.expires == math.inf and not orphan.delayed_in:
                     orphan.expire_in(timing.ADOPTION)
         self._checkpoint = gate.epoch if gate.closed or gate.rolling else math.inf
 
     def interruption(self, error: ApiError, arrived: float) -> Interruption | None:
         """What may have made a call end so, with nothing sent. Only the shard knows whom a roll holds."""
+        if error.code == "ledger_unavailable" and not isinstance(error, Elsewhere):
+            return "delay"
         if error.code not in _CAUSES:
             return None
         if self._gate.closed or (self.after_pause and arrived <= self._reopened_at):
@@ -89,12 +95,31 @@ class Orphans:
         draft.add_done_callback(lambda _: orphan.changed.fire())
         self.crew.spawn(self._expire(call, orphan))
 
+    def keep_delayed(self, call: str, rollout: str) -> None:
+        """After `keep`. No retry can have it until the shard has heard of it, however long that takes."""
+        orphan = self.unannounced.setdefault(rollout, {})[call] = self._kept[call]
+        orphan.expires, orphan.delayed_in = math.inf, rollout
+
+    async def announced(self, rollout: str) -> None:
+        """A retry that overtook the outcome would take the call for an open one, and generate afresh."""
+        while orphans := self.unannounced.get(rollout):
+            await next(iter(orphans.values())).changed.wait()
+
+    def _note_announced(self, call: str, orphan: _Orphan) -> None:
+        if rollout := orphan.delayed_in:
+            del self.unannounced[rollout][call]
+            if not self.unannounced[rollout]:
+                del self.unannounced[rollout]
+            orphan.delayed_in = None
+            orphan.expire_in(timing.PROMISED)  # An overloaded shard may refuse the first retries.
+
     def settled(self, outcome: commands.Settle, answer: commands.Answer, timeline: int) -> None:
         """Act on the shard's answer to the abandoned call's outcome."""
         if not isinstance(answer, commands.Keep):
             self.drop(outcome.attempt)
         elif orphan := self._kept.get(outcome.attempt):
             orphan.wanted = True
+            self._note_announced(outcome.attempt, orphan)
             if answer.held and not orphan.adopter:
                 self.crew.spawn(self._sit_out_hold(outcome, orphan, timeline))
 
@@ -116,6 +141,7 @@ class Orphans:
 
     def drop(self, call: str) -> None:
         if orphan := self._kept.pop(call, None):
+            self._note_announced(call, orphan)
             orphan.draft.cancel()
             unclaimed = orphan.wanted and not orphan.adopter
             orphan.draft.add_done_callback(

@@ -96,6 +96,7 @@ class Calls:
                 by_receipt=by_receipt,
                 direct=direct,
                 prompt=prompt,
+                size=seat.size,
                 moved=bool(key) and receipts.MOVED in http.headers,
             )
             reached = arrival.current().reached
