@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from rollbook import CheckpointRefused, TimelineEnded
+from rollbook import CheckpointRefused, Rollbook, TimelineEnded
 from rollbook.host.local_cluster import DRAIN_S
 from tests.archives.support import checkpoint, client, create, files, moved, rollbook, unopenable
 from tests.support.http import bearer, fetch
@@ -88,3 +88,29 @@ def test_a_clean_stop_finishes_a_save_that_takes_longer_than_calls_may(new_scene
             scene.cluster._up.wait(DRAIN_S + 2)
     assert scene.cluster._up.wait(60) == 0
     assert "on-notice: sound" in rollbook("archive", "verify", archive)
+
+
+def test_a_host_with_a_bare_directory_leaves_restores_pins_and_resumes_to_the_others(
+    new_scene, tmp_path, monkeypatch
+):
+    """Each host reaches the archive through its working directory."""
+    (archive := tmp_path / "archive").mkdir()
+    book = client(new_scene(options=["--archive", archive]))
+    for name in "good", "bad":
+        checkpoint(book, name, wait_saved=True)
+    monkeypatch.chdir(tmp_path)
+    cluster = new_scene(hosts=3, options=["--archive", "/proc/self/cwd/archive"]).cluster
+    (tmp_path / "bare/archive").mkdir(parents=True)
+    (host := cluster.hosts[0]).kill()
+    monkeypatch.chdir(tmp_path / "bare")
+    host.restart()
+    cluster.wait_until_healthy()
+    book = Rollbook(host.workers, token=cluster.token)
+    book.restore(book.load("good").name)
+    book.pin("best-")
+    assert rollbook("archive", "list", archive).splitlines()[-1].startswith("good")
+    assert (archive / "checkpoints/best-.pinned").exists()
+    checkpoint(book, "next")
+    until(lambda: (archive / "checkpoints/next.manifest").exists(), "another host to save it")
+    book.delete_checkpoints(["good", "next"], force=True)
+    assert book.resume().checkpoint.name == "next"

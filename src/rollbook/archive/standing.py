@@ -37,8 +37,8 @@ class Found(NamedTuple):
 
 
 def is_own(location: str, setting: str | None) -> bool:
-    """Whether it is the archive that a cluster's `archive` setting names."""
-    return setting is not None and setting.rstrip("/") == location.rstrip("/")
+    """Whether it is the archive that a cluster's `archive` setting names, or its `source`."""
+    return bool(setting) and (setting or "").rstrip("/") == location.rstrip("/")
 
 
 async def _read_journal(archive: Archive) -> tuple[tuple[Turn, ...], list[earlier.Entry]]:
@@ -177,7 +177,7 @@ class Reporter:
     def _may_mark(self, standing: Standing, run: Run, saving: Checkpoint | None) -> bool:
         if self.is_own:
             return may_mark_own(standing, run)
-        is_source = run.source == self._archive.location
+        is_source = is_own(self._archive.location, run.source)
         return may_mark_other(standing, run, home_of(self._setting), saving, is_source=is_source)
 
     async def number_for(self, found: Found, checkpoint: Checkpoint) -> int:
@@ -200,7 +200,7 @@ class Reporter:
         on_way = checkpoint.is_within(reach_of(run.open_way), run.cluster)
         if not (checkpoint.is_by(run.cluster) and run.has_moved and on_way):
             return
-        came_from_it = run.source == self._archive.location and bool(run.origins)
+        came_from_it = is_own(self._archive.location, run.source) and bool(run.origins)
         if not (self.is_own or came_from_it or standing.turn_of(run) is not None):
             return
         if standing.has_passed(run) or not standing.is_marked_by(run):
