@@ -89,7 +89,8 @@ class Updates:
                 if seen != (seen := self._state[_ABORTS]):
                     for finished in self._running:
                         _settle(finished, False)
-                if new := range(read, self._named.value):
+                # It takes no lock, which a process that is killed would keep for ever.
+                if new := range(read, self._named.get_obj().value):
                     names, read = set(map(self._name, new)), new.stop
                     for finished in (each for each, name in self._running.items() if name in names):
                         _settle(finished, False)
