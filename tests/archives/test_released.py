@@ -185,6 +185,19 @@ def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
         assert answer.status == (424 if file.parts[-4] == "h2" else 200)
 
 
+def test_a_drained_host_has_handed_its_transcripts_to_the_others(new_scene):
+    book = client(scene := new_scene(hosts=4, workers=1))
+    book.release_rollouts(before := finished(scene, 24, turns=1))
+    written = {file.stem: file.stat().st_mtime for file in kept(scene)}
+    leaving = kept(scene)[-1].parts[-4]
+    rollbook("host", "drain", leaving, "--dir", scene.cluster.dir)
+    book.release_rollouts(after := finished(scene, 24, turns=1))
+    assert leaving not in {file.parts[-4] for file in kept(scene)}
+    assert sorted(row.rollout for row in book.calls(released=True)) == sorted(before + after)
+    moved = {file.stem: file.stat().st_mtime for file in kept(scene) if file.stem in written}
+    assert moved == pytest.approx(written, abs=1)  # Each is kept only for the rest of its time.
+
+
 def test_one_whose_id_has_left_no_tombstone_can_still_be_read(new_scene):
     """So it is with a retired id, once its shard has next been compacted."""
     book = client(scene := new_scene())

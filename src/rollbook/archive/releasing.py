@@ -21,9 +21,11 @@ from rollbook.archive.parts import (
     Moved,
     OfReleased,
     ReadReleased,
+    TakeReleased,
 )
 from rollbook.archive.transcripts import Transcript, Transcripts
 from rollbook.core import commands
+from rollbook.core.cluster.hosts import note_transcripts
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import EMPTY, Run
 from rollbook.core.commands import Outline, Row, Scope, Step
@@ -32,6 +34,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.sample_reader import SampleReader
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
 
@@ -71,7 +74,7 @@ async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> set[st
         async with asyncio.timeout(KEEP_S):
             while left:
                 run = view.run
-                hosts = set(run.hosts) - unusable - run.crowded.keys() - set(run.draining)
+                hosts = _hosts_with_room(run) - unusable
                 if by_host := _workers_by_host(run.roster.keys() - failed, hosts):
                     await every(send(name, own) for name, own in _shares(left, by_host).items())
                 elif _workers_by_host(failed, hosts):
@@ -81,6 +84,10 @@ async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> set[st
                     logger.warning("No host has the room to keep up to %d released rollouts.", len(left))
                     left.clear()
     return left
+
+
+def _hosts_with_room(run: Run) -> set[str]:
+    return set(run.hosts) - run.crowded.keys() - set(run.draining)
 
 
 def _shares(rollouts: Iterable[str], by_host: dict[str, list[str]]) -> dict[str, list[str]]:
@@ -242,6 +249,11 @@ async def do(worker: Worker, folder: Transcripts, job: OfReleased) -> Moved:
                 return Moved(names=await asyncio.to_thread(folder.names, job.after, _NAMES))
             case ReadReleased():
                 return Moved(files=await asyncio.to_thread(folder.read, job.names, _READ_BYTES))
+        await _note(worker, kept=True)
+        if isinstance(job, TakeReleased):
+            for name, (data, age_s) in job.files.items():
+                await asyncio.to_thread(folder.take_over, name, data, age_s)
+            return Moved()
         shards, left = Shards(await worker.enrolled()), list(job.rollouts)
         await shards.require_timeline(job.timeline)
 
@@ -254,6 +266,43 @@ async def do(worker: Worker, folder: Transcripts, job: OfReleased) -> Moved:
         return Moved()
     except OSError as error:
         raise ApiError(424, _NO_DISK, f"Cannot use the released rollouts' folder: {error}") from error
+
+
+async def _note(worker: Worker, *, kept: bool) -> None:
+    """Tells the run whether a drain must wait for this host's folder. `hand_over` makes up for a failure."""
+    view, host = worker.process.view, worker.process.host
+    if note_transcripts(view.run, host, kept=kept):
+        with suppress(ControlUnavailable):
+            await view.update(lambda run, _: note_transcripts(run, host, kept=kept))
+
+
+async def hand_over(worker: Worker, folder: Transcripts) -> None:
+    """One worker of each host calls it now and then. If the host drains, it moves its files to the others."""
+    dispatcher, view = Dispatcher(worker), worker.process.view
+
+    async def send(name: str, own: list[str], files: dict[str, bytes]) -> bool:
+        ages_s = await asyncio.to_thread(folder.ages_s, own)
+        job = TakeReleased("", (), {each: (files[each], age_s) for each, age_s in ages_s.items()})
+        if is_taken := bool(result_of(await dispatcher.send(name, job))):
+            await asyncio.to_thread(folder.remove, own)
+        return is_taken
+
+    def is_draining() -> bool:
+        return worker.process.host in view.run.draining
+
+    if not worker.session or (worker.process.host in view.run.with_transcripts and not is_draining()):
+        return
+    while names := await asyncio.to_thread(folder.names, "", _NAMES):
+        await _note(worker, kept=True)
+        while names:
+            by_host = _workers_by_host(view.run.roster, _hosts_with_room(view.run))
+            if not (is_draining() and by_host):
+                return
+            files = await asyncio.to_thread(folder.read, names[:_READ_AT_ONCE], _READ_BYTES)
+            if not any(await every(send(*each, files) for each in _shares(files, by_host).items())):
+                return
+            names = names[len(files) :]
+    await _note(worker, kept=False)
 
 
 async def _transcript(shards: Shards, rollout: str, at: float) -> Transcript | None:

@@ -10,6 +10,7 @@ See journal/a-week-with-no-operator.md.
 import os
 import time
 import uuid
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -53,19 +54,38 @@ class Transcripts:
 
     def write(self, transcript: Transcript) -> None:
         """It takes the place of one from before a restore."""
-        hour, name = self._root / str(int(time.time() // _HOUR_S)), transcript.outline.rollout + _SUFFIX
+        hour = self._root / str(int(time.time() // _HOUR_S))
+        self._write(hour, name := transcript.outline.rollout + _SUFFIX, files.encode(transcript))
+        for other in self._hours():
+            if other != hour:
+                (other / name).unlink(missing_ok=True)
+
+    def take_over(self, name: str, data: bytes, age_s: float) -> None:
+        """Keeps another host's file for the rest of its time, unless a later one of that name is here."""
+        written = time.time() - age_s
+        file = self._root / str(int(written // _HOUR_S)) / Path(name).name
+        if not ((own := paths.status(file)) and own.st_mtime > written):
+            self._write(file.parent, file.name, data)
+            os.utime(file, (written, written))
+
+    def ages_s(self, names: Iterable[str]) -> dict[str, float]:
+        found = ((name, paths.status(self._root / name)) for name in names)
+        return {name: time.time() - status.st_mtime for name, status in found if status}
+
+    def remove(self, names: Iterable[str]) -> None:
+        for name in names:
+            (self._root / name).unlink(missing_ok=True)
+
+    def _write(self, hour: Path, name: str, data: bytes) -> None:
         for folder in self._root, hour:
             folder.mkdir(mode=0o700, exist_ok=True)
         unfinished = hour / f"{uuid.uuid4().hex}.partial"
         try:
             with open(os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-                file.write(files.encode(transcript))
+                file.write(data)
             unfinished.replace(hour / name)
         finally:
             unfinished.unlink(missing_ok=True)
-        for other in self._hours():
-            if other != hour:
-                (other / name).unlink(missing_ok=True)
 
     def find(self, rollout: str) -> dict[str, bytes]:
         return self.read([f"{hour.name}/{rollout}{_SUFFIX}" for hour in self._hours()])

@@ -5,7 +5,7 @@ import logging
 from pathlib import Path
 
 from rollbook.adapters.storage.space import LedgerSpace
-from rollbook.archive import thinning
+from rollbook.archive import releasing, thinning
 from rollbook.archive.handover import job_runner
 from rollbook.archive.transcripts import Transcripts
 from rollbook.config import Config
@@ -33,11 +33,11 @@ def follow(worker: Worker, config: Config, *, thins: bool) -> None:
     if config.archive or rule.checkpoints:
         crew.spawn(thinning.keep_thinning(worker, config.archive, rule.checkpoints))
     if thins:
-        crew.spawn(_keep_thinning(folder, config, host_dir / "ledger"))
+        crew.spawn(_keep_thinning(worker, folder, config, host_dir / "ledger"))
 
 
-async def _keep_thinning(folder: Transcripts, config: Config, ledger: Path) -> None:
-    """A transcript goes when its time is up, or sooner if the disk needs the room."""
+async def _keep_thinning(worker: Worker, folder: Transcripts, config: Config, ledger: Path) -> None:
+    """A transcript goes when its time is up, or sooner if the disk needs the room. A drain moves it."""
     trouble, told = Trouble(logger, "Removing released rollouts"), False
     while True:
         with trouble.catching(OSError):
@@ -47,4 +47,5 @@ async def _keep_thinning(folder: Transcripts, config: Config, ledger: Path) -> N
                 if await asyncio.to_thread(folder.thin, excess) and not told:
                     logger.info("Released rollouts now go before their time, to leave the disk room.")
                     told = True
+            await releasing.hand_over(worker, folder)
         await asyncio.sleep(_EVERY_S)

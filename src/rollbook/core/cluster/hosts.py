@@ -122,7 +122,16 @@ def holds(run: Run, placements: Sequence[Placement], host: str) -> str | None:
     """What the cluster still keeps on this host."""
     if copies := sum(host in placement.members for placement in placements):
         return f"{copies} {'copy' if copies == 1 else 'copies'}"
+    if host in run.with_transcripts and host in running(run):  # Those of a dead host are lost with it.
+        return "released transcripts"
     return "an etcd member" if host in (*run.seats, *run.unseated) else None
+
+
+def note_transcripts(run: Run, host: str, *, kept: bool) -> Change | None:
+    if kept == (host in run.with_transcripts):
+        return None
+    others = (each for each in run.with_transcripts if each != host and each in run.hosts)
+    return Change(replace(run, with_transcripts=(*others, *[host] * kept)))
 
 
 def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | None:
