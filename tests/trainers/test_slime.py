@@ -6,6 +6,8 @@ import importlib
 import json
 import pkgutil
 import sys
+from copy import copy
+from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
@@ -34,6 +36,8 @@ async def agent(episode):
     if episode.task["prompt"] == "endless":
         await asyncio.Event().wait()
     messages = [{"role": "user", "content": episode.task["prompt"]}]
+    if episode.task["prompt"] == "silent":
+        return Outcome(0.0, None)
     _, reply = await ask(episode, messages)
     aside, _ = await ask(episode, [{"role": "user", "content": "A side call."}])
     call, _ = await ask(episode, [*messages, reply, {"role": "user", "content": "Go on."}])
@@ -86,6 +90,18 @@ def prompt(text="Hello", label="2"):
     return Sample(index=5, prompt=text, label=label, metadata={"mine": 1})
 
 
+def generate_as_slime(adapter, args, sample, *, evaluation=False):
+    """With the settings of slime's `GenerateState`, and the arguments that its `generate_and_rm` gives."""
+    parameters = {"temperature": 1.0, "top_p": args.rollout_top_p, "top_k": args.rollout_top_k}
+    parameters |= {"stop": None, "skip_special_tokens": False, "no_stop_trim": True}
+    if args.rollout_top_p != 1.0 and not evaluation:
+        parameters["custom_params"] = {"return_top_p_token_ids": True}
+    if evaluation and getattr(args, "use_score_centering", False):
+        args = copy(args)
+        args.use_score_centering = False
+    return adapter.generate(args, sample, parameters, evaluation=evaluation)
+
+
 async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
     adapter, args, _ = slime
     made = await adapter.generate(args, prompt(), {"max_new_tokens": 500, "stop": None, "no_stop_trim": True})
@@ -125,7 +141,7 @@ async def test_the_agent_may_be_a_command_in_a_sandbox(slime, tmp_path):
 async def test_a_top_p_comes_with_the_tokens_that_it_left(slime):
     adapter, args, _ = slime
     vars(args).update(rollout_top_p=0.9, rollout_top_k=5)
-    for made in await adapter.generate(args, prompt(), {"top_p": 0.9, "top_k": 5}):
+    for made in await generate_as_slime(adapter, args, prompt()):
         ids, offsets = made.rollout_top_p_token_ids, made.rollout_top_p_token_offsets
         tokens = zip(made.tokens[-made.response_length :], made.loss_mask, strict=True)
         assert [ids[start:end] for start, end in pairwise(offsets)] == [
@@ -133,6 +149,19 @@ async def test_a_top_p_comes_with_the_tokens_that_it_left(slime):
         ]
 
 
+async def test_a_top_p_is_pinned_whatever_the_agent_sends(slime, book):
+    async def wilful(episode):
+        return await agent(replace(episode, sampling={"temperature": 0.2, "frequency_penalty": 1.5}))
+
+    adapter, args, _ = slime
+    sys.modules["slime_agent"].agent = wilful
+    vars(args).update(rollout_top_p=0.9, rollout_top_k=5)
+    made, _ = await generate_as_slime(adapter, args, prompt())
+    used = book().samples(made.metadata["rollout"])[0].spans[0].sampling
+    assert used.items() >= (UNCHANGED | {"top_p": 0.9, "top_k": 5}).items()
+
+
+@pytest.mark.parametrize("evaluates_first", [False, True])
 @pytest.mark.parametrize(
     ("setting", "advice"),
     [
@@ -140,11 +169,23 @@ async def test_a_top_p_comes_with_the_tokens_that_it_left(slime):
         ({"use_rollout_routing_replay": True}, "--routed-experts"),
     ],
 )
-async def test_a_loss_that_needs_what_the_cluster_does_not_record_stops_the_job(slime, setting, advice):
+async def test_a_loss_that_needs_what_the_cluster_does_not_record_stops_the_job(
+    slime, setting, advice, evaluates_first
+):
     adapter, args, _ = slime
     vars(args).update(setting)
+    if evaluates_first:
+        await generate_as_slime(adapter, args, prompt(), evaluation=True)
     with pytest.raises(AgentFailed, match=advice):
-        await adapter.generate(args, prompt(), {})
+        await generate_as_slime(adapter, args, prompt())
+
+
+async def test_a_rollout_with_no_call_has_a_route_that_slime_accepts(slime):
+    adapter, args, _ = slime
+    vars(args).update(use_rollout_routing_replay=True, num_layers=3, moe_router_topk=2, num_experts=61)
+    (made,) = await generate_as_slime(adapter, args, prompt("silent"))
+    assert made.rollout_routed_experts.shape == (len(made.tokens) - 1, 3, 2)
+    assert made.rollout_routed_experts.any(axis=-1).all() and not any(made.loss_mask)
 
 
 def test_top_logprobs_and_experts_take_slimes_shapes(slime):
@@ -246,6 +287,16 @@ def test_a_rollout_counts_once_in_its_own_group(slime):
     raw, normalised = adapter.normalise_rewards(args, samples)
     assert raw == [1, 1, 1, 0, 9, 9]
     assert normalised == pytest.approx([0.7071] * 3 + [-0.7071, 0, 0], abs=1e-4)
+
+
+@pytest.mark.parametrize("kind", [np.int64, np.bool_, np.float32, bool])
+def test_a_reward_may_be_any_finite_number(slime, kind):
+    adapter, args, _ = slime
+    samples = [Sample(group_index=0, index=n, reward=reward) for n, reward in enumerate([kind(1), 0.0])]
+    assert adapter.normalise_rewards(args, samples)[1] == pytest.approx([0.7071, -0.7071], abs=1e-4)
+    samples[1].reward = np.nan
+    with pytest.raises(ValueError, match="Sample 1 has the reward nan"):
+        adapter.normalise_rewards(args, samples)
 
 
 @pytest.mark.parametrize(

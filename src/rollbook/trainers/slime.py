@@ -6,15 +6,16 @@
 """
 
 import asyncio
+import math
 import pkgutil
 import statistics
 from collections import defaultdict
 from collections.abc import Callable
 from copy import copy
-from functools import partial
 from typing import Any
 from uuid import uuid4
 
+import numpy as np
 from slime.rollout.rm_hub import async_rm, batched_async_rm
 from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
@@ -39,12 +40,14 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
         state.rollbook = _Agents(args)
     if args.custom_rm_path != REWARD:
         args.rollbook_rm_path, args.custom_rm_path = args.custom_rm_path, REWARD
+    if not evaluation:
+        state.rollbook.training = args
     task = {"prompt": sample.prompt, "label": sample.label, "metadata": sample.metadata}
-    result = await state.rollbook.run(task, of_slime(sampling_params), lambda: state.aborted, evaluation)
+    result = await state.rollbook.run(task, _sampling(sampling_params), lambda: state.aborted, evaluation)
     if result is None:
         sample.status = sample.Status.ABORTED
         return [sample]
-    made = _samples(args, sample, result, _agents_reward(args, result, evaluation), state)
+    made = _samples(args, sample, result, evaluation, state)
     return made[-1:] if evaluation else made
 
 
@@ -86,7 +89,9 @@ def normalise_rewards(args: Any, samples: list[Any]) -> tuple[list[float], list[
         return raw, raw
     groups: dict[int, dict[int, float]] = defaultdict(dict)
     for sample, reward in zip(samples, raw, strict=True):
-        groups[sample.group_index][sample.index] = reward
+        if not math.isfinite(reward):
+            raise ValueError(f"Sample {sample.index} has the reward {reward}, which would spoil its group.")
+        groups[sample.group_index][sample.index] = float(reward)  # `statistics` takes none of NumPy's.
     means = {group: statistics.fmean(rewards.values()) for group, rewards in groups.items()}
     spreads = {
         group: statistics.stdev(rewards.values()) + 1e-6
@@ -122,7 +127,9 @@ class _Agents:
         if args.group_rm:
             raise ValueError("slime's --group-rm cannot reward a rollout that has several samples.")
         agent = pkgutil.resolve_name(options.pop("agent"))
-        self._runner = Runner(agent=agent, directory=args.save or ".", check=partial(_check, args), **options)
+        self.training: Any = None
+        """The arguments of the last rollout for training. An evaluation's lack some settings of the loss."""
+        self._runner = Runner(agent=agent, directory=args.save or ".", check=self._check, **options)
         self._runner.sweep()
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
@@ -145,10 +152,24 @@ class _Agents:
             # A pool would stop only so many agents at a time.
             await in_new_thread(lambda: self._runner.release([key]), "rollbook-release")
 
+    def _check(self, result: Result) -> None:
+        check_media(result)
+        if args := self.training:
+            replay.check_heads(result, _head_width(args))
+            if args.use_rollout_routing_replay:
+                replay.check_experts(result)
+
     async def _set_engines(self) -> None:
         """Those behind the router, which would drop the request for token ids."""
         workers = (await get(f"{self._router}/workers"))["workers"]
         await asyncio.to_thread(self._runner.set_engines, [f"{worker['url']}/v1" for worker in workers])
+
+
+def _sampling(parameters: dict[str, Any]) -> dict[str, Any]:
+    """Without slime's own request for masks, which changes no token. Beside it, nothing could be pinned."""
+    custom = dict(parameters.get("custom_params") or {})
+    custom.pop("return_top_p_token_ids", None)
+    return of_slime(parameters | {"custom_params": custom or None})
 
 
 def _asks_teacher(args: Any) -> bool:
@@ -167,24 +188,20 @@ def _head_width(args: Any) -> int:
     return args.score_centering_top_k if getattr(args, "use_score_centering", False) else 0
 
 
-def _check(args: Any, result: Result) -> None:
-    check_media(result)
-    replay.check_heads(result, _head_width(args))
-    if args.use_rollout_routing_replay:
-        replay.check_experts(result)
-
-
 def _add_replay(args: Any, sample: Any, sequence: Sequence) -> None:
     if args.rollout_top_p != 1.0:
         sample.rollout_top_p_token_ids, sample.rollout_top_p_token_offsets = replay.flat_mask(sequence)
     if width := _head_width(args):
         sample.rollout_topk_token_ids, sample.rollout_topk_log_probs = replay.heads(sequence, width)
-    if args.use_rollout_routing_replay and sequence.calls:  # slime fills in those of an empty one.
-        experts = sequence.routed_experts.reshape(-1, args.num_layers, args.moe_router_topk)
+    if args.use_rollout_routing_replay:
+        experts = sequence.routed_experts
+        if not sequence.calls:  # Nothing is trained on, but slime needs a route for every token.
+            experts = np.tile(np.arange(args.moe_router_topk), args.num_layers)
+        experts = experts.reshape(-1, args.num_layers, args.moe_router_topk)
         sample.rollout_routed_experts = experts.astype("uint8" if args.num_experts <= 256 else "int32")
 
 
-def _samples(args: Any, asked: Any, result: Result, reward: Any, state: Any) -> list[Any]:
+def _samples(args: Any, asked: Any, result: Result, evaluation: bool, state: Any) -> list[Any]:
     made = []
     for sequence in sequences(result, masks=args.rollout_top_p != 1.0) or [nothing(0)]:
         sample = copy(asked)
@@ -194,10 +211,11 @@ def _samples(args: Any, asked: Any, result: Result, reward: Any, state: Any) -> 
         sample.response_length = len(sequence.response_ids)
         sample.loss_mask, sample.rollout_log_probs = sequence.mask, sequence.logprobs
         sample.weight_versions = sequence.versions
-        sample.reward = reward
+        sample.reward = _agents_reward(args, result, evaluation)
         sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
         sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout, "agent_reward": result.reward}
-        _add_replay(args, sample, sequence)
+        if not evaluation:
+            _add_replay(args, sample, sequence)
         if sequence.images:
             sample.multimodal_inputs = {"images": images.opened(sequence)}
             sample.multimodal_train_inputs = images.model_inputs(state.processor, sequence)
