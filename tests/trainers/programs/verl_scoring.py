@@ -12,6 +12,7 @@ from omegaconf import OmegaConf
 from transformers import PretrainedConfig
 from verl import DataProto
 from verl.experimental.agent_loop.agent_loop import AgentLoopMetrics, AgentLoopOutput
+from verl.trainer.ppo.trainer_utils import compute_advantage
 
 from rollbook.client.samples import Candidates, Span
 from rollbook.trainers import verl_advantages, verl_agent_loop
@@ -51,14 +52,38 @@ def hand_over(samples, reward, *, teacher=False, colocated=False, estimator="grp
     return put.call_args.kwargs["fields"]
 
 
-def advantages(estimator, samples):
-    """Of three rollouts, the first of which has that many samples."""
-    keys = [*(f"u_0_{number}" for number in range(samples)), "u_1_0", "u_2_0"]
-    rewards = torch.tensor([[1.0]] * samples + [[0.5], [0.0]])
-    tensors = {"token_level_rewards": rewards, "response_mask": torch.ones(len(keys), 1)}
-    data = DataProto.from_dict(tensors, {"uid": np.array(["u"] * len(keys), dtype=object)})
-    data = verl_advantages.by_rollout(data, batch_keys=keys, adv_estimator=estimator, config={})
-    return data.batch["advantages"].flatten().tolist()
+def advantages(estimator, rows, *, adapted=True):
+    """Each row is a key, a score, a mask of three tokens and a KL penalty for each trained token."""
+    keys, scores, masks, penalties = zip(*rows, strict=True)
+    mask, scores = torch.tensor(masks), torch.tensor([[0, 0, float(each)] for each in scores])
+    rewards = scores - mask * torch.tensor(penalties)[:, None]
+    tensors = {"token_level_scores": scores, "token_level_rewards": rewards, "response_mask": mask}
+    data = DataProto.from_dict(tensors, {"uid": np.array([key.split("_")[0] for key in keys], dtype=object)})
+    if not adapted:
+        data = compute_advantage(data, adv_estimator=estimator, config={})
+    else:
+        data = verl_advantages.by_rollout(data, batch_keys=list(keys), adv_estimator=estimator, config={})
+    assert data.batch["advantages"].isfinite().all() and not (data.batch["advantages"] * (1 - mask)).any()
+    return data.batch["advantages"][:, 0]
+
+
+def check_as_if_whole(estimator):
+    """Split and padded, rollouts get what verl's own estimator gives them when each is one row."""
+    others = ("u_1_0", 0.5, [1, 0, 0], 0.0), ("u_2_0", 0.0, [1, 0, 0], 0.0)
+    for penalty in 0.0, 0.1:
+        first, *rest = advantages(
+            estimator, [("u_0_0", 1, [1, 1, 1], penalty), *others], adapted=False
+        ).tolist()
+        assert first > 0
+        split = ("u_0_1", 1, [1, 0, 0], penalty), ("u_0_0", 1, [1, 0, 1], penalty)
+        rejected = ("u_0_2", 1, [0, 0, 0], penalty)  # As rejection sampling leaves a sample.
+        padding = [(f"pad7_{number}_0", 0, [0, 0, 0], 0.0) for number in range(2)]
+        for more in [], [rejected], padding[:1], padding:
+            expected = torch.tensor([first, first, *rest, *[0] * len(more)])
+            got = advantages(estimator, [*split, *others, *more])
+            assert torch.allclose(got, expected, atol=1e-6), (estimator, penalty, more, got, expected)
+    silent = [(f"v_{number}_0", number, [0, 0, 0], 0.0) for number in range(2)]
+    assert advantages(estimator, [*others, *silent])[0] > 0
 
 
 async def stays_running_beside_a_dead_actor():
@@ -108,12 +133,10 @@ elif sys.argv[1] == "groups":
     assert [getattr(each, "data", each)["reward_extra_info"] for each in filtered] == [{"acc": 0.5}] * 2
     (unfiltered,) = hand_over(1, 0.5)["extra_fields"]  # A validation counts one with no `acc` as 0.
     assert getattr(unfiltered, "data", unfiltered)["reward_extra_info"] == {"acc": 0.5}
-    for name in verl_advantages.BY_GROUP:
-        first, *others = advantages(name, 1)
-        assert first > 0 and advantages(name, 3) == [first] * 3 + others, name
+    for name in {"opo", *verl_advantages.BY_GROUP}:
+        check_as_if_whole(name)
     assert "once for each" in hand_over(2, 1.0, estimator="gdpo")
     assert len(hand_over(2, 1.0, estimator="opo")) == 2
-    assert advantages("opo", 2) == [0.375, 0.375, -0.125, -0.625]
 elif sys.argv[1] == "teacher":
     taught = hand_over(2, 1.0, teacher=True)["teacher_ids"]
     assert [each.flatten().tolist() for each in taught] == [[1, 2], [1, 3]]
