@@ -85,9 +85,9 @@ class Job:
         until(lambda: self._process.poll() is not None, self.log, PATIENCE_S)
         assert self._process.returncode == status, self.log()
 
-    def terminate(self):
+    def terminate(self, status):
         self._process.terminate()
-        self.wait(-signal.SIGTERM)
+        self.wait(status)
 
     def kill(self):
         """Ray's workers have process groups of their own, and torchrun's ranks have sessions."""

@@ -13,7 +13,7 @@ import pytest
 from aiohttp import web
 from huggingface_hub import snapshot_download
 
-from rollbook import Rollbook
+from rollbook import Rollbook, Runner
 from rollbook.stub.answers import Engine
 from rollbook.stub.model import LogNormal, Model
 from rollbook.stub.server import make_app
@@ -139,6 +139,60 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     samples = job.check(resumed_from=2, prompts=8, under_way={})
     assert job.notes(1, "agents") == []
     assert max(distance(each, "scores", "alone") for each in samples) < 1e-3
+
+
+@pytest.mark.parametrize("source", [{}, {"STREAM": "1"}], ids=["a table", "a stream"])
+def test_trl_resumes_at_a_batchs_end_only_with_as_many_prompts_in_a_step(new_job, model, source):
+    job = new_job("trl", 8)
+
+    def command(rows, passes):
+        settings = {"per_device_train_batch_size": rows, "gradient_accumulation_steps": passes}
+        return trl(job, model, settings | {"max_steps": 4})
+
+    job.start(*command(4, 1), HANG_IN_STEP="3", **source)
+    job.wait_for(lambda: job.notes(0, "hung"))
+    job.kill()
+    job.start(*command(2, 1), **source)
+    job.wait(status=1)
+    assert "Prompts would be skipped or learned twice" in job.output()
+    shutil.rmtree(job.runs.pop())
+    job.start(*command(2, 2), **source)
+    job.wait()
+    job.check(resumed_from=2, prompts=8, under_way={})
+
+
+def test_trl_refuses_other_settings_that_would_misplace_its_rows(new_job):
+    program = """
+from unittest import TestCase, mock
+from trl import GRPOTrainer
+from rollbook.trainers.trl import RollbookGRPOTrainer
+from rollbook.trainers.trl_resume import Extra
+
+refused = TestCase().assertRaisesRegex
+saved = Extra(4, (0, 4), layout=(2, 2, 2), pace=(4, 2))
+# Fewer ranks, another accumulation, larger groups and more iterations.
+for layout, pace in ((1, 2, 2), (2, 2)), ((2, 2, 2), (4, 1)), ((2, 2, 2), (2, 2)), ((2, 2, 4), (4, 2)):
+    with refused(ValueError, "skipped or learned twice"):
+        saved.fitted(layout, pace, skips_data=True)
+    saved.fitted(layout, pace, skips_data=False)
+assert saved.fitted((1, 2, 4), (4, 4), skips_data=True).position == (0, 8)
+older = Extra(4, (0, 4), layout=(2, 2, 2))
+assert older.fitted((2, 2, 2), (4, 2), skips_data=True) == older
+
+with mock.patch.object(GRPOTrainer, "__init__", lambda self, *_, **__: setattr(self, "_tp_size", 2)):
+    with refused(ValueError, "tensor parallelism"):
+        RollbookGRPOTrainer("no-model", cluster="run", agent=print, sync_weights=print)
+"""
+    (job := new_job("trl", 1)).start("python", "-c", program)
+    job.wait()
+
+
+def test_trls_reward_functions_see_every_turn_though_the_tokenizer_parses_replies(new_job, model):
+    job = new_job("trl", 1)
+    job.start(*trl(job, model, {"per_device_train_batch_size": 2}), RESPONSE_TEMPLATE="1")
+    job.wait()
+    seen = [each["text"] for each in job.notes(0, "rewarded")]
+    assert len(seen) == GROUP and all("Go on." in text for text in seen)
 
 
 def test_trl_resumes_inside_a_batch_with_its_shuffle_and_no_rollout_of_unknown_old_logprobs(new_job, model):
@@ -376,6 +430,34 @@ def test_verl_goes_on_with_rollouts_that_span_its_steps(new_job, model):
     assert job.notes(1, "dispatched")[:1] == job.notes(1, "ages")
 
 
+@pytest.mark.parametrize("trainer", ["trl", "verl"])
+def test_an_evaluation_leaves_a_training_jobs_servers_and_weights_alone(new_job, model, trainer):
+    job = new_job(trainer, 2)
+    if trainer == "trl":
+        command = trl(job, model, {"per_device_train_batch_size": 2, "per_device_eval_batch_size": 2})
+    else:
+        command = verl(job, model, "trainer.val_only=true", "trainer.val_before_train=true")
+
+    with Runner(job.cluster.dir, print, job.checkpoints) as training:
+        training.set_engines(["http://127.0.0.1:1/v1"])
+        training.set_weights(7)
+        job.start(*command, EVALUATE_FIRST="1")
+        job.wait(status=1)
+        assert "is at work on this cluster" in job.output()
+        assert training.servers() == ["http://127.0.0.1:1"]
+
+
+def test_verl_stops_before_it_learns_from_a_server_that_another_job_has_named(new_job, model):
+    job = new_job("verl", 2)
+    job.start(*verl(job, model), GRADED="[0]")
+    job.wait_for(lambda: job.notes(0, "grading"))
+    with serving(stub()) as other:
+        job.book.set_engines([f"{other}/v1"])
+        (job.runs[0] / "graded").touch()
+        job.wait(status=1)
+    assert f"pointed at {other}" in job.output() and not job.notes(0, "trained")
+
+
 def test_verl_keeps_a_prompt_that_ends_after_its_queue_was_saved(new_job, model):
     job = new_job("verl", 8)
     command = verl(job, model, "trainer.v1.trainer_mode=colocate_async", "trainer.total_training_steps=2")
@@ -478,22 +560,20 @@ def test_verl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_jo
 
 @pytest.mark.parametrize("trainer", ["trl", "verl"])
 def test_an_adapters_sandboxes_go_on_in_the_next_job(new_job, model, trainer):
-    """TRL's are saved only by its SIGTERM."""
+    """They are saved only by the job's SIGTERM."""
     job = new_job(trainer, 2)
     if trainer == "trl":
         command = trl(job, model, {"per_device_train_batch_size": 2 * GROUP})
     else:
         command = verl(job, model, "rollbook.agent=boxed.agent", "trainer.total_training_steps=1")
+        command += ("++rollbook.save_every_s=600",)
 
     def under_way():
         return {each["rollout"] for each in job.saved(job.first_folder()) if "snapshot" in each}
 
     job.start(*command, AGENT="boxed.agent", SAVE_EVERY_S="600")
     job.wait_for(lambda: len(list(job.dir.glob("boxes/**/state.json"))) >= 2 * GROUP)
-    if trainer == "trl":
-        job.terminate()
-    else:
-        job.wait_for(lambda: len(under_way()) == 2 * GROUP)
+    job.terminate(-signal.SIGTERM if trainer == "trl" else 1)  # Ray's handler exits with 1.
     job.kill()
     saved = under_way()
     (job.dir / "gate").touch()

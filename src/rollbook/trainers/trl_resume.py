@@ -15,6 +15,9 @@ from rollbook.system import durable, paths
 FILE = "rollbook-trl.msgpack"
 Layout = tuple[int, int, int]
 """The ranks, each one's rows in a pass, and the passes for each batch of rollouts."""
+Pace = tuple[int, int]
+"""The prompts in each batch of rollouts, and the passes for each step of the optimiser."""
+FORMAT = 3
 
 
 class Extra(msgspec.Struct):
@@ -24,17 +27,33 @@ class Extra(msgspec.Struct):
     old_logprobs: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Of each rollout of a batch that is partly learned, under the weights that generated it, as float32."""
     format: int = 1
-    """From 2, those are under its id and the digest of its tokens."""
+    """From 2, those are under its id and the digest of its tokens. From 3, there is a `pace`."""
     layout: Layout | None = None
-    """Earlier releases left it out."""
+    pace: Pace | None = None
+    """Earlier releases left these two out."""
 
-    def check_layout(self, now: Layout) -> None:
-        """Each rank shuffles its own share of a batch, so other shares would repeat and skip rows."""
-        if self.layout and self.layout != now and self.passes % self.layout[2]:
-            raise ValueError(
-                "This checkpoint is inside a batch of rollouts, which {} ranks with {} rows each learn "
-                "in {} passes. Resume it with those, or resume one at a batch's end.".format(*self.layout)
+    def fitted(self, layout: Layout, pace: Pace, *, skips_data: bool) -> "Extra":
+        """With its passes as the resuming job counts them. It raises if prompts would be misplaced."""
+        if not self.layout or (self.layout == layout and self.pace in (None, pace)):
+            return self
+        ranks, rows, every = self.layout
+        was = f"{ranks} ranks with {rows} rows each learn in {every} passes"
+        if self.pace:
+            was += f" ({self.pace[0]} prompts, with `gradient_accumulation_steps={self.pace[1]}`)"
+        if self.passes % every:  # Each rank shuffles its own share of a batch.
+            raise ValueError(f"This checkpoint is inside a batch of rollouts, which {was}. Resume it so.")
+        # transformers finds its place in the data from the number of steps alone.
+        same = self.pace and self.pace[0] == pace[0] and self.pace[1] * layout[2] == pace[1] * every
+        if skips_data and not same:
+            other = (
+                ", or with other settings that give a batch as many prompts and steps" if self.pace else ""
             )
+            raise ValueError(
+                f"Prompts would be skipped or learned twice, since this checkpoint has batches which {was}. "
+                f"Resume it so{other}."
+            )
+        position = self.position and (self.position[0], self.position[1] * layout[2] // every)
+        return msgspec.structs.replace(self, passes=self.passes * layout[2] // every, position=position)
 
 
 def write(folder: Path, extra: Extra) -> None:

@@ -13,7 +13,7 @@ import ray
 from omegaconf import OmegaConf, open_dict
 from verl.trainer import main_ppo
 
-from rollbook.trainers import verl_agent_loop
+from rollbook.trainers import verl_agent_loop, verl_signals
 from rollbook.trainers.sampling import ACCEPT_BIAS, truncation
 from rollbook.trainers.verl_trainers import TRAINERS, TaskRunner
 
@@ -53,7 +53,8 @@ def train(config: Any) -> None:
     main_ppo.auto_set_device(config)
     reference, critic = main_ppo.need_reference_policy(config), main_ppo.need_critic(config)
     main_ppo.validate_config(config=config, use_reference_policy=reference, use_critic=critic)
-    main_ppo.run_ppo(config, task_runner_class=ray.remote(TaskRunner))
+    with verl_signals.last_save_at_sigterm():
+        main_ppo.run_ppo(config, task_runner_class=ray.remote(TaskRunner))
 
 
 if __name__ == "__main__":

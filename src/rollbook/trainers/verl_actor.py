@@ -6,8 +6,8 @@ from typing import Any
 
 from rollbook.client import RollbookError
 from rollbook.trainers import replay
+from rollbook.trainers.adapter_runner import AdapterRunner
 from rollbook.trainers.episode import Result
-from rollbook.trainers.runner import Runner
 from rollbook.trainers.sequences import check_media
 
 ACTOR = "rollbook-runner"
@@ -25,7 +25,7 @@ class RunnerActor:
             if needs_experts:
                 replay.check_experts(result)
 
-        self._runner = Runner(agent=pkgutil.resolve_name(agent), check=check, **options)
+        self._runner = AdapterRunner(agent=pkgutil.resolve_name(agent), check=check, **options)
         self._failure: str | None = None
 
     async def run(self, key: str, task: Any, sampling: dict[str, Any], on_policy: bool) -> Result:
