@@ -180,6 +180,9 @@ class Mortal(threading.Thread):
             answer = self.cluster.post(f"{path}/{verb}", **word | {"last_call": "latest"})
         if not (latest := latest and answer.code != "latest_unknown"):
             answer = self.cluster.post(f"{path}/{verb}", **word)
+        went_back = word["timeline"] > 1 or word["life"] > 1
+        if answer.code == "agent_unknown" and went_back and not (word["last_call"] or word["one_agent"]):
+            answer = self.cluster.post(f"{path}/cancel", **word)  # It cannot say whose reward this is.
         note = self.who | {
             "word": word,
             "memory": asdict(replace(m, history=())),
