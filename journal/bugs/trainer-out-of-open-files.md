@@ -6,6 +6,6 @@
 
 **Cause.** Each takes a descriptor in the trainer's process, and only the servers raised their limit.
 
-**Fix.** One function raises it for the nodes, the stub and `Runner`.
+**Fix.** One function raises it for the nodes, the stub, `Runner` and the HTTP client.
 
 **Test.** `tests/trainers/test_guards.py`, `test_the_soft_limit_on_open_files_does_not_bound_the_calls`.

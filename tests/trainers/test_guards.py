@@ -376,7 +376,15 @@ assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] == hard
 """
 
 
-@pytest.mark.parametrize("work", ["rollbook.Runner(sys.argv[1], print, sys.argv[2]).close()"])
-def test_the_soft_limit_on_open_files_does_not_bound_the_calls(small_cluster, tmp_path, work):
-    command = [sys.executable, "-c", LOW_LIMIT.format(work), small_cluster.dir, tmp_path]
+@pytest.mark.parametrize(
+    "work",
+    [
+        "rollbook.Runner(sys.argv[1], print, sys.argv[2]).close()",
+        "from rollbook.agent import HttpClient; HttpClient().get(sys.argv[3])",
+    ],
+    ids=["a runner", "the HTTP client"],
+)
+def test_the_soft_limit_on_open_files_does_not_bound_the_calls(small_cluster, book, tmp_path, work):
+    models = f"{book().base_url('open-files')}/models"
+    command = [sys.executable, "-c", LOW_LIMIT.format(work), small_cluster.dir, tmp_path, models]
     assert subprocess.run(command, timeout=PATIENCE_S).returncode == 0

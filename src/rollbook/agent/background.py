@@ -17,12 +17,14 @@ from rollbook.agent.following import Follower
 from rollbook.agent.network import Network
 from rollbook.agent.receipts import Outbox
 from rollbook.relay.caller import CallerFile
+from rollbook.system.open_files import raise_open_file_limit
 
 T = TypeVar("T")
 
 
 class Background:
     def __init__(self) -> None:
+        raise_open_file_limit()
         self.loop = asyncio.SelectorEventLoop()
         self.network = Network()
         self.outbox = Outbox()
