@@ -15,7 +15,6 @@ In a stall, a copy with a gap also fills it from a peer whose log is shown to be
 
 **Failed attempts.** Passing over every gap beyond the note would end the stall, but a second bad disk could then lose confirmed entries in silence. So would filling only a part of a gap.
 
-**What is left.** A shard still stalls if one disk is lost and another copy is empty because it has never finished a write, as in a cluster's first moments.
-That copy is the same as one that confirmed entries and then lost its disk before the first note, where the shard must stall.
+**What was left.** A shard still stalled if one disk was lost and another copy had [never finished a write](first-moments-stall.md).
 
 **Test.** `tests/sim/test_old_disk_scripts.py`, the three scripts named `a_gap`. The simulator no longer excuses a stall for a gap.

@@ -349,6 +349,8 @@ def test_a_pause_commits_through_a_starved_keepers_hand_over(held_s):
     async def script(stage):
         await asyncio.sleep(15)
         sent = [stage.send("h0/w0") for _ in range(10)]
+        for each in sent:
+            each.generate_s = 1  # One that outlasted the pause would be carried, and not held.
         await asyncio.sleep(0.05)
         prepared = await stage.prepare("h0/w0", "c")
         assert "h1" in leaders(stage)

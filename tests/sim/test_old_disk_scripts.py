@@ -114,7 +114,7 @@ async def a_follower_goes_back_with_its_memory_and_then_its_leader_dies(stage):
     await stage.health()
 
 
-@script(Plant(Quorum.heed, "reply.end > self.sent[host]", "False"), "other bytes")
+@script(Plant(Quorum.heed, "reply.end > self.sent[host]", "False"), "synced only on")
 async def a_leader_goes_back_with_its_memory_and_nobody_has_taken_over(stage):
     await calls_and_a_note(stage)
     own = log_on(stage, stage.leader)

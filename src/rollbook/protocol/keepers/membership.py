@@ -70,6 +70,7 @@ class _Tending:
     """The home that could take the lead from this leader, if any, and since when."""
     balanced: object = None
     """What was known when no move was due."""
+    began: float = field(default_factory=now)
     reading: asyncio.Task[bool] | None = None
     """The reading back of its own copy, while that is due to become the only one."""
 
@@ -235,6 +236,8 @@ def _next(tending: _Tending) -> Placement | None:
         return None
     if _is_pending(tending):
         return tending.pending
+    if not old.floor and len(old.voters) == COPIES and (blank := _yet_to_write(leader)):
+        return _without_blank(tending, blank)
     if step := _with_three(tending) if len(old.voters) == COPIES else _with_fewer(tending):
         return step
     if old.floor < leader.opening <= leader.confirmed:
@@ -246,6 +249,23 @@ def _next(tending: _Tending) -> Placement | None:
         return replace(old, declined=home)
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
         return _next_move(tending)
+    return None
+
+
+def _yet_to_write(leader: Leader) -> list[str]:
+    return [host for host in leader.placement.voters if leader.durable(host) < leader.opening]
+
+
+def _without_blank(tending: _Tending, blank: list[str]) -> Placement | None:
+    """A new shard answers only once every voter has written, or the one that has not is a learner.
+
+    To a takeover, an empty voter is a lost disk. So beside it, the shard could not lose a real one.
+    """
+    leader, old = tending.leader, tending.leader.placement
+    rest = tuple(host for host in old.voters if host not in blank)
+    is_due = now() - tending.began > timing.PEER and leader.confirmed and tending.process.host in rest
+    if is_due and len(blank) == 1 and all(_can_stand_in(leader, host) for host in rest):
+        return replace(old, voters=rest, learner=blank[0], leaving=None)
     return None
 
 
