@@ -5,7 +5,7 @@ import pytest
 from rollbook.core import commands
 from rollbook.core.call import NO_RECEIPT, NOT_READ_YET, PAUSED, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.request import GivenUp, Receipt
-from tests.core.shard import history_digest, read
+from tests.core.shard import history_digest, read, roll
 
 WORDS = {"cancel": {"ending": "cancelled"}, "finish": {"ending": "finished"}, "abandon": {"abandon": True}}
 CALLINGS_OFF = {
@@ -152,3 +152,16 @@ def test_an_image_that_has_moved_is_replayed_only_what_it_asks_for_by_key(run, h
     run.round_trip()
     assert type(run.arrive("new", "q", key=b"new", moved=True)) is commands.Generate
     assert type(run.arrive("again", "q", key=b"k", moved=True)) is commands.Replay
+
+
+@pytest.mark.parametrize("abandons", [True, False])
+def test_an_abandon_in_a_hold_covers_a_reply_that_was_asked_for_again_there(run, abandons):
+    run.call("a", "q", outcome=UNKNOWN, key=b"k")
+    run.round_trip()
+
+    def in_the_hold():
+        run.arrive("again", "q", key=b"k")
+        run.settle("again", UNSENT)
+        run.declare(abandon=abandons)
+
+    assert run.unconfirmed(roll(run, in_the_hold)) == ([] if abandons else ["a"])

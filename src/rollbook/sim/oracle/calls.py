@@ -335,7 +335,8 @@ def check_evictions(evidence: Evidence) -> None:
                 start < word.answered_at < end and start < exchange.written_at
                 for start, end in _silences(evidence, exchange)
             )
-            unsent |= evidence.calm and word.answered_at < exchange.written_at  # Or its worker was lost.
+            fenced_at = evidence.history.left_roster.get(exchange.sender, NEVER) if exchange.sender else NEVER
+            unsent |= evidence.calm and word.answered_at < min(exchange.written_at, fenced_at)
             if word.kind != "ack" and covered and unsent:
                 raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")
 

@@ -558,6 +558,8 @@ class Book(Lookup):
                 was = branch.while_live(call.unconfirmed)
                 call.unconfirmed = epochs.switched(call.unconfirmed, fact.epoch, on=fact.on)
                 self.present.recount_unconfirmed(rollout.number, was, branch.while_live(call.unconfirmed))
+                if fact.final and (hold := self._hold(fact.rollout)):
+                    hold.discarded.remove(call.id)
                 self._note_ending(rollout, branch)
             case facts.LeftBehind():
                 for call in map(branch.calls.__getitem__, fact.calls):
