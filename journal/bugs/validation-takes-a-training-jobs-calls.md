@@ -3,7 +3,7 @@
 **Found by** an outside tester, a model.
 
 **How it showed.** A verl job with `val_only`, in a running job's directory, pointed the cluster at its own servers. The training job learned from 4 of 4 replies of
-those, and exited 0. By the code, TRL's `evaluate` in a second process did the same.
+those, and exited 0. By the code, TRL's `evaluate` in a second process and slime's `--num-rollout 0` did the same.
 
 **Cause.** A claim bears the directory's name, and a process with the same name gets in unasked, as a restarted job must.
 

@@ -89,6 +89,13 @@ class Job:
         self._process.terminate()
         self.wait(status)
 
+    def terminate_all(self):
+        """As Slurm does."""
+        for pid in _members({self._process.pid}):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
+        until(lambda: self._process.poll() is not None, self.log, PATIENCE_S)
+
     def kill(self):
         """Ray's workers have process groups of their own, and torchrun's ranks have sessions."""
         if not self._process:

@@ -585,3 +585,13 @@ def test_an_adapters_sandboxes_go_on_in_the_next_job(new_job, model, trainer):
     for each in job.notes(1, "agents"):
         spans = [span for sample in book.samples(each["rollout"]) for span in sample.spans]
         assert [span.call for span in spans if span.trained] == each["calls"]
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="Ray ends the runner's actor before it can save.")
+def test_verl_saves_its_rollouts_if_all_its_processes_get_sigterm(new_job, model):
+    job = new_job("verl", 2)
+    job.start(*verl(job, model, "++rollbook.save_every_s=600"), stuck=range(2))
+    job.wait_for(lambda: len(list(job.book.calls())) == 2 * GROUP)
+    job.terminate_all()
+    if not any("snapshot" in each for each in job.saved(job.first_folder())):
+        raise LookupError("No rollout under way was saved.")

@@ -15,6 +15,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from rollbook import RequestRejected
 from rollbook.client.samples import Candidates
 from rollbook.stub.kept import sampling_mask
 from rollbook.trainers import AgentFailed, InSandbox, Outcome
@@ -66,6 +67,7 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
     args = SimpleNamespace(
         rollbook={"cluster": small_cluster.dir, "agent": "slime_agent.agent", "keep_rollouts": True},
         save=tmp_path,
+        num_rollout=10,
         sglang_router_ip="router",
         sglang_router_port=1,
         rollout_top_p=1.0,
@@ -278,6 +280,14 @@ async def test_a_new_job_ends_and_deletes_what_a_killed_one_left(slime, book, la
     await adapter.generate(args, prompt(), {})
     assert not any(known(book, rollout) for rollout in left)
     assert {each.name for each in book().checkpoints()} == before - {f"{left[0]}.open"}
+
+
+async def test_a_job_that_only_evaluates_is_refused_beside_training_in_its_directory(slime, launch):
+    adapter, args, _ = slime
+    args.num_rollout = 0
+    await asyncio.to_thread(lambda: launch(Chatter()).sweep())
+    with pytest.raises(RequestRejected, match="at work on this cluster"):
+        await generate_as_slime(adapter, args, prompt(), evaluation=True)
 
 
 def test_a_rollout_counts_once_in_its_own_group(slime):

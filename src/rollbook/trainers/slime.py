@@ -11,6 +11,7 @@ import pkgutil
 import statistics
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import ExitStack
 from copy import copy
 from typing import Any
 from uuid import uuid4
@@ -22,8 +23,8 @@ from slime.utils.http_utils import get
 
 from rollbook.system.threads import in_new_thread
 from rollbook.trainers import images, replay
+from rollbook.trainers.adapter_runner import AdapterRunner
 from rollbook.trainers.episode import Result
-from rollbook.trainers.runner import Runner
 from rollbook.trainers.sampling import ACCEPT_BIAS, of_slime
 from rollbook.trainers.sequences import Sequence, check_media, nothing, sequences
 
@@ -129,8 +130,13 @@ class _Agents:
         agent = pkgutil.resolve_name(options.pop("agent"))
         self.training: Any = None
         """The arguments of the last rollout for training. An evaluation's lack some settings of the loss."""
-        self._runner = Runner(agent=agent, directory=args.save or ".", check=self._check, **options)
-        self._runner.sweep()
+        self._runner = AdapterRunner(agent=agent, directory=args.save or ".", check=self._check, **options)
+        with ExitStack() as if_refused:
+            if_refused.enter_context(self._runner)
+            if args.num_rollout == 0:  # It only evaluates, and a training job may be using the directory.
+                self._runner.visit()
+            self._runner.sweep()
+            if_refused.pop_all()
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
 
