@@ -12,6 +12,7 @@ import pytest
 from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.agent import HttpClient
 from rollbook.relay import command, workers
+from rollbook.relay.caller import Caller
 from rollbook.relay.door import Relay
 from rollbook.system import connections
 from tests.agent.stand_ins import Worker
@@ -233,3 +234,41 @@ def test_a_receipt_that_rides_on_a_slow_call_goes_alone_too(places, agent, monke
     reply, slow = ask(), own.next()
     until(lambda: "1:c" in list(own.receipts.queue), "the receipt")
     slow.answer(), reply.result(PATIENCE_S)
+
+
+@pytest.mark.parametrize("offered", [{}, {"authorization": "Bearer another"}, {"x-api-key": "another"}])
+def test_a_relay_that_has_moved_lends_its_key_only_to_its_own_agent(places, file, offered):
+    old, new = places
+    name(file, old, "first")
+    with by_relay(old.url) as (client, origin), ThreadPoolExecutor() as pool:
+        name(file, new, "second")
+        reply = pool.submit(client.post, f"{origin}/r/first/v1/messages", json={}, headers=offered)
+        assert "second-key" not in str(new.next().answer().headers)
+        reply.result(PATIENCE_S)
+
+
+def test_no_proxy_is_asked_to_compress(places, agent):
+    reply = agent(places[0].url)()
+    assert "accept-encoding" not in places[0].next().answer().headers
+    reply.result(PATIENCE_S)
+
+
+def test_a_try_that_is_refused_leaves_its_connection_so_that_a_balancer_chooses_again(places, agent):
+    reply, refusal = agent(places[0].url)(), json.dumps({"error": {"code": "worker_fenced"}}).encode()
+    assert places[0].next().answer(refusal, 503, connection=b"keep-alive").is_left()
+    places[0].next().answer()
+    assert reply.result(PATIENCE_S).status_code == 200
+
+
+@pytest.mark.parametrize("scheme", ["https", "HTTPS"])
+def test_a_spare_that_speaks_https_gets_no_plain_request(places, agent, monkeypatch, scheme):
+    own, spare = places
+    monkeypatch.setenv("ROLLBOOK_URL", spare.url.replace("http", scheme))
+    reply = agent(own.url)()
+    own.next().drop(), own.next().answer()
+    assert reply.result(PATIENCE_S).status_code == 200 and not spare.connections
+
+
+def test_an_agent_under_exec_is_given_no_spares_by_which_to_go_past_the_relay(monkeypatch):
+    monkeypatch.setenv("ROLLBOOK_URL", "http://spare:8400")
+    assert "ROLLBOOK_URL" not in command.environment(Caller("http://own/r/r", "k", "", ""), 1)

@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.call import NO_RECEIPT, NOT_READ_YET, PAUSED, TAKEN, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import NO_RECEIPT, NOT_READ_YET, PAUSED, TAKEN, UNKNOWN, UNSENT, WORKER_LOST, Stamp
 from rollbook.core.request import GivenUp, Receipt
 from tests.core.shard import history_digest, read, roll
 
@@ -165,3 +165,15 @@ def test_an_abandon_in_a_hold_covers_a_reply_that_was_asked_for_again_there(run,
         run.declare(abandon=abandons)
 
     assert run.unconfirmed(roll(run, in_the_hold)) == ([] if abandons else ["a"])
+
+
+def test_an_abandon_covers_the_doubt_that_its_send_ends_in(run):
+    being_sent(run)
+    run.declare(abandon=True)
+    run.ask(commands.Settle("r", "a", UNKNOWN, WORKER_LOST))
+    assert run.fates() == {"a": "abandoned"} and run.unconfirmed(run.seal()) == []
+
+
+def test_latest_waits_for_a_receipt_whose_worker_is_lost(run):
+    run.call("a", outcome=UNKNOWN, cause=WORKER_LOST)
+    assert (finish(run), finish(run, waited=True)) == ("Wait", "latest_unknown")

@@ -266,10 +266,13 @@ async def a_client_that_its_agent_starves_for_seconds_does_not_pass_for_paused(s
     assert await committing == (0, 1), "It is a row."
 
 
-@script(Plant(ReceiptWait.look, "longest - timing.PROBE", "longest"), "no row")
-async def such_a_client_has_its_row_if_it_stays_paused(stage):
-    _, commit = await held(stage, tunnelled=False, prompt=False)
-    assert await commit() == (1, 0), "It is no row."
+@script(Plant(ReceiptWait.look, "now() >= longest", "False"), "no row")
+async def such_a_client_has_its_row_if_it_stays_paused_though_its_last_answers_are_lost(stage):
+    connection, commit = await held(stage, tunnelled=False, prompt=False)
+    committing = asyncio.ensure_future(commit())
+    await asyncio.sleep(7)
+    connection.exchange.hung_up_at = stage.world.now
+    assert await committing == (1, 0), "It is no row."
 
 
 @script(Plant(Attempt.wake, 'why == "hold"', "False"), "no row")

@@ -170,8 +170,10 @@ class Network:
             raise
         if RECEIPT in answer.headers:
             answer = answer._replace(connection=response.held)
-        else:
+        elif answer.status < 500:
             response.held.reuse()
+        else:  # A balancer picks a worker only for a new connection.
+            response.held.close()
         if answer.status != WRONG_KEY:
             worker.heard = time.monotonic()
         return answer

@@ -63,7 +63,7 @@ class ReceiptWait:
             # A client that runs closes the connection unless its agent reads the reply at once. So if its own
             # kernel has the reply, and answers a probe after the receipt was due, the client is stopped.
             # One in its agent's process can be starved for seconds, so it gets all the time there is.
-            due = self._counted_since + _PROMPT_S if self._prompt else longest - timing.PROBE
+            due = self._counted_since + _PROMPT_S
             heard_at = now() - self._caller.quiet_s()
             if heard_at > due and (self._prompt or now() >= longest):
                 send.cause = PAUSED
