@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rollbook import RequestRejected
+from rollbook import RequestRejected, Rollbook
 from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
@@ -17,6 +17,7 @@ from rollbook.client.export import sample_rows
 from rollbook.core.cluster.run import Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
+from rollbook.core.errors import ApiError
 from tests.archives.support import checkpoint, client, rollbook, rot
 from tests.support.cluster import health
 from tests.support.waiting import until
@@ -75,6 +76,7 @@ def test_they_read_as_before_though_no_checkpoint_or_listing_has_them(new_scene,
 async def test_a_host_is_asked_though_the_readers_worker_has_yet_to_hear_that_it_joined(monkeypatch, how):
     async def read_afresh():
         view.run = Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2})
+        return view
 
     view = Mock(run=Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1}), read=read_afresh)
     monkeypatch.setattr(releasing.Dispatcher, "send", send := AsyncMock())
@@ -112,6 +114,7 @@ def test_none_is_read_whose_ending_a_restore_has_undone(new_scene, tmp_path, how
     book.resume(fresh=True) if how == "started afresh" else book.restore("early")
     [after] = finished(scene, 1)
     book.release_rollouts([after])
+    book.delete_rollout(book.cancel(undone).rollout)  # Its id is deleted in this timeline too.
     standing = {after} if how == "started afresh" else {before, after}
     assert {row.rollout for row in book.calls(released=True)} == standing
     for rollout in before, undone, after:
@@ -143,7 +146,15 @@ def test_a_rollout_that_was_redone_is_read_as_redone_whichever_hosts_have_its_tw
 
 @pytest.mark.parametrize(
     ("timeline", "epoch", "verdict"),
-    [(9, 99, True), (8, 1, False), (7, 30, True), (7, 31, False), (6, 1, False), (5, 10, True), (4, 1, None)],
+    [
+        (9, 99, True),
+        (8, 1, False),
+        (7, 30, True),
+        (7, 31, False),
+        (6, 1, False),
+        (5, 10, True),
+        (4, 1, False),
+    ],
 )
 def test_a_moment_has_led_here_if_the_restores_since_have_kept_it(timeline, epoch, verdict):
     bases = {7: Scope(5, 10), 8: Scope(7, 35), 9: Scope(7, 30)}
@@ -185,11 +196,36 @@ def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
         assert answer.status == (424 if file.parts[-4] == "h2" else 200)
 
 
-def test_a_drained_host_has_handed_its_transcripts_to_the_others(new_scene):
+async def test_a_listing_misses_no_file_that_a_drain_moves_and_fails_if_another_drain_begins():
+    async def read_afresh():
+        return view
+
+    view = Mock(
+        run=Run("c", ("h0", "h1", "h2"), 1, draining=("h2",), with_transcripts=("h2",)), read=read_afresh
+    )
+    hosts = releasing.Released(Mock(process=Mock(view=view)))._hosts()
+    assert [await anext(hosts), await anext(hosts)] == [["h2"], ["h0", "h1"]]
+    view.run = Run("c", ("h0", "h1", "h2"), 1, draining=("h2", "h1"))
+    with pytest.raises(ApiError, match="hosts changed"):
+        await anext(hosts)
+
+
+@pytest.mark.parametrize("quarantined", [False, True])
+def test_a_drained_host_has_handed_its_transcripts_to_the_others(new_scene, quarantined):
     book = client(scene := new_scene(hosts=4, workers=1))
     book.release_rollouts(before := finished(scene, 24, turns=1))
     written = {file.stem: file.stat().st_mtime for file in kept(scene)}
     leaving = kept(scene)[-1].parts[-4]
+    if quarantined:
+        scene.cluster.post(f"/v1/hosts/{leaving}/quarantine").ok()
+        book = Rollbook(other := scene.cluster.hosts[0].workers[0], scene.cluster.token)
+        until(
+            lambda: not scene.cluster.get("/v1/hosts", at=other).ok()["hosts"][-1]["running"], "it to leave"
+        )
+        scene.cluster.post(f"/v1/hosts/{leaving}/drain", at=other).ok()
+        until(lambda: leaving not in {file.parts[-4] for file in kept(scene)}, "the hand-over")
+        assert sorted(row.rollout for row in book.calls(released=True)) == sorted(before)
+        return
     rollbook("host", "drain", leaving, "--dir", scene.cluster.dir)
     book.release_rollouts(after := finished(scene, 24, turns=1))
     assert leaving not in {file.parts[-4] for file in kept(scene)}

@@ -111,32 +111,28 @@ def _workers_by_host(workers: Iterable[str], hosts: Container[str]) -> dict[str,
     return found
 
 
-def has_led_here(run: Run, timeline: int, epoch: int) -> bool | None:
-    """Whether the present timeline goes on from that moment, or None if the run's record does not show."""
+def has_led_here(run: Run, timeline: int, epoch: int) -> bool:
+    """Whether the restores that the run remembers show that its present timeline goes on from that moment."""
     present, until = run.timeline, math.inf
     for origin in reversed(run.origins):
-        if present <= timeline or origin.timeline != present:
-            continue
-        if origin.base == EMPTY:
-            return False
-        if origin.base.timeline < 0:  # It was loaded, and another run's timelines may have the same numbers.
-            return None
-        present, until = origin.base.timeline, origin.base.epoch
-    return None if present > timeline else present == timeline and epoch <= until
+        if present > timeline and origin.timeline == present:
+            if origin.base == EMPTY or origin.foreign:
+                return False
+            present, until = origin.committed_in or origin.base.timeline, origin.base.epoch
+    return present == timeline and epoch <= until
 
 
 class Released:
     """Reads transcripts as `SampleReader` reads the ledger. Rows are those of the one that was last given."""
 
     def __init__(self, worker: Worker) -> None:
-        self._worker, self._dispatcher, self._view = worker, Dispatcher(worker), worker.process.view
+        self._dispatcher, self._view = Dispatcher(worker), worker.process.view
         self.timeline = self._view.run.timeline
         self.restored_rolls: tuple[str, ...] = ()
         self._rows: dict[str, bytes | None] = {}
 
     async def find(self, rollout: str) -> Transcript | None:
         """None only if every host has said that it has no such transcript."""
-        await self._view.read()  # A host may have joined a moment ago.
         silent = list[str]()
 
         async def files_on(host: str) -> dict[str, bytes]:
@@ -146,18 +142,18 @@ class Released:
                 silent.append(host)
                 return {}
 
-        for files in await every(map(files_on, self._view.run.hosts)):
-            for name, data in files.items():
-                if found := await self._standing(name, data):
-                    return found
+        async for hosts in self._hosts():
+            for files in await every(map(files_on, hosts)):
+                for name, data in files.items():
+                    if found := await self._standing(name, data):
+                        return found
         _require_heard(silent)
         return None
 
     async def each(self) -> AsyncIterator[Transcript]:
         """If a host does not answer, the others' come first, and then an error."""
         seen, silent = set[str](), list[str]()
-        await self._view.read()
-        for host in self._view.run.hosts:
+        async for host in (host async for hosts in self._hosts() for host in hosts):
             try:
                 async for name, data in self._files_of(host):
                     if (found := await self._standing(name, data)) and found.outline.rollout not in seen:
@@ -172,14 +168,20 @@ class Released:
 
     async def _standing(self, name: str, data: bytes) -> Transcript | None:
         """That file's transcript, unless a restore has undone its rollout's ending."""
-        if not (found := await _decoded(name, data)) or not (ended := found.outline.ended):
-            return None
-        stands = has_led_here(self._view.run, found.timeline, ended.epoch)
-        if stands is None:  # The ledger has the rollout as deleted only if it has ended on the way here.
-            reader = SampleReader(Shards(await self._worker.enrolled()))
-            [[outline]] = [page async for page in reader.outlines_of([found.outline.rollout])]
-            stands = outline.deleted
-        return found if stands else None
+        found = await _decoded(name, data)
+        ended = found and found.outline.ended
+        return (
+            found if found and ended and has_led_here(self._view.run, found.timeline, ended.epoch) else None
+        )
+
+    async def _hosts(self) -> AsyncIterator[list[str]]:
+        """The draining hosts, and then the others, so that no file can move to a host that has been read."""
+        before = (await self._view.read()).run  # A host may have joined a moment ago.
+        yield [host for host in before.draining if host in before.with_transcripts]
+        yield [host for host in before.hosts if host not in before.draining]
+        after = (await self._view.read()).run
+        if (after.hosts, after.draining) != (before.hosts, before.draining):
+            raise ApiError(503, "hosts_changed", "The hosts changed while they were being read. Ask again.")
 
     async def _files_of(self, host: str) -> AsyncIterator[tuple[str, bytes]]:
         after = ""
@@ -290,7 +292,8 @@ async def hand_over(worker: Worker, folder: Transcripts) -> None:
     def is_draining() -> bool:
         return worker.process.host in view.run.draining
 
-    if not worker.session or (worker.process.host in view.run.with_transcripts and not is_draining()):
+    is_member = worker.session or view.run.keeps_out(worker.process.name)
+    if not is_member or (worker.process.host in view.run.with_transcripts and not is_draining()):
         return
     while names := await asyncio.to_thread(folder.names, "", _NAMES):
         await _note(worker, kept=True)

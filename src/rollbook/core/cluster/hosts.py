@@ -141,6 +141,10 @@ def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | Non
         raise ApiError(409, "host_not_drained", f"Host {host} is active. Drain it first.")
     if what := holds(run, placements, host):
         raise ApiError(409, "host_not_drained", f"Host {host} still has {what}. Wait for the drain to end.")
+    if host in run.with_transcripts and host in may_run(run):
+        what = f"Host {host} is quarantined, and still has released transcripts."
+        advice = "Let its node run until it has handed them over. If it is dead, `release` it first."
+        raise ApiError(409, "host_not_drained", f"{what} {advice}")
     if host in running(run):
         raise ApiError(409, "host_running", f"Host {host} still has workers. Send its node SIGTERM first.")
     return Change(
