@@ -12,7 +12,8 @@
 Taking the newest of two files would have mended the second reward, and left the undone rollouts that were never redone. Asking only the ledger would have hidden those whose ids are retired.
 
 **A wrong first version** took a loaded checkpoint's timeline for unknown, and then asked whether the ledger had the id as deleted. A second tester got an undone reward by deleting the id again, and lost all of `Runner`'s, whose ids are retired.
-A restore now notes whether its checkpoint was this cluster's own, and that guess is gone. What is left: transcripts from before the last 16 restores, or before a restore of another cluster's checkpoint, cannot be shown to stand, and are not read.
+A restore now notes whether its checkpoint was this cluster's own, and that guess is gone. The run also remembers the bases of 256 more restores while any host keeps transcripts, since 16 were too few for a day.
+Those from before a restore of another cluster's checkpoint cannot be shown to stand, and are not read.
 
 **Tests.** In `tests/archives/test_released.py`: `test_none_is_read_whose_ending_a_restore_has_undone`, `test_a_rollout_that_was_redone_is_read_as_redone_whichever_hosts_have_its_two_files`,
 `test_a_release_outlasts_the_death_of_a_worker_that_was_to_keep_some` and `test_one_on_a_host_that_is_away_is_not_called_deleted`.

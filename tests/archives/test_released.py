@@ -14,7 +14,8 @@ from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
-from rollbook.core.cluster.run import Origin, Run
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
 from rollbook.core.errors import ApiError
@@ -160,6 +161,13 @@ def test_a_moment_has_led_here_if_the_restores_since_have_kept_it(timeline, epoc
     bases = {7: Scope(5, 10), 8: Scope(7, 35), 9: Scope(7, 30)}
     origins = tuple(Origin(number, 0, "", base) for number, base in bases.items())
     assert releasing.has_led_here(Run("c", (), 1, timeline=9, origins=origins), timeline, epoch) is verdict
+
+
+def test_a_moment_still_leads_here_after_a_day_of_restores():
+    run = Run("c", ("h0",), 1, with_transcripts=("h0",))
+    for number in range(144):
+        run = barrier.restore(run, Checkpoint(f"step-{number}", "committed", run.epoch, run.timeline)).run
+    assert releasing.has_led_here(run, 1, 1) and not releasing.has_led_here(run, 1, 2)
 
 
 def test_a_release_outlasts_the_death_of_a_worker_that_was_to_keep_some(new_scene):

@@ -27,7 +27,7 @@ from rollbook.archive.transcripts import Transcript, Transcripts
 from rollbook.core import commands
 from rollbook.core.cluster.hosts import note_transcripts
 from rollbook.core.cluster.placement import host_of
-from rollbook.core.cluster.run import EMPTY, Run
+from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Outline, Row, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -113,12 +113,10 @@ def _workers_by_host(workers: Iterable[str], hosts: Container[str]) -> dict[str,
 
 def has_led_here(run: Run, timeline: int, epoch: int) -> bool:
     """Whether the restores that the run remembers show that its present timeline goes on from that moment."""
+    bases = run.earlier_bases | {each.timeline: each.own_base for each in run.origins}
     present, until = run.timeline, math.inf
-    for origin in reversed(run.origins):
-        if present > timeline and origin.timeline == present:
-            if origin.base == EMPTY or origin.foreign:
-                return False
-            present, until = origin.committed_in or origin.base.timeline, origin.base.epoch
+    while present > timeline:
+        present, until = bases.get(present, (0, 0))
     return present == timeline and epoch <= until
 
 
