@@ -61,6 +61,11 @@ def test_before_a_run_it_finds_a_taken_port_and_a_low_file_limit_and_leaves_noth
     assert os.listdir(tmp_path) == ["rollbook.toml"]
 
 
+def test_an_archive_that_is_a_mount_point_fails(write_config):
+    config = write_config("control = 'sqlite'\nsqlite = 'control.db'\narchive = '/proc'")
+    assert "it is a mount point" in said(doctor("--config", config, "--host", "h0", exits=1), "archive")
+
+
 def test_a_missing_archive_directory_fails(write_config):
     config = write_config("control = 'sqlite'\nsqlite = 'control.db'\narchive = 'unmounted/run'")
     assert "no such directory" in said(doctor("--config", config, "--host", "h0", exits=1), "archive")

@@ -4,7 +4,14 @@ import asyncio
 import uuid
 from contextlib import suppress
 
-from rollbook.archive.stores import Bucket, Store, open_store, require_directory, require_exclusive_writes
+from rollbook.archive.stores import (
+    Bucket,
+    Store,
+    open_store,
+    require_directory,
+    require_exclusive_writes,
+    require_no_mount_point,
+)
 from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 
@@ -41,6 +48,7 @@ async def _try_everything(store: Store, step: list[str]) -> None:
     folder = "busy" if isinstance(store, Bucket) else "."
     name = f"{folder}/{uuid.uuid4().hex}.probe"
     await require_directory(store)
+    await require_no_mount_point(store)
     step[0] = "write a file"
     await store.write(name, _TEXT, replace=False)
     try:
