@@ -148,11 +148,12 @@ def background(b):
         b.say(r := b.fresh(), [r])
         names.append(b.checkpoint())
     b.equal(b.post(f"checkpoints/{names[-1]}/save").code, "archive_unavailable", "a save that cannot work")
-    b.step(names[0], "restore")
+    b.equal(b.step(names[0], "restore")[0], 424, "a restore that the archive cannot be told of")
     cluster.stop()
     archive.unlink()
     archive.mkdir()
     cluster.start()
+    b.equal(b.step(names[0], "restore")[0], 200, "the restore, once it can")
 
     def saved():
         lines = cluster.tool("archive", "list", archive, "--json").stdout.splitlines()
