@@ -53,7 +53,7 @@ A job's id is a digest of a random file in its directory, that file's inode, and
 | A list of the job's own checkpoints in the directory | A copy has the list too, and releases what the original's folders name |
 | Keep the old id for a directory of 0.4.0 | A branch that copies one old folder would take its parent's id |
 
-A copy at the same path cannot be told from a job whose directory was staged anew, so both count as another job. A clone of the whole block device keeps the inode, and passes for the same.
+A copy at the same path cannot be told from a job whose directory was staged anew, so both count as another job. A clone of the whole block device keeps the inode, and passes for the same. So [a job releases only its present cluster's checkpoints](bugs/a-cloned-volume-deletes-its-parents-checkpoints.md), and leaves the earlier ones to a count.
 
 Each pin now lets a checkpoint go by itself, and the checkpoint stays until all that cover it have. A job's names need no pin, so a cluster's list of pins has room for any number of directories.
 
@@ -74,4 +74,4 @@ Every new archive then lies under its mount point, and is missing while nothing 
 ## How it was checked
 
 `tests/archives/test_model.py` runs the product's own handlers for several jobs, evaluations, branches, copies, pins, prunes, outages and lost clusters in any order, against a model that has parents and no dates.
-400 stories of 40 steps agreed with it.
+400 stories of 40 steps agreed with the first version, and it caught each of four bugs that were planted by hand. A tester then found five more, none of a kind that the model has.

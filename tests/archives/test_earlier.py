@@ -92,6 +92,14 @@ async def test_an_upgraded_cluster_keeps_the_run_unless_another_has_gone_on_from
     assert await upgraded(world, *STEPS).resume() == ("step-next" if is_replaced else "step-2")
 
 
+async def test_jobs_with_no_setting_go_on_in_an_archive_that_a_request_began(world):
+    saved = replace(STEPS[0], checkpoint=replace(STEPS[0].checkpoint, came_by=()), number=10**6)
+    await put(world, saved)
+    await world.archive.store.write(f"journal/1000000_{NOW - 1}_0_old", b"")
+    await (job := world.outsider()).resume(world.location)
+    assert await job.take("step-2", world.location) and await world.next_would_take() == "step-2"
+
+
 async def test_a_resume_marks_what_an_earlier_release_had_only_loaded(world):
     await put(world, loaded := replace(old("a", 1, NOW, only_loaded=True), format=8))
     await world.next_would_take()

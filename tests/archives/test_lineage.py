@@ -287,6 +287,45 @@ async def test_the_next_cluster_has_the_run_s_pins_and_none_is_ever_dropped(worl
     }
 
 
+@pytest.mark.parametrize("how", ["same archive", "resume from it", "load from it"])
+async def test_pins_and_the_names_that_they_list_follow_the_run(world, how):
+    job = await job_with(world, "best", "step-1")
+    await job.pin("step-", ["best", "step-1"])
+    assert retention.is_pinned(job.view.run, "best")
+    job = await world.job(None if how == "same archive" else world.new_archive())
+    if how == "load from it":
+        await job.load("step-1", world.location)
+    await (job.restore("step-1") if how == "load from it" else job.resume(world.location))
+    assert all(retention.is_pinned(job.view.run, name) for name in ("best", "step-2"))
+    assert (await markers.read(Archive(job.archive))).pins.held
+    await job.pin("step-", [])
+    assert not retention.is_pinned(job.view.run, "best")
+
+
+async def cloned_job_has_let_go(world):
+    """Of its parent's first four checkpoints, which the parent's folders name."""
+    id = "job-aaaaaaaa."
+    await job_with(world, *(f"{id}{number}" for number in range(4)))
+    await (clone := await world.job()).load(f"{id}1")
+    await clone.restore(f"{id}1")
+    for number in range(4, 9):
+        await clone.take(f"{id}{number}")
+        await clone.pin(id, [f"{id}{number}"])
+    return clone, {f"{id}{number}" for number in range(4)}
+
+
+async def test_with_no_count_a_job_removes_only_its_own_cluster_s_checkpoints(world):
+    clone, parents = await cloned_job_has_let_go(world)
+    await clone.thin()
+    assert await world.names() > parents and len(await world.names()) == len(parents) + 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clone is just what the job's next start is.")
+async def test_a_count_spares_what_the_parent_of_a_cloned_volume_names(world):
+    _, parents = await cloned_job_has_let_go(world)
+    assert parents.isdisjoint(await prune(world))
+
+
 async def test_a_pin_past_the_limit_is_refused_but_never_a_job_s(world):
     job = world.outsider()
     for number in range(retention.MOST_PINS):

@@ -42,6 +42,14 @@ async def test_a_run_falls_back_through_what_it_had_come_through_and_keeps_its_p
     assert await world.next_would_take("step-", location) is None
 
 
+@pytest.mark.parametrize("base", ["step-2", "debug"])
+async def test_an_evaluation_takes_no_trainer_s_archive(old, world, base):
+    await (evaluation := world.outsider()).load(base, location := str(old / "archive"))
+    await evaluation.restore(base)
+    assert not await evaluation.take("result", location)
+    assert await world.next_would_take("", location) == "debug"
+
+
 def test_the_cluster_that_had_the_run_keeps_it_and_the_one_that_it_replaced_stays_behind(old, upstream):
     with new_cluster(old / "first", upstreams=[upstream.url]) as cluster:
         with pytest.raises(NotSaved, match="no resume will take it"):

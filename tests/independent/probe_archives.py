@@ -153,7 +153,7 @@ def background(b):
     archive.unlink()
     archive.mkdir()
     cluster.start()
-    b.equal(b.step(names[0], "restore")[0], 200, "the restore, once it can")
+    b.equal(b.step(names[0], "restore", request_id="again")[0], 200, "the restore, once it can")
 
     def saved():
         lines = cluster.tool("archive", "list", archive, "--json").stdout.splitlines()

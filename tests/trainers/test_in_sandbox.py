@@ -18,6 +18,7 @@ from aiohttp import ClientResponseError
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.trainers import AgentFailed, SandboxLost
+from rollbook.trainers.folders import Directory
 from rollbook.trainers.rewinding import Rewinder
 from rollbook.trainers.sandboxes import Caller, Processes, SandboxError, under_exec
 from tests.support.waiting import PATIENCE_S, until
@@ -107,6 +108,23 @@ def test_a_resume_goes_on_in_new_sandboxes_and_stops_the_survivors(launch, lab, 
         lab.let_end(*(lab.start(runner, n) for n in "ab")), before, strict=True
     ):
         assert (result.rollout, result.reward, calls_of(result)[: len(calls)]) == (rollout, 1, calls)
+
+
+@pytest.mark.parametrize("how", ["its directory was emptied", "it was of release 0.4.0"])
+def test_the_sandboxes_of_a_killed_job_with_another_id_are_stopped(launch, lab, book, tmp_path, how):
+    place = Directory(tmp_path).place
+    killed = place if "release" in how else "job-0123abcd"
+    for name in f"{killed}.rollout--survivor", "job-99999999.someone-elses":
+        lab.boxes.start(name, ["sleep", "600"], Caller("http://127.0.0.1:1", "key"))
+    (tmp_path / "1").mkdir()
+    if killed == place:
+        (tmp_path / "1/rollbook.json").write_text(
+            json.dumps({"format": 4, "checkpoint": f"{place}.a", "tasks": {}})
+        )
+    else:
+        book().claim(killed, "holder", follows=place)
+    launch(lab.agent).restore(tmp_path / "1", 1)
+    assert lab.boxes.sandboxes().keys() == {"job-99999999.someone-elses"}
 
 
 @pytest.mark.parametrize("resumed", [False, True])

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from rollbook.archive.files import MANIFESTS, Manifest, Rank, oldest_first
-from rollbook.core.cluster.journal import Mark, Turn
+from rollbook.core.cluster.journal import UNKNOWN_HOME, Mark, Turn
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.cluster.way import Leg, short_id
 
@@ -82,7 +82,10 @@ def as_mark(journal: Sequence[Entry], line: Sequence[Manifest], restored: Sequen
     by = [each.cluster for each in journal if each.number == last.number]
     by += [each.origin for each in line[:1] if each.place == last]
     turn = max((each.number for each in journal if each.number // _TURN == last.number // _TURN), default=0)
-    return Mark(max(turn, int(last.number)), 0, 0, short_id(by[0]) if by else "", "", ())
+    # A cluster with the setting took its first turn before any commit. Only a save by request took it later.
+    has_only_copies = bool(line) and line[0].checkpoint.way is not None
+    home = "" if has_only_copies or (journal and journal[0].after) else UNKNOWN_HOME
+    return Mark(max(turn, int(last.number)), 0, 0, short_id(by[0]) if by else "", home, ())
 
 
 def links(manifests: Iterable[Manifest], restored: Collection[Restore]) -> set[tuple[str, Leg]]:

@@ -152,7 +152,7 @@ class Reporter:
             (listing, standing, _) = found = await read(archive)
             run = await self._run()
             await markers.write_prefix(archive, listing, run.prefix)
-            await pins.write_prefixes(archive, listing.pins, run.pinned)
+            await pins.write_all(archive, listing.pins, run)
             if listing.marks and standing.turn_of(run) is None and not standing.is_marked_by(run):
                 standing = (await read(archive, listing, await readable(archive, listing.names))).standing
             if not self._may_mark(standing, run, saving):

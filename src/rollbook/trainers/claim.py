@@ -43,6 +43,8 @@ class Claim:
         self._book, self.name, self._take_over = book, name, take_over
         self._holder, self._pid = uuid4().hex, os.getpid()
         self._follows: str | None = None
+        self.replaced: set[str] = set()
+        """The related jobs from which this one has taken the cluster, since they had fallen silent."""
         self._held = False
         self._lock = asyncio.Lock()
         self._stack = ExitStack()
@@ -90,9 +92,11 @@ class Claim:
                 await self._claim()
 
     async def _claim(self) -> None:
+        before = None if self._held or self._take_over else (await self._book.claimed()).run
         for follows in filter(None, (self._follows, self._place)):
             await self._book.claim(self.name, self._holder, follows=follows, take_over=self._take_over)
         self._held, self._take_over = True, False
+        self.replaced.update({before} - {self.name} if before else ())
 
     async def _say_saved(self) -> None:
         with suppress(RollbookError, TimeoutError):

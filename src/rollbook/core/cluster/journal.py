@@ -17,6 +17,8 @@ from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.cluster.way import Leg, Reach, Way, reach_of, short_id
 
 NO_HOME = "none"
+UNKNOWN_HOME = "unknown"
+"""For an earlier release's archive that may be a cluster's own. No other cluster has this one."""
 
 
 class Turn(NamedTuple):
@@ -35,7 +37,7 @@ class Mark(NamedTuple):
     cluster: str
     """Its `short_id`."""
     home: str
-    """The `home_of` that cluster. Empty if unknown, as in an archive of an earlier release."""
+    """The `home_of` that cluster. Empty if any will do, since only requests have saved there."""
     way: Way
     """Its last legs. A fresh start has none."""
 
