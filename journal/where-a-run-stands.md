@@ -74,4 +74,4 @@ Every new archive then lies under its mount point, and is missing while nothing 
 ## How it was checked
 
 `tests/archives/test_model.py` runs the product's own handlers for several jobs, evaluations, branches, copies, pins, prunes, outages and lost clusters in any order, against a model that has parents and no dates.
-400 stories of 40 steps agreed with the first version, and it caught each of four bugs that were planted by hand. A tester then found five more, none of a kind that the model has.
+400 stories of 40 steps agreed with the first version, and it caught each of four bugs that were planted by hand. A tester then found six more, which the model does not look for.

@@ -258,9 +258,11 @@ async def test_a_pin_keeps_what_another_lets_go(world, order):
     assert "step-best-1" not in await world.names()
 
 
-async def test_a_pin_lets_no_other_run_s_checkpoint_go(world):
-    job = await job_with(world, "step-1")
-    await world.outsider().take("step-900", world.location)
+@pytest.mark.parametrize("is_branch", [False, True])
+async def test_a_pin_lets_no_other_run_s_checkpoint_go(world, is_branch):
+    job, other = await job_with(world, "step-1"), await world.job(world.new_archive())
+    await other.resume(world.location if is_branch else None)
+    await other.take("step-900", world.location)
     await job.pin("step-", [])
     assert (await markers.read(world.archive)).pins.let_go.keys() == {"step-1"}
 

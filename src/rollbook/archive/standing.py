@@ -77,7 +77,8 @@ async def read(
         if each.checkpoint.epoch < epoch:  # An earlier release may have put another run's among them.
             legs, epoch = [*legs, *each.way], each.checkpoint.epoch
     newest = slim(line[0].loaded) if line else None
-    standing = Standing(turns, mark, reach_of(legs, links), links, newest)
+    holders = frozenset([*(e.cluster for e in listing.marks), *(e.cluster for e in earlier.turns(journal))])
+    standing = Standing(turns, mark, reach_of(legs, links), links, newest, holders)
     return Found(listing, standing, journal)
 
 

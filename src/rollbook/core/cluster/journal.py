@@ -57,6 +57,8 @@ class Standing(Struct, frozen=True):
     links: frozenset[tuple[str, Leg]] = frozenset()
     newest: Checkpoint | None = None
     """The checkpoint at which the run stands, as a load would record it, if the manifests were read."""
+    holders: frozenset[str] = frozenset()
+    """The `short_id` of each cluster that has ever had the run."""
 
     @property
     def last_turn(self) -> int:
