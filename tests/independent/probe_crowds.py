@@ -46,7 +46,7 @@ class Crowd:
             self.b.model.released[name].set()
 
     def due(self, name, options, exchange):
-        """From when the model may answer, since a finished reply may wait 75 s to be stored."""
+        """From when the model may answer, with room for both of a call's waits."""
         return 90 + max(exchange.sent, self.released_at.get(name, time.time()) if "hold" in options else 0)
 
     def ask(self, name, options, impatient):

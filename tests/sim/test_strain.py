@@ -247,6 +247,28 @@ async def a_reply_waits_to_be_read_and_then_for_a_pause(stage, traffic):
     assert again.exchange.read and not again.exchange.generated
 
 
+async def a_retry_waits_for_a_pause_and_then_for_the_ledger(stage, traffic):
+    """It is replayed, so no generation comes between the two."""
+    prompt, worker = stage.fleet.first_prompt()._replace(key=b"key"), f"{stage.leader}/w0"
+    await stage.send(worker, prompt).over
+    prepared, began = await stage.prepare(worker, "c"), stage.world.now
+    again = stage.fleet.send(prompt, 1, worker, marked=True, pinned=False)
+    await asyncio.sleep(25)
+    thaw = stage.faults.freeze(*(keeper_name(host) for host in stage.cluster.hosts if host != stage.leader))
+    await again.over
+    assert again.exchange.replay and stage.world.now - began < 30, "It waited for over 30 s."
+    thaw()
+    await stage.health()
+    assert prepared.state == "prepared"
+
+
+def test_a_call_that_needs_no_generation_has_one_deadline():
+    script = a_retry_waits_for_a_pause_and_then_for_the_ledger
+    assert not perform_strained(script, shards=1)
+    two = Plant(Attempt._generated, "self.replays or self._adoption", "False")
+    assert "over 30 s" in str(perform_strained(script, plant=two, shards=1))
+
+
 def test_a_finished_replys_waits_share_one_deadline():
     script = a_reply_waits_to_be_read_and_then_for_a_pause
     assert not perform_strained(script)

@@ -1,6 +1,7 @@
 """A new call's wait for an abandoned call's generation, which any worker may have."""
 
 import asyncio
+import math
 
 from rollbook.core import commands
 from rollbook.core.commands import Draft, Orphan
@@ -20,6 +21,8 @@ class Adoption:
         self._granted = False
         self.heard_at = now()
         """When that worker last said that it had the generation."""
+        self.generating_at = -math.inf
+        """When it last said that the model was still at work."""
         self.draft = process.crew.spawn(self._find(call))
         """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
         self.draft.add_done_callback(self._end)
@@ -57,6 +60,8 @@ class Adoption:
             resolve(self._answered)
             if isinstance(reply, Generated):
                 return reply.draft
+            if not reply.transfer_s:
+                self.generating_at = self.heard_at
             transfer_s = max(transfer_s, reply.transfer_s)
         return None
 

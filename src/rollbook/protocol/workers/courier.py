@@ -6,6 +6,7 @@ it lacks, or that went to a leader who has since been replaced, counts as lost.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
@@ -15,12 +16,12 @@ from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.commands import Batch
 from rollbook.protocol import timing
-from rollbook.protocol.deadlines import Deadlines
 from rollbook.protocol.messages import Ask, NotLeader, Offer, Pending, Unanswered
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Expected, now
+from rollbook.protocol.waiting import Expected, now, running_loop
 
 SILENCES = frozenset((type(None), Unanswered))
+_TIMER_ERROR_S, _LOOK_GAP_S = 0.001, 0.02
 
 
 @dataclass(eq=False, slots=True)
@@ -28,6 +29,8 @@ class _Letter:
     shard: int
     number: int
     sent_at: float
+    late_at: float
+    """It is infinite once the letter is late."""
     is_wanted: Callable[[], bool]
     expected: Expected
 
@@ -46,7 +49,8 @@ class Courier:
         """By shard, the host to ask next. That is its leader, as far as this worker knows."""
         self._in_flight: list[dict[int, _Letter]] = [{} for _ in self.terms]
         """By shard, the messages that await a reply. A new leader ends those waits."""
-        self._limits = Deadlines[_Letter](self._note_late)
+        self._next_look = math.inf
+        self._timer: asyncio.TimerHandle | None = None
         self._late: dict[int, dict[int, _Letter]] = {}
         """By shard, while a task is asking about them."""
 
@@ -86,9 +90,8 @@ class Courier:
             asked.number = number
 
         def landed(reply: object) -> None:
-            self._limits.lift(letter := in_flight.pop(number))
-            was_late = number in self._late.get(letter.shard, ())
-            if was_late:
+            letter = in_flight.pop(number)
+            if was_late := letter.late_at == math.inf:
                 del self._late[letter.shard][number]
             if type(reply) not in SILENCES:
                 routes.heard(keeper)
@@ -97,11 +100,29 @@ class Courier:
             then(reply)
 
         expected, moment = Expected(self._process.crew, landed), now()
-        in_flight[number] = letter = _Letter(asked.shard, number, moment, is_wanted, expected)
-        self._limits.set(letter, moment + seconds)
+        in_flight[number] = _Letter(asked.shard, number, moment, moment + seconds, is_wanted, expected)
+        if moment + seconds < self._next_look:
+            self._look_at(moment + seconds)
         direct = routes.post(keeper, asked, seconds + timing.LEDGER_PATIENCE, expected)
 
+    def _look_at(self, moment: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._next_look, self._timer = moment, running_loop().call_at(moment, self._look)
+
+    def _look(self) -> None:
+        """One timer serves all messages, since few of them are ever late."""
+        due, soonest, self._next_look = now() + _TIMER_ERROR_S, math.inf, math.inf
+        for letters in self._in_flight:
+            for letter in letters.values():
+                if letter.late_at <= due:
+                    self._note_late(letter)
+                soonest = min(soonest, letter.late_at)
+        if soonest < math.inf:
+            self._look_at(max(soonest, due + _LOOK_GAP_S))
+
     def _note_late(self, letter: _Letter) -> None:
+        letter.late_at = math.inf
         if letter.shard not in self._late:
             self._late[letter.shard] = {}
             self._process.crew.spawn(self._chase(letter.shard, letter.sent_at))

@@ -18,6 +18,8 @@ BURST_S = 8
 """How much work a lane that sheds may hold. So an overload is over within 10 s of its end."""
 _SHORT_S = 1.5
 """The same in a lasting overload."""
+_FEW, _PROMPT_S = 1, 0.25
+"""So many need not give way, and an answer within this time is within any target."""
 _FEWEST_PACES, _MOST_PACES = 3, 8
 _SWEEP_S, _INSTANT_S = 0.25, 0.001
 
@@ -29,20 +31,21 @@ class Lane:
         self,
         crew: Crew,
         least: Callable[[], float],
+        target_s: Callable[[], float],
         usual: int,
         send: Callable[[list[Question], "Lane"], None],
         refuse: Callable[[Question, "Lane"], None],
         *,
         sheds: bool,
     ) -> None:
-        """The limit starts at `usual`, and returns to that when no more is needed. Slow answers take it down
-        to `least`.
+        """The limit starts at `usual`, and returns to that when no more is needed. Answers that take longer
+        than `target_s` bring it down, as far as `least`.
 
-        `send` makes one message, and calls `take` for it. `refuse` ends a command that has waited too long.
-        If the lane `sheds`, it also ends a new one as soon as it is clear that it would.
+        `send` makes one message, and adds its commands to `under_way`. `refuse` ends a command that has
+        waited too long. If the lane `sheds`, it also ends a new one as soon as it is clear that it would.
         """
         self._crew, self._send, self._refuse = crew, send, refuse
-        self._least = least
+        self._least, self._target_s = least, target_s
         self.limit = self._usual = float(usual)
         self.gives_way_to: Sequence[Lane] = ()
         """While commands wait in one of those, this keeps to its least limit."""
@@ -90,7 +93,8 @@ class Lane:
 
     def add(self, questions: list[Question], *, again: bool = False) -> None:
         """They may share a message. Those that are tried `again` go first."""
-        if not self.waiting and self.under_way + len(questions) <= self._most():
+        under_way = self.under_way + len(questions)
+        if not self.waiting and (under_way <= _FEW <= self.limit or under_way <= self._most()):
             self._send(questions, self)
             return
         if not self.waiting:
@@ -106,21 +110,24 @@ class Lane:
             self._sweeping = True
             running_loop().call_later(_SWEEP_S, self._crew.soon, self._sweep)
 
-    def take(self, count: int) -> int:
-        """Returns how many are then under way."""
-        self.under_way += count
-        return self.under_way
-
     def leave(self, count: int) -> None:
         self.under_way -= count
         if self.waiting and not self._planned:
             self._planned = True
             self._crew.soon(self._pass_on)
 
-    def answered(self, count: int, under_way: int, took_s: float, target_s: float) -> None:
-        """So many commands left with `under_way` in all. The limit moves to what would take `target_s`."""
+    def answered(self, count: int, under_way: int, took_s: float) -> None:
+        """As `leave`, for commands that have their answers. They were sent with `under_way` in all.
+
+        The limit moves to what would take the target time.
+        """
         self._answered_at = now()
+        if took_s < _PROMPT_S and self.limit == self._usual and not self.waiting:
+            self.under_way -= count
+            return
+        self.leave(count)
         self._served += count
+        target_s = self._target_s()
         under_way = max(under_way, self.under_way + count)
         fits = min(under_way, self.limit) * target_s / max(took_s, _INSTANT_S)
         if took_s > target_s:
