@@ -15,6 +15,7 @@ from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.messages import Append, Follow, Poll
 from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.lanes import Lane
 from rollbook.protocol.workers.orphans import Orphans
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
@@ -113,6 +114,26 @@ def test_windows_leave_room_for_slow_syncs():
     assert not perform_strained(script)
     taken_for_a_queue = Plant(Quorum._aim, "sync_s > timing.SLOWEST_ROUND", "False")
     assert "refused" in str(perform_strained(script, plant=taken_for_a_queue))
+
+
+async def a_crowd_is_held_on_one_shard(stage, traffic):
+    worker, waited = stage.workers[0], []
+    calls = [stage.send(worker) for _ in range(600)]
+    for number, call in enumerate(calls):
+        call.generate_s = 2 + number / 500
+    await stage.until(lambda: all(call.exchange.admitted_at < NEVER for call in calls))
+    prepared = await stage.prepare(worker, "c")
+    await asyncio.sleep(5)
+    pass_on = Lane._pass_on
+    with patch.object(Lane, "_pass_on", lambda lane: waited.append(lane) or pass_on(lane)):
+        assert (await stage.requests.commit("c", prepared.epoch)).counts.held == len(calls)
+    assert not waited, "The commit waited for a lane."
+
+
+def test_a_lane_adds_no_round_to_a_commit():
+    assert not perform_strained(a_crowd_is_held_on_one_shard, shards=1)
+    bounded = Plant(Lane.add, "if urgent and", "if False and")
+    assert "waited" in str(perform_strained(a_crowd_is_held_on_one_shard, plant=bounded, shards=1))
 
 
 def answer_late(stage, name, seconds, kinds):

@@ -91,10 +91,16 @@ class Lane:
                 limit = min(limit, self._least())
         return limit if limit >= 1 else now() >= self._rests_until
 
-    def add(self, questions: list[Question], *, again: bool = False) -> None:
-        """They may share a message. Those that are tried `again` go first."""
+    def add(self, questions: list[Question], *, again: bool = False, urgent: bool = False) -> None:
+        """They may share a message. Those that are tried `again` go first.
+
+        `urgent` ones go beyond the limit, unless slow answers have brought that down.
+        """
         under_way = self.under_way + len(questions)
         if not self.waiting and (under_way <= _FEW <= self.limit or under_way <= self._most()):
+            self._send(questions, self)
+            return
+        if urgent and not self.waiting and self.limit >= self._usual:
             self._send(questions, self)
             return
         if not self.waiting:
