@@ -10,7 +10,7 @@ The simulator showed it once each command cost a step of CPU (`tests/sim/straine
 
 ## The design
 
-- **Lanes** (`workers/lanes.py`). Arrivals, renewals, writes and other commands each have a limit on how many are under way to a shard. It follows how long answers take. Arrivals give way to the commands of calls that are finishing. A checkpoint's commands take no lane.
+- **Lanes** (`workers/lanes.py`). Arrivals, renewals, writes and other commands each have a limit on how many are under way to a shard. It follows how long answers take. Arrivals give way to the commands of calls that are finishing. A checkpoint's commands take no lane, and its held replies' writes pass the limit while the shard is prompt.
 - **A late answer counts** (`workers/courier.py`). After 2 s a worker asks the leader which of its messages it still has, with one small question for the shard. Only one that the leader lacks is sent again. `Fanout` and `Feed` also count late answers.
 - **A refusal costs the shard nothing.** A call that is refused before its arrival has left sends no outcome.
 - **A renewal waits for no sync,** since its permission is on disk already. A permission is dated from when its command left the worker.
@@ -38,8 +38,20 @@ These are simulated, on three hosts with three shards. "Steps" is the CPU time o
 - **Quarantine for a starved worker beside busy ones.** It comes back as soon as the others are overloaded, which they then are.
 - **Learning that a continuation's row is far smaller than its request.** A wave of large tool results would then overrun the disk. So a disk that is nearly full refuses some calls that would have fitted.
 
+## On real processes
+
+Three hosts shared two cores of a busy machine, with generations of 1 s. Each strain lasted for 40 s, with a checkpoint in the middle. One run each.
+
+| Strain | Agents | Replies a second, by 5 s | Errors | Longest call | Prepare and commit | After 5 to 10 s, the longest call |
+| --- | --- | --- | --- | --- | --- | --- |
+| Keepers run 5 ms in 100 | 1,000 | 39 to 141 | 74 `ledger_unavailable` | 27.4 s | 14.0 and 8.9 s | 2.7 s |
+| Workers run 5 ms in 100 | 1,000 | 24 to 266 | None | 27.6 s | 3.8 and 4.3 s | 2.2 s |
+| Syncs take 2 s | 600 | 27 to 119 | None | 12.9 s | 5.8 and 10.6 s | 2.3 s |
+
 ## What it costs
 
+- A call takes 1.1% more instructions, by the ruler, where each command has a message of its own.
+- In the simulator, a commit of 2,000 held replies takes as long as before: 73 to 131 ms, on 1 shard and on 12. Before its writes could pass the limit, it took 40 to 60 ms longer on 1 shard.
 - A burst with over 8 s of a shard's work in arrivals, or over 24 s in rows, gets some 503s. Rows used to wait for 75 s.
 - A reply that waited before a long pause can reach its deadline in that pause. It is then not in the checkpoint, and its retry adopts it.
 - A reply that a starved worker never read is generated again.
