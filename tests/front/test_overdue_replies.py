@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from rollbook.adapters.kill_timer import STILL_S
-from rollbook.core.errors import WorkerBehind
+from rollbook.core.errors import WorkerStarved
 from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
 from rollbook.protocol.workers.scheduler import Scheduler
@@ -37,7 +37,7 @@ async def test_a_reply_says_how_long_it_waited_or_is_refused(full, waited_s):
     await asyncio.sleep(0)
     clock.now = waited_s
     (result,) = await asyncio.gather(reply, return_exceptions=True)
-    assert result == waited_s if waited_s < timing.OVERLOADED else isinstance(result, WorkerBehind)
+    assert result == waited_s if waited_s < timing.OVERLOADED else isinstance(result, WorkerStarved)
 
 
 async def test_a_worker_has_no_time_left_before_a_reply_has_waited_30_s(full):

@@ -30,6 +30,14 @@ class WorkerBehind(ApiError):
         self.retry_after_s = retry_after_s
 
 
+class WorkerStarved(ApiError):
+    """Unlike a busy worker's refusal, this comes after the generation."""
+
+    def __init__(self) -> None:
+        message = "This worker was too short of CPU to read the model's reply in time. Try another."
+        super().__init__(503, "worker_starved", message)
+
+
 class TurnedAway(ApiError):
     """The ledger refused a request, and made no call of it."""
 

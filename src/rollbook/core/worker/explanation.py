@@ -59,6 +59,7 @@ _CAUSES = {
     "finished": "the trainer finished its rollout",
     "abandoned_by_trainer": "the trainer abandoned it",
     "rewound": "the trainer rewound its rollout",
+    "worker_starved": "its worker was too short of CPU to read its reply in time",
     "not_admitted": "it could not be admitted within 30 s",
     "worker_quarantined": "its worker was quarantined",
     "worker_stopping": "its worker was stopping",
