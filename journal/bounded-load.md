@@ -48,6 +48,9 @@ Three hosts shared two cores of a busy machine, with generations of 1 s. Each st
 | Workers run 5 ms in 100 | 1,000 | 24 to 266 | None | 27.6 s | 3.8 and 4.3 s | 2.2 s |
 | Syncs take 2 s | 600 | 27 to 119 | None | 12.9 s | 5.8 and 10.6 s | 2.3 s |
 
+With all keepers and workers on a share of one core, 1,000 agents got 120 to 140 replies a second. With 8,000 it was 47 to 143, and the rest got `worker_busy`. A checkpoint took 2.0 and 2.1 s.
+But calls were slow for 17 s after the last was sent, since a worker waits out a queue of up to 20 s as a burst. That stays: with a shorter one, a large restore would spend its agents' retries.
+
 ## What it costs
 
 - A call takes 1.1% more instructions, by the ruler, where each command has a message of its own.
