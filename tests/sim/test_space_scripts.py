@@ -237,6 +237,20 @@ async def calls_that_a_pause_gathers_leave_room_to_delete(stage):
         assert (await stage.requests.commit("d", prepared.epoch)).state == "committed"
 
 
+@script(Plant(OpenRows._measure, "self._log.end - self._log.durable", "self._log.end"), "disk_full")
+async def a_new_leader_takes_nothing_that_was_written_long_ago_for_owed(stage):
+    size, old = await settled_store(stage, 300_000), stage.leader
+    with small_disks(stage, dict.fromkeys(stage.cluster.hosts, 500_000)):
+        assert size > 250_000
+        await asyncio.sleep(timing.SPACE)
+        restart = stage.faults.crash(keeper_name(old))
+        await stage.until(lambda: stage.leader != old)
+        for _ in range(10):
+            await stage.call(stage.workers[0])
+    restart()
+    await stage.health()
+
+
 @script(Plant(Replica._follow, "request.starved and", "False and"), "never ended")
 async def a_full_disk_that_stands_aside_gains_by_deletions(stage, kept=0):
     janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.

@@ -5,7 +5,6 @@ this they could take the room that deletions and checkpoints need. See journal/b
 """
 
 import math
-from collections.abc import Callable
 
 from rollbook.core.cluster.space import written_to
 from rollbook.core.commands import Arrive, Refused
@@ -28,9 +27,8 @@ class OpenRows:
     That is by a fixed amount if the reply is most of it, and by a share if the request's token ids are.
     """
 
-    def __init__(self, process: Process, shard: int, log: Log, on_disk: Callable[[str], int]) -> None:
-        """`on_disk` says how much of the log a host has written."""
-        self._process, self._shard, self._log, self._on_disk = process, shard, log, on_disk
+    def __init__(self, process: Process, shard: int, log: Log) -> None:
+        self._process, self._shard, self._log = process, shard, log
         self._sizes: dict[str, int] = {}
         """Of the requests whose rows have yet to come, by attempt."""
         self._booked = self._beyond = self._mean = 0.0
@@ -81,14 +79,10 @@ class OpenRows:
     async def _measure(self) -> None:
         view = self._process.view
         hosts = written_to(view.run, view.placements[self._shard])
-        owed, before = self._recount(), self._booked
-        unwritten = [self._log.end - self._on_disk(host) for host in hosts]
+        # What a follower lacks is left out, since a new leader does not know it.
+        owed, before = self._recount() + self._log.end - self._log.durable, self._booked
         rooms = await every(gauge(self._process, host, self._shard) for host in hosts)
-        shares = [
-            (self._share(host, room) - behind, host)
-            for host, room, behind in zip(hosts, rooms, unwritten, strict=True)
-            if room
-        ]
+        shares = [(self._share(host, room), host) for host, room in zip(hosts, rooms, strict=True) if room]
         if shares:
             self._room, self._host = min(shares)
             self._booked += owed - before
