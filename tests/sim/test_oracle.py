@@ -171,6 +171,7 @@ def test_a_hold_keeps_a_replay_whose_worker_never_hears_the_answer():
 async def a_reply_is_held_long_after_an_unsent_one_lost_its_host(stage):
     prompt = (await stage.call(stage.workers[1])).prompt
     old = stage.send(stage.workers[0], prompt._replace(digest=b"old"))
+    old.generate_s = 0.5  # A drawn time may end before the script looks.
     await stage.until(lambda: old.exchange.call)
     old.presence = lambda: Presence.GONE
     await old.over
