@@ -75,9 +75,14 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
     earlier = (e for e in evidence.history.exchanges if e is not quote and e.arrived_at < quote.admitted_at)
     return any(parent in evidence.shown_by(each) for each in earlier) and all(
         calls[call].history_digest.whole == calls[parent].history_digest.whole
-        and any(first < each.settled_at or evidence.unsure(each, NEVER) for each in evidence.sends[call])
+        and any(first < _known_by(each) or evidence.unsure(each, NEVER) for each in evidence.sends[call])
         for call in others
     )
+
+
+def _known_by(send: Exchange) -> float:
+    """When its worker knew its outcome at the latest. A receipt comes after the socket has been let go."""
+    return send.settled_at + timing.RECEIPT * send.by_receipt
 
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
