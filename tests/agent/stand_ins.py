@@ -41,6 +41,8 @@ class Worker:
         self.listing, self.frozen, self.probes = {"workers": [], "absent": []}, False, 0
         self.keeps_alive, self.connections = False, 0
         self.says, self.receipts = b"", queue.Queue()
+        self.pending = queue.Queue()
+        """Kept apart from `receipts`, since any agent on a busy machine may be slow to read."""
         self.door = stack.enter_context(socket.create_server(address))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
         stack.callback(self.refuse_connections)
@@ -64,7 +66,7 @@ class Worker:
             if b"/v1/receipts" in line and (
                 word := headers["rollbook-receipts"] or headers["rollbook-given-up"]
             ):
-                self.receipts.put(word)
+                (self.pending if ":pending-" in word else self.receipts).put(word)
                 sock.sendall(b"HTTP/1.1 204 X\r\nConnection: close\r\n\r\n")
             elif line.startswith(b"POST") and b"/v1/receipts" not in line:
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))

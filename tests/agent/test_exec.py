@@ -331,7 +331,7 @@ def test_a_receipt_is_given_only_once_the_agent_has_read_its_reply(own, send, mo
     exchange = send()
     own.next().answer(more=RECEIPT)
     until(lambda: len(looks) > 9, "the relay to see it unread")
-    assert own.receipts.get(timeout=PATIENCE_S) == "1:pending-c" and own.receipts.empty()
+    assert own.pending.get(timeout=PATIENCE_S) == "1:pending-c" and own.receipts.empty()
     exchange.answer()
     assert own.receipts.get(timeout=PATIENCE_S) == "1:c"
 

@@ -69,7 +69,9 @@ class Worker:
             return web.json_response(
                 {"error": {"code": code}}, status=status, headers={"Retry-After": "0.01"}
             )
-        self.receipts += [(what, each) for each in given.split(",") if each != "none"]
+        self.receipts += [
+            (what, each) for each in given.split(",") if each != "none" and ":pending-" not in each
+        ]
         if not is_call:
             self.probes += given == "none"
             return web.Response(status=204, headers=self.says)
@@ -81,6 +83,8 @@ class Worker:
 
 @pytest.fixture
 def workers(monkeypatch):
+    for module in receipts, transport:  # On a busy machine, a receipt would go alone, or twice.
+        monkeypatch.setattr(module, "WORD_S", 3600)
     monkeypatch.setattr(route, "PROBE_EVERY_S", 0.02)
     monkeypatch.setattr("rollbook.agent.background._by_process", started := {})
     with ExitStack() as stack:
