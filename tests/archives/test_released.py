@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook import RequestRejected, Rollbook
 from rollbook.archive import releasing, transcripts
@@ -15,6 +16,7 @@ from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
 from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.answers import Answers
 from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
@@ -204,7 +206,8 @@ def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
         assert answer.status == (424 if file.parts[-4] == "h2" else 200)
 
 
-async def test_a_listing_misses_no_file_that_a_drain_moves_and_fails_if_another_drain_begins():
+@pytest.mark.parametrize("since", [{"draining": ("h2", "h1")}, {"answers": {"hosts": Answers(9)}}])
+async def test_a_listing_misses_no_file_that_a_drain_moves_and_fails_if_another_drain_begins(since):
     async def read_afresh():
         return view
 
@@ -213,7 +216,7 @@ async def test_a_listing_misses_no_file_that_a_drain_moves_and_fails_if_another_
     )
     hosts = releasing.Released(Mock(process=Mock(view=view)))._hosts()
     assert [await anext(hosts), await anext(hosts)] == [["h2"], ["h0", "h1"]]
-    view.run = Run("c", ("h0", "h1", "h2"), 1, draining=("h2", "h1"))
+    view.run = replace(view.run, **since)
     with pytest.raises(ApiError, match="hosts changed"):
         await anext(hosts)
 

@@ -1,11 +1,13 @@
 """Sandboxes outside the cluster: the port with the agents' routes alone, and the public URL."""
 
+import socket
 from types import SimpleNamespace
 
 import pytest
 
 from rollbook import Rollbook
 from rollbook.config import Config, Host
+from rollbook.host.agent_ports import AgentPorts
 from rollbook.server.calls.signpost import Signpost
 from tests.agent.relays import relayed
 from tests.support.cluster import running_cluster
@@ -73,3 +75,24 @@ def test_a_stream_gets_its_keep_alives_early_only_where_a_balancer_may_cut_it(he
     config = config_with(public_url="https://rollbook.example.org")
     worker = SimpleNamespace(process=None)
     assert Signpost(config, worker, "http://h0:8400").may_be_cut_off(headers) == early
+
+
+@pytest.mark.parametrize("public_url", ["https://lb", "https://LB:443/"])
+@pytest.mark.parametrize(("host", "early"), [("lb", True), ("lb:443", True), ("lb:80", False)])
+def test_the_public_url_is_known_with_its_default_port_or_without(public_url, host, early):
+    signpost = Signpost(config_with(public_url=public_url), SimpleNamespace(process=None), "http://h0:8400")
+    assert signpost.may_be_cut_off({"host": host}) == early
+
+
+@pytest.mark.parametrize(("address", "listen"), [("fd00::1", "::"), ("10.0.0.1", "0.0.0.0")])
+def test_a_host_listens_on_the_family_of_the_clusters_addresses(address, listen):
+    assert Config("t" * 32, [Host("h0", address)], ["http://127.0.0.1:1/v1"]).listen == listen
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The node holds only each worker's own port.")
+def test_the_agents_port_stays_open_between_two_workers():
+    with port_block() as own, port_block() as agents:
+        ports = AgentPorts(config_with(listen="127.0.0.1", port=own, agents_port=agents), "h0")
+        ports.hold(0)
+        with ports.take(0), socket.socket() as client:
+            assert client.connect_ex(("127.0.0.1", agents)) == 0

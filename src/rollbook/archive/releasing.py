@@ -178,7 +178,8 @@ class Released:
         yield [host for host in before.draining if host in before.with_transcripts]
         yield [host for host in before.hosts if host not in before.draining]
         after = (await self._view.read()).run
-        if (after.hosts, after.draining) != (before.hosts, before.draining):
+        # A drain may have begun and ended meanwhile, but its request has then been answered.
+        if (after.draining, after.answers.get("hosts")) != (before.draining, before.answers.get("hosts")):
             raise ApiError(503, "hosts_changed", "The hosts changed while they were being read. Ask again.")
 
     async def _files_of(self, host: str) -> AsyncIterator[tuple[str, bytes]]:

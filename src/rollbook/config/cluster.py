@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, force_setattr, replace
 
 from rollbook.common.racks import Racks
 from rollbook.common.tokens import is_read_only
@@ -169,6 +169,8 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError('`control = "sqlite"` and `sqlite = "FILE"` go together')
         if self.etcd and self.control != "etcd":
             raise ValueError('`etcd = [...]` needs `control = "etcd"`')
+        if self.listen == "0.0.0.0" and any(":" in host.address for host in self.hosts):
+            force_setattr(self, "listen", "::")  # Every address, of both families.
         self.upstreams[:] = model_servers(self.upstreams)
         self._check_models()
         require_urls("etcd", self.etcd)
