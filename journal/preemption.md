@@ -81,6 +81,7 @@ SIGTERM to every node just after a plain trainer's checkpoint waits out the noti
 
 An outcome, an error or a snapshot counts only after `Notices.settle`: an answer from the cluster, a gap of 1 s, and another answer. Until then an outcome is not finished in the ledger, given to the trainer or written to a folder, so nothing has to be taken back.
 The gap begins at an answer because SIGTERM stops etcd, and no node can note its signal until that is back.
+A signalled worker leaves after 20 s without its store, so the job waits no longer. For the rest of such an outage, it goes by its own signals alone.
 
 If a notice has come since the agent began:
 

@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
+from rollbook.client import AsyncRollbook, Unavailable
 from rollbook.trainers.notices import Notices
 from rollbook.trainers.sandboxes import Processes
 from tests.host.support import group_members
@@ -167,6 +168,19 @@ def test_a_notice_that_only_the_cluster_hears_counts(tmp_path, in_the_gap, monke
 def test_a_failure_with_no_notice_is_the_agents_own(launch):
     (agent := Struck(ends=True)).strike.set()
     assert start(launch(agent, tries=1), "a").result(PATIENCE_S).reward == 0
+
+
+@pytest.mark.parametrize("hangs", [True, False])
+def test_results_come_while_the_control_store_is_down(launch, monkeypatch, hangs):
+    async def claimed(_):
+        await asyncio.sleep(2 * PATIENCE_S * hangs)
+        raise Unavailable("The control store does not answer.")
+
+    (agent := Struck(ends=True)).strike.set()
+    (runner := launch(agent, tries=1)).take_over()
+    monkeypatch.setattr("rollbook.trainers.notices.SILENT_S", 0.5, raising=False)
+    monkeypatch.setattr(AsyncRollbook, "claimed", claimed)
+    assert [start(runner, key).result(PATIENCE_S).reward for key in "ab"] == [0, 1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the agent's own failure.")

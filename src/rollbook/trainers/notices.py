@@ -13,12 +13,14 @@ import signal
 import subprocess
 from time import monotonic
 
-from rollbook.client import AsyncRollbook
+from rollbook.client import AsyncRollbook, Unavailable
 
 GAP_S = 1.0
 """The most by which one preemption's signals may be apart. Every result and every save waits this long."""
 NOTICE_S = 30.0
 """How long a notice is taken to be, until the cluster says."""
+SILENT_S = 20.0
+"""How long a signalled worker waits for its control store. After a longer silence, no notice can come."""
 
 
 class Notices:
@@ -28,7 +30,7 @@ class Notices:
         """It rises at each word of a preemption. An agent that began at a lower count has met one."""
         self.reached_tools = 0
         """The count at the last one whose signal reached the programs that this process has started."""
-        self._noted = self._looked = self._began = -math.inf
+        self._noted = self._looked = self._began = self._answer_due = -math.inf
         self._length_s = NOTICE_S
         self._cluster_has_one = False
         self._looking: asyncio.Task[None] | None = None
@@ -65,7 +67,7 @@ class Notices:
         """Returns once `count` has every preemption whose first signal came before this call.
 
         The gap begins at an answer from the cluster, since the signal may have stopped its control store, and
-        no node can note anything until that is back. It raises if the cluster does not answer.
+        no node can note anything until that is back. In a longer outage, only the job's own signals count.
         """
         await self._look()
         await asyncio.sleep(GAP_S)
@@ -82,11 +84,22 @@ class Notices:
         while self._looked < asked:
             if not self._looking or self._looking.done():
                 self._looking = asyncio.create_task(self._ask_cluster())
-            await asyncio.shield(self._looking)
+                self._answer_due = monotonic() + SILENT_S
+            await asyncio.wait([looking := self._looking], timeout=max(self._answer_due - monotonic(), 0))
+            if not looking.done():
+                return
+            looking.result()
 
     async def _ask_cluster(self) -> None:
-        began = monotonic()
-        if (left_s := (await self._book.claimed()).notice_s) is None:
+        """Until it answers."""
+        while True:
+            began = monotonic()
+            try:
+                left_s = (await self._book.claimed()).notice_s
+                break
+            except Unavailable:
+                await asyncio.sleep(GAP_S)
+        if left_s is None:
             self._cluster_has_one = False
         elif not self._cluster_has_one:
             self.note_clusters(left_s)
