@@ -87,7 +87,7 @@ If a notice has come since the agent began:
 
 - Its outcome or error is dropped, and the task is rewound without spending a try.
 - Its snapshot counts only if the agent is still at work after the gap, and shows that it was spared. A sandbox's command must still run, and `rollbook exec` must have noted no SIGTERM there, since an agent may take long to stop. For an async agent, the signal must not have reached the process's children.
-- A save that has a doubted snapshot is taken again, with that task rewound.
+- A save that has a doubted snapshot is taken again, with that task rewound. Before its third and last try, every agent that has met the notice is rewound to its latest trusted snapshot.
 
 An idle child process shows whether the signal went to the job's process group or cgroup. It needs no handler, so it also tells a runner in another thread. A job that has had no other child has no tool that the signal could have ended, and keeps its snapshots.
 

@@ -17,7 +17,7 @@ from rollbook.trainers.sandboxes import Processes
 from tests.host.support import group_members
 from tests.support.cluster import running_cluster
 from tests.support.waiting import PATIENCE_S, until
-from tests.trainers.agents import ask, saved, start
+from tests.trainers.agents import Chatter, ask, get_stuck, saved, start
 
 KINDS = "sandbox", "judge", "tool", "tool that raises", "tool in mid-task"
 ORDERS = "the program first", "the job first"
@@ -132,6 +132,26 @@ def test_a_save_just_before_the_notice_keeps_nothing_of_its_last_moments(either,
     assert after["rollout"] == before["rollout"] and after["snapshot"] == before["snapshot"]
     agent.gate.set()
     assert (started.result(PATIENCE_S).rollout, started.result().reward) == (before["rollout"], 1)
+
+
+def test_a_save_has_every_task_though_one_ends_in_each_of_its_gaps(either, tmp_path, monkeypatch):
+    async def settle(self, real=Notices.settle):
+        agent.stuck.discard(next(ending))
+        await real(self)
+
+    runner, ending = either(agent := Chatter(stuck="abcde")), iter("abcde" * 9)
+    get_stuck(runner, agent, *"abcde")
+    runner.save(tmp_path / "0", 0)
+    monkeypatch.setattr(runner._saver, "hurry", lambda: None)
+    monkeypatch.setattr(Notices, "settle", settle)
+    runner._job.notices.note()
+    cut = runner._submit(under_lock(runner._saver, runner._saver._cut(0))).result(PATIENCE_S)
+    assert all(map(cut.has, "abcde"))
+
+
+async def under_lock(saver, work):
+    async with saver.lock:
+        return await work
 
 
 def test_no_fork_begins_from_the_last_moments(launch, tmp_path, in_the_gap):

@@ -51,6 +51,13 @@ async def give_up_the_struck(job: Job, tasks: Iterable[Task]) -> None:
                 task.give_up_agent()
 
 
+def give_up_all_that_met_one(job: Job, tasks: Iterable[Task]) -> None:
+    """Agents that have met a preemption go back to their points, spared or not, so none can be doubted."""
+    for task in tasks:
+        if task.point and task.notices not in (None, job.notices.count):
+            task.give_up_agent()
+
+
 async def doubted(job: Job, tasks: Collection[Task], checkpoint: str) -> set[Task]:
     """The tasks whose new snapshots or outcomes in that checkpoint may be a preemption's work."""
     fresh = {task: task.cut_from for task in tasks if task.cut_from and task.cut_from[0] == checkpoint}
