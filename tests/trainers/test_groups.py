@@ -93,6 +93,19 @@ def test_a_group_of_weights_that_the_run_went_back_from_runs_again(launch):
     assert versions(next(groups)) == {3}
 
 
+def test_groups_that_are_asked_for_anew_after_going_back_wait_for_a_save_under_way(launch):
+    def end_the_save():
+        runner._saver.lock.release()
+        agent.stuck.clear()
+
+    (runner := launch(agent := Chatter(stuck=["1"]))).set_weights(5)
+    next(runner.groups(tasks(2), size=1))
+    runner._submit(runner._saver.lock.acquire()).result()
+    runner.set_weights(3)
+    runner._loop.call_soon_threadsafe(runner._loop.call_later, 0.5, end_the_save)
+    assert [versions(group) for group in runner.groups(tasks(2), size=1)] == [{3}]
+
+
 @pytest.mark.parametrize("lost", [None, "rollbook.json", "a later step's weights"])
 def test_a_resume_gives_each_group_that_its_step_had_not_consumed(launch, tmp_path, lost):
     groups = (runner := launch(old := Chatter(stuck=["1"]))).groups(tasks(8), size=2, in_flight=4, max_lag=3)
