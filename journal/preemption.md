@@ -100,7 +100,7 @@ An idle child process shows whether the signal went to the job's process group o
 
 ### What it costs
 
-Each result, failed try and fork comes a gap later, and so does each save that has a new snapshot or outcome. Waits overlap, and share their requests. A last save waits one more gap before it begins.
+Each result, failed try and fork comes a gap later, and so does each save that has a new snapshot or outcome. Waits overlap, and share their requests. Forks that are asked for together share a gap. A last save waits one more gap before it begins.
 
 | One host, three shared cores, two runs each | Before | After |
 | --- | --- | --- |

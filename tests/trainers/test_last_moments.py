@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -166,6 +167,26 @@ def test_no_fork_begins_from_the_last_moments(launch, tmp_path, in_the_gap):
     threading.Thread(target=preempt).start()
     with pytest.raises(RollbookError, match="cannot be forked"):
         runner.fork("a", ["b"])
+
+
+def test_forks_that_are_asked_for_together_share_a_gap(launch, monkeypatch):
+    async def settle(self, real=Notices.settle):
+        gaps.append(self)
+        await real(self)
+
+    runner, gaps = launch(agent := Chatter(stuck="abc")), []
+    start(runner, "ended").result(PATIENCE_S)
+    get_stuck(runner, agent, *"abc")
+    monkeypatch.setattr(Notices, "settle", settle)
+    runner._submit(runner._saver.lock.acquire()).result()
+    with ThreadPoolExecutor(5) as pool:
+        failed, *forks = [pool.submit(runner.fork, key, [str(n)]) for n, key in enumerate(["ended", *"aabc"])]
+        try:
+            until(lambda: len(runner._forks) == 5, "the forks")
+        finally:
+            runner._loop.call_soon_threadsafe(runner._saver.lock.release)
+    assert "cannot be forked" in str(failed.exception())
+    assert [len(each.result()) for each in forks] == [1] * 4 and len(gaps) == 1
 
 
 def test_a_notice_that_only_the_cluster_hears_counts(tmp_path, in_the_gap, monkeypatch):

@@ -4,13 +4,19 @@ from functools import partial
 
 from rollbook.client import RollbookError
 from rollbook.trainers import cuts
-from rollbook.trainers.rewinding import doubted
 from rollbook.trainers.saved import Origin, Progress
 from rollbook.trainers.tasks import Job, Task
 
 
+def unforkable(rollout: str) -> RollbookError:
+    return RollbookError(f"{rollout} cannot be forked, since it has ended or gave no snapshot.")
+
+
 async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
-    """A roll holds this one rollout's replies meanwhile, and is never committed. Hold the saves' lock."""
+    """A roll holds this one rollout's replies meanwhile, and is never committed. Hold the saves' lock.
+
+    Use the origin only if `rewinding.doubted` then leaves the task out.
+    """
     name, rollout, replies = job.new_name(), task.progress.rollout, list[str]()
 
     async def cut() -> Progress | None:
@@ -26,9 +32,8 @@ async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
     fresh = (
         progress and progress.rollout == rollout and progress.snapshot is not None and not progress.taken_in
     )
-    fresh = fresh and not await doubted(job, [task], name)
     if not (progress and fresh and await job.fleets.is_restorable(progress.snapshot)):
-        raise RollbookError(f"{rollout} cannot be forked, since it has ended or gave no snapshot.")
+        raise unforkable(rollout)
     if not (inherited := progress.origin):
         return Origin(rollout, replies, progress.snapshot, name)
     return Origin(

@@ -58,9 +58,9 @@ def give_up_all_that_met_one(job: Job, tasks: Iterable[Task]) -> None:
             task.give_up_agent()
 
 
-async def doubted(job: Job, tasks: Collection[Task], checkpoint: str) -> set[Task]:
-    """The tasks whose new snapshots or outcomes in that checkpoint may be a preemption's work."""
-    fresh = {task: task.cut_from for task in tasks if task.cut_from and task.cut_from[0] == checkpoint}
+async def doubted(job: Job, tasks: Collection[Task], *checkpoints: str) -> set[Task]:
+    """The tasks whose new snapshots or outcomes in those checkpoints may be a preemption's work."""
+    fresh = {task: task.cut_from for task in tasks if task.cut_from and task.cut_from[0] in checkpoints}
     if not fresh:
         return set()
     await job.notices.settle()
