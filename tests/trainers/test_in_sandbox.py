@@ -450,14 +450,28 @@ def test_an_agent_that_cleans_its_directory_keeps_the_note_of_its_last_call(laun
 def test_a_command_runs_again_on_a_disk_whose_directory_it_has_cleaned(lab, own_folder):
     script = "ls -A; test -e ../cleaned && exit; find . -mindepth 1 -delete"
     script += "; touch ../cleaned; echo ready; sleep 600"
-    command, files = under_exec(["sh", "-c", script], own_folder, {"task.json": b"{}"})
+    command, files = under_exec(["sh", "-c", script], own_folder)
+    files["task.json"] = b"{}"
     lab.boxes.start("a", command, caller := Caller("http://127.0.0.1:9/r/a", "key"), files=files)
     until(lambda: b"ready" in lab.boxes.output("a"), "its cleaning")
     lab.boxes.snapshot("a", "s")
     lab.boxes.restore("b", "s", caller)
     until(lambda: lab.boxes.state("b") != "running", "its end")
     assert lab.boxes.state("b") == 0
-    assert lab.boxes.output("b") == b"task.json\nready\n" + (b"task.json\n" if own_folder else b"")
+    assert lab.boxes.output("b") == b"task.json\nready\n"
+
+
+def test_a_task_file_that_the_agent_has_deleted_stays_deleted(launch, lab):
+    script = "test -e ../cleaned && exec ls; rm *.json; touch ../cleaned; echo ready; sleep 600"
+    launch(InSandbox(lab.boxes, ["sh", "-c", script])).start("a", {"answer": 42})
+    [box] = until(
+        lambda: [name for name, state in lab.boxes.sandboxes().items() if state == "running"], "a box"
+    )
+    until(lambda: b"ready" in lab.boxes.output(box), "its cleaning")
+    lab.boxes.snapshot(box, "s")
+    lab.boxes.restore("b", "s", Caller("http://127.0.0.1:9/r/a", "key"))
+    until(lambda: lab.boxes.state("b") != "running", "its end")
+    assert (lab.boxes.state("b"), lab.boxes.output("b")) == (0, b"ready\n")
 
 
 @pytest.mark.parametrize(("choices", "trained"), [([1], 1), ([1, 2], 0)])
