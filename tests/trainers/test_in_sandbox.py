@@ -12,11 +12,13 @@ from contextlib import suppress
 from copy import copy
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import ClientResponseError
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
+from rollbook.client import AsyncRollbook
 from rollbook.trainers import AgentFailed, SandboxLost
 from rollbook.trainers.folders import Directory
 from rollbook.trainers.rewinding import Rewinder
@@ -436,6 +438,18 @@ for n in json.load(open("task.json")):
 def test_a_reply_is_not_the_last_call_if_the_next_request_was_rejected(launch, lab, choices, trained):
     runner = launch(InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS]), tries=1)
     assert len(runner.start("a", choices).result(PATIENCE_S).samples) == trained
+
+
+def test_a_command_that_fails_is_judged_though_it_has_also_asked_an_untrained_model(launch, lab, monkeypatch):
+    async def tree(book, rollout, real=AsyncRollbook.tree):
+        found = await real(book, rollout)
+        return SimpleNamespace(
+            calls=[SimpleNamespace(left_out="not_trained", fate="delivered"), *found.calls]
+        )
+
+    monkeypatch.setattr(AsyncRollbook, "tree", tree)
+    agent = InSandbox(lab.boxes, ["python3", "-S", "-c", ASKS + "sys.exit(1)"], lambda _: 0, exit_codes=None)
+    assert launch(agent, tries=1).start("a", [1], on_policy=True).result(PATIENCE_S).reward == 0
 
 
 CLEANS = "os.system('find . -mindepth 1 -delete')\n"
