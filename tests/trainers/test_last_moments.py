@@ -279,3 +279,21 @@ def test_a_sandbox_that_is_slow_to_stop_is_saved_with_its_snapshot_from_before(l
     until(lambda: has("stopping"), "its handler")
     runner._on_sigterm().result(PATIENCE_S)
     assert saved(tmp_path / "0")["tasks"]["a"]["snapshot"] == before
+
+
+def test_a_command_that_began_in_the_notice_is_not_judged_once_the_signal_reaches_it(launch, tmp_path):
+    def ready():
+        with suppress(FileNotFoundError):
+            return next((box for box in boxes.sandboxes() if boxes.read(box, "ready") == b""), None)
+
+    boxes, gate = Processes(tmp_path / "boxes"), tmp_path / "gate"
+    script = 'trap "exit 3" TERM; test -e "$0" && exit; touch ready; sleep 600 & wait'
+    agent = InSandbox(boxes, ["sh", "-c", script, str(gate)], lambda read: read.exit_code, exit_codes=None)
+    (runner := launch(agent, tries=1))._job.notices.note_clusters(600)
+    started = start(runner, "a")
+    drivers = boxes.pid(until(ready, "its command"))
+    gate.touch()
+    for pid in sorted(group_members(os.getpgid(drivers)).keys() - {drivers}):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+    assert started.result(PATIENCE_S).reward == 0
