@@ -89,7 +89,7 @@ If a notice has come since the agent began:
 - Its snapshot counts only if the agent is still at work after the gap, and shows that it was spared. A sandbox's command must still run, and `rollbook exec` must have noted no SIGTERM there, since an agent may take long to stop. For an async agent, the signal must not have reached the process's children.
 - A save that has a doubted snapshot is taken again, with that task rewound. Before its third and last try, every agent that has met the notice is rewound to its latest trusted snapshot.
 
-An idle child process shows whether the signal went to the job's process group or cgroup. It needs no handler, so it also tells a runner in another thread. A job that has had no other child has no tool that the signal could have ended, and keeps its snapshots.
+An idle child process shows whether the signal went to the job's process group or cgroup. It needs no handler, so it also tells a runner in another thread. A job that has had no other child, and has only its ancestors in its process group, keeps its snapshots.
 
 | Other options, none built | Against |
 | --- | --- |
@@ -112,4 +112,4 @@ Where the signal reaches every process, as under Slurm, the async agents of a jo
 
 ### What the rule cannot see
 
-A signal that comes over a second before any notice still passes for the agent's own failure, since nothing tells the two apart. So does one that goes only to tools on other machines. Both are [known issues](../docs/known-issues.md).
+A signal that comes over a second before any notice still passes for the agent's own failure, since nothing tells the two apart. So does one that goes only to tools on other machines, or in another process group than a job that has no other program. Both are [known issues](../docs/known-issues.md).

@@ -67,6 +67,24 @@ def test_a_task_that_the_signal_has_struck_is_rewound(small_cluster, tmp_path, k
     assert (tmp_path / "results").read_text().split() == [rollout, "1.0"]
 
 
+HEARS = """
+import asyncio, os, signal
+from rollbook.trainers.notices import Notices
+asyncio.run((notices := Notices(None)).passed())
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+os.killpg(0, signal.SIGTERM)
+os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+print(asyncio.run(notices.passed()), notices.reached_tools)
+"""
+
+
+@pytest.mark.parametrize(("beside", "reached"), [("(sleep 600 >/dev/null &)", 1), (":", 0)])
+def test_a_signal_to_the_group_reaches_tools_if_the_jobs_script_has_started_a_program(beside, reached):
+    command = ["sh", "-c", f'{beside}; "$0" -c "$1"; :', sys.executable, HEARS]
+    said = subprocess.run(command, start_new_session=True, stdout=subprocess.PIPE, text=True, check=False)
+    assert said.stdout.split() == ["1", str(reached)]
+
+
 class Struck:
     """An agent whose tool fails at `strike`, once. It then ends with no reward, or only notes the failure."""
 

@@ -11,9 +11,13 @@ import os
 import resource
 import signal
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 from time import monotonic
 
 from rollbook.client import AsyncRollbook, Unavailable
+from rollbook.system import paths
+from rollbook.trainers.sandboxes.host import status_of
 
 GAP_S = 1.0
 """The most by which one preemption's signals may be apart. Every result and every save waits this long."""
@@ -29,7 +33,7 @@ class Notices:
         self.count = 0
         """It rises at each word of a preemption. An agent that began at a lower count has met one."""
         self.reached_tools = 0
-        """The count at the last one whose signal reached the programs that this process has started."""
+        """The count at the last one whose signal reached this process's children, or others in its group."""
         self._noted = self._looked = self._began = self._answer_due = -math.inf
         self._length_s = NOTICE_S
         self._cluster_has_one = False
@@ -125,7 +129,7 @@ class _Witness:
 
     def __init__(self) -> None:
         self.got_sigterm = False
-        self._faults = _faults_of_ended_children()
+        self._faults, self._had_peers = _faults_of_ended_children(), _has_peers()
         self._process = subprocess.Popen(
             ["/bin/sh", "-c", "read rollbook_waits_for_sigterm"],
             stdin=subprocess.PIPE,
@@ -144,7 +148,9 @@ class _Witness:
         return bool(pid)
 
     def had_company(self) -> bool:
-        """Whether this process has had any other child since the witness began. Ask once that has ended."""
+        """Whether the job has had a program that may be a tool. Ask once the witness has ended."""
+        if self._had_peers:
+            return True
         try:
             os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         except ChildProcessError:
@@ -154,6 +160,18 @@ class _Witness:
     def close(self) -> None:
         with self._process:
             self._process.kill()
+
+
+def _has_peers() -> bool:
+    """Whether its process group has a program besides it and its ancestors, such as a tool server."""
+    statuses = {}
+    for each in paths.inside(Path("/proc"), "[0-9]*"):
+        with suppress(PermissionError):
+            statuses[each.name] = status_of(each.name)
+    pid = str(os.getpid())
+    while fields := statuses.pop(pid, None):
+        pid = fields[1]
+    return any(fields and int(fields[2]) == os.getpgrp() for fields in statuses.values())
 
 
 def _faults_of_ended_children() -> int:
