@@ -206,6 +206,18 @@ def test_a_restart_is_refused_if_the_successor_would_refuse_the_file(scene):
     assert until(lambda: health(host.workers[0]), "health")["pid"] == pid
 
 
+def test_a_restart_is_refused_if_a_port_that_the_file_adds_is_taken(scene):
+    host = scene.cluster.hosts[0]
+    file = Path(host._command[host._command.index("--config") + 1])
+    pid = until(lambda: health(host.workers[0]), "health")["pid"]
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        file.write_text(f"agents_port = {port}\n{file.read_text()}")
+        with restart(host) as command:
+            assert command.wait(PATIENCE_S) == 1 and f"Cannot listen on port {port}" in command.stderr.read()
+    assert until(lambda: health(host.workers[0]), "health")["pid"] == pid
+
+
 @pytest.mark.parametrize(
     ("status", "ready"),
     [

@@ -32,10 +32,15 @@ def withdraw(directory: Path) -> None:
     (directory / _FILE).unlink(missing_ok=True)
 
 
-def announce(directory: Path) -> None:
-    """Says which process takes the signal. The random word tells one start from the next."""
+def _ports(config: Config, host: str) -> list[int]:
+    return [*machine.host_ports(config, host), *config.agents_ports(host)]
+
+
+def announce(config: Config, host: str) -> None:
+    """Says which process takes the signal, and its ports. The random word tells one start from the next."""
+    words = os.getpid(), secrets.token_hex(8), *_ports(config, host)
     try:
-        (directory / _FILE).write_text(f"{os.getpid()} {secrets.token_hex(8)}\n")
+        (config.host_dir(host) / _FILE).write_text(" ".join(map(str, words)) + "\n")
     except OSError as error:  # A host whose disk is full must still start.
         log.warning("`rollbook node --restart` will not find this node: %s", error)
 
@@ -61,7 +66,10 @@ def restart_node(config: Config, host: str, drain_s: float) -> None:
             "One from before 0.4.0 must be stopped and started."
         )
     require_same_protocol(config, host)  # Now, since its successor could only refuse to start.
-    pid = int(before.split()[0])
+    pid, held = int(before.split()[0]), before.split()[2:]
+    if held:  # An earlier release does not say.
+        new = [port for port in _ports(config, host) if str(port) not in held]
+        machine.require_free_ports(config.listen, new, "Free it, or change the file. The node runs on.")
     try:
         os.kill(pid, SIGNAL)
         asyncio.run(
