@@ -55,6 +55,44 @@ def test_a_cut_link_between_two_followers_shows_at_once():
     assert perform(script, 1) is None
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only writes show a disk to be slow")
+def test_a_slow_disk_that_is_idle_does_not_pass_for_sound():
+    seen = []
+
+    async def script(stage):
+        await some_calls(stage, 1)
+        drive = stage.cluster.drives[followers(stage)[0]]
+        drive.slowness_s, stage.world.about = 6, float
+        await some_calls(stage, 1)
+        await asyncio.sleep(timing.PEER + 2 * timing.UNHURRIED)
+        assert await survives(stage) == "nothing"
+        await asyncio.sleep(60)
+        seen.append(await survives(stage))
+        drive.slowness_s = 0
+
+    assert perform(script, 1) is None
+    if seen != ["nothing"]:
+        pytest.fail(f"The status says that the run survives: {seen}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the status tests that link")
+def test_a_follower_that_cannot_reach_the_other_is_unhealthy():
+    seen = []
+
+    async def script(stage):
+        await some_calls(stage, 1)
+        pair = followers(stage)
+        links = list(product(*map(stage.cluster.on, pair)))
+        heal = stage.faults._cut(links + [(b, a) for a, b in links])
+        await asyncio.sleep(30)
+        seen.extend([await unhealthy(stage, host) for host in pair])
+        heal()
+
+    assert perform(script, 1) is None
+    if not any(seen):
+        pytest.fail("Both hosts are healthy.")
+
+
 def test_a_seat_counts_only_once_its_member_was_found_to_vote():
     async def script(stage):
         view = stage.program("h0/w0").process.view
