@@ -32,3 +32,4 @@ The price: a host that has shrunk to one copy does not start while its file name
 
 - The objection was first kept only in memory. To recover from the second host, the operator stops it, and the old member then started beside that silence. The objection is now a file, and stands until that host says otherwise.
 - An empty first host joined the recovered etcd while that was still being filled, on the seat that its file implied. A host now joins a store that has no record yet only through the seats that it knows.
+- A recovery was not recorded, so [the old member's disk overruled it](bugs/old-member-vetoes-a-recovery.md). The run's record now counts recoveries, at the cost of one field.

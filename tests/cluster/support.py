@@ -14,6 +14,8 @@ from rollbook import Rollbook
 from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.client import paused, rolling
+from rollbook.core.facts import Aligned
+from rollbook.core.shard.storage import frames
 from tests.support.cluster import ROLLBOOK, Host
 from tests.support.scene import RETRY
 from tests.support.waiting import until
@@ -115,6 +117,14 @@ def turn(run, rollout, history=(), model="policy", **more):
 def trained(agent):
     *samples, _ = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines()
     return {call for sample in samples for call in json.loads(sample)["calls"]}
+
+
+def aligned(log):
+    serial = 0
+    with suppress(frames.BadFrame):  # Its end may be half written.
+        for frame in frames.split(log.read_bytes(), 0):
+            serial = max([serial, *(fact.serial for fact in frame.facts if type(fact) is Aligned)])
+    return serial
 
 
 def recover(cluster, *options):

@@ -1,13 +1,19 @@
 """Clusters of one or two hosts, whose control store has one etcd member, with disks that are lost or old."""
 
+import asyncio
+import os
 import shutil
+import signal
 from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
 
+from rollbook.adapters.control_store.etcd_copy import copied_version
+from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.cli import host as host_commands
-from tests.cluster.support import column, described, operate, recover
+from rollbook.config import load
+from tests.cluster.support import aligned, column, described, operate, recover
 from tests.support.cluster import health, running_cluster
 from tests.support.waiting import until
 
@@ -137,6 +143,53 @@ def test_two_hosts_outlive_the_disk_of_their_only_member(tmp_path, disk):
         assert before in listed(cluster, first, "kept")
         commit(cluster, second, "after")
         assert column(operate(cluster, "list"), "etcd") == {"h0": False, "h1": True}
+
+
+def return_after_a_recovery(cluster):
+    """h0 comes back with a write that h1's copy of the store lacked, and which its shards have followed."""
+    first, second = cluster.hosts
+    config = load(cluster.dir / "rollbook.toml")
+    second.kill()
+    copied = asyncio.run(copied_version(config, "h1")).seen.serial
+    os.kill(first.pid, signal.SIGTERM)  # Its worker leaves the roster.
+    until(lambda: last_seen(config, "h0").serial > copied, cluster.logs)
+    until(lambda: max(map(aligned, first.dir.glob("ledger/shard-*.log"))) > copied, cluster.logs)
+    first.kill()
+    recover(cluster, "--etcd", "h1", "--accept-loss").check_returncode()
+    second.restart()
+    said(cluster, second, "etcd is a voting member")
+    first.restart()
+
+
+def test_a_disk_whose_last_write_a_recovery_gave_up_holds_nobody_back_and_is_told_how_to_rejoin(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first, second = cluster.hosts
+        before = call(cluster, first, "before")
+        commit(cluster, first, "kept")
+        return_after_a_recovery(cluster)
+        until(lambda: list(first.dir.glob("etcd.set-aside-*/member/wal/*.wal")), cluster.logs)
+        said(cluster, first, "move its `ledger` folder away")
+        first.kill()
+        (first.dir / "ledger").rename(tmp_path / "ledger")
+        first.restart()
+        cluster.wait_until_healthy()
+        commit(cluster, first, "after")
+        second.kill()
+        second.restart()
+        cluster.wait_until_healthy()
+        assert before in listed(cluster, first, "after")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Its keeper refuses the recovered store")
+def test_a_disk_whose_last_write_a_recovery_gave_up_rejoins_unaided(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first = cluster.hosts[0]
+        commit(cluster, first, "kept")
+        return_after_a_recovery(cluster)
+        log = first.dir / "node.log"
+        until(lambda: health(first.workers[0]) or "is ahead of it" in log.read_text(), cluster.logs)
+        if not health(first.workers[0]):
+            pytest.fail("It waits for an operator.")
 
 
 def test_an_empty_first_host_founds_nothing_while_the_member_is_on_the_second(tmp_path):

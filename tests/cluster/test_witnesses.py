@@ -8,20 +8,11 @@ from random import Random
 from rollbook.adapters.control_store.control import open_control
 from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.config import load
-from rollbook.core.facts import Aligned
-from rollbook.core.shard.storage import frames
 from rollbook.protocol.view import View
+from tests.cluster.support import aligned
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.waiting import until
-
-
-def aligned(log):
-    serial = 0
-    with suppress(frames.BadFrame):  # Its end may be half written.
-        for frame in frames.split(log.read_bytes(), 0):
-            serial = max([serial, *(fact.serial for fact in frame.facts if type(fact) is Aligned)])
-    return serial
 
 
 def test_a_commit_is_on_two_disks_of_most_shards_and_in_each_member_s_note(tmp_path):

@@ -143,7 +143,7 @@ class Alone:
 def _is_later(disk: Disk, own: View) -> bool:
     """What a reused machine has of another cluster says nothing of this one."""
     ours = (each for each in disk.versions if own.run.cluster in ("", each.seen.cluster))
-    return any(not version.led_to(own) for version in ours)
+    return any(not (version.led_to(own) or version.seen.yields_to(own.run)) for version in ours)
 
 
 def _this_process() -> bytes:

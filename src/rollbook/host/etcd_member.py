@@ -7,6 +7,7 @@ and looks no different from inside. So before each start of etcd we ask the othe
     have a quorum without us    anything    remove our old identity and wipe. With a seat, rejoin as a learner
     have one, and damage        has data    start from the disk. `etcd_audit.py` then replaces the damage
     have one that lost writes   has data    wait, and keep the data. `etcd_seen.py` tells
+    have one, since recovered   has data    set the data aside, and go on as in the first row
     have no quorum              has data    start from the disk, since nothing better exists
     are none                    has data    the same, once the file's other hosts agree. See `etcd_alone.py`
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
@@ -49,7 +50,7 @@ from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
-from rollbook.host.etcd_stand_in import has_data, has_served, standing_in
+from rollbook.host.etcd_stand_in import has_data, has_served, set_data_aside, standing_in
 from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.moves import require_site
 from rollbook.host.process import child, send
@@ -392,8 +393,11 @@ class Member:
     def _require_no_loss(self, run: Run) -> None:
         """A quorum of old disks has forgotten writes that this disk may be the last to have."""
         seen = last_seen(self._config, self._host) if self._has_data() else None
+        if seen and seen.yields_to(run):
+            folder = set_data_aside(self._config, self._host)
+            log.warning("etcd was recovered from another disk, so this one's data is moved to %s", folder)
         # Once it has been found out, a record that has merely forgotten so old a version will not do.
-        if seen and (not seen.led_to(run) or (self._ahead and seen.serial < min(run.stamps, default=0))):
+        elif seen and (not seen.led_to(run) or (self._ahead and seen.serial < min(run.stamps, default=0))):
             self._ahead = True
             raise ControlUnavailable(
                 f"The other members lack version {seen.serial} of the run's record, so {self._data} is kept "

@@ -19,11 +19,11 @@ from rollbook.host.etcd_command import bootstrap_flags, standing_flags, version_
 from rollbook.host.etcd_import import import_marker
 from rollbook.host.etcd_member import survivor_marker
 from rollbook.host.etcd_seats import Seats
-from rollbook.host.etcd_stand_in import has_data
+from rollbook.host.etcd_stand_in import has_data, set_data_aside
 from rollbook.host.etcd_survivor import forget_the_others
 from rollbook.host.machine import claim_dir, find_etcd
 from rollbook.protocol.view import View
-from rollbook.system.durable import sync_directory, write_private
+from rollbook.system.durable import write_private
 
 
 async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
@@ -61,13 +61,12 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
 async def _found_from_the_copy(config: Config, host: str, seats: Seats) -> None:
     """Safe to repeat. The change of seats also shows the old member's disk, should it return, to be old."""
     find_etcd()
-    home, file = config.host_dir(host), copy_file(config, host)
+    file = copy_file(config, host)
     async with aclosing(CopyStore(file)) as store:
         await (view := View(store, Random())).checkpoints()  # It raises if any record is damaged.
         run = (await view.update(lambda run, _: seat_alone(run, host))).run
     if has_data(config, host):
-        (home / "etcd").rename(tempfile.mkdtemp(prefix="etcd.set-aside-", dir=home))
-        sync_directory(home)
+        set_data_aside(config, host)
     write_private(recovered_marker(config, host), b"")
     write_private(import_marker(config, host), bytes(file))
     seats.note(run)

@@ -144,7 +144,8 @@ class Seats:
         with suppress(Unopened):
             await view.refresh()
         seen = last_seen(self._config, self._host)
-        if not seen or seen.led_to(view.run):  # An old store's seats are not the cluster's word.
+        # An old store's seats are not the cluster's word.
+        if not seen or seen.led_to(view.run) or seen.yields_to(view.run):
             self.note(view.run)
         return view
 

@@ -1,6 +1,7 @@
 """What a host says of its disk to the other hosts' supervisors, while it runs no etcd."""
 
 import asyncio
+import tempfile
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import NoReturn
@@ -15,12 +16,21 @@ from rollbook.adapters.control_store.etcd_seen import Version, last_seen
 from rollbook.config import Config, tls
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.system import paths
+from rollbook.system.durable import sync_directory
 
 _SHUTDOWN_S = 0.1
 
 
 def has_data(config: Config, host: str) -> bool:
     return bool(paths.inside(config.host_dir(host) / "etcd" / "member" / "wal", "*.wal"))
+
+
+def set_data_aside(config: Config, host: str) -> str:
+    """Moves the member's data to a new folder, which only an operator deletes."""
+    home = config.host_dir(host)
+    (home / "etcd").rename(folder := tempfile.mkdtemp(prefix="etcd.set-aside-", dir=home))
+    sync_directory(home)
+    return folder
 
 
 def has_served(config: Config, host: str) -> bool:

@@ -32,11 +32,17 @@ class Seen(Struct):
     stamp: int
     crc: int | None = None
     """Without it, as in an earlier release's note, a flipped bit reads as a write that the others lost."""
+    recoveries: int = 0
 
     @classmethod
     def of(cls, version: "Run | Seen") -> Self:
         fields = version.cluster, version.serial, version.stamp
-        return cls(*fields, crc32(msgspec.json.encode(fields)))
+        checked = (*fields, version.recoveries) if version.recoveries else fields
+        return cls(*fields, crc32(msgspec.json.encode(checked)), version.recoveries)
+
+    def yields_to(self, run: Run) -> bool:
+        """Whether an operator has since chosen a copy to go on from, and accepted the loss of the rest."""
+        return run.cluster == self.cluster and self.recoveries < run.recoveries
 
     def led_to(self, run: Run) -> bool:
         return run.cluster == self.cluster and run.follows(self.serial, self.stamp)

@@ -223,7 +223,7 @@ def seat_alone(run: Run, host: str) -> Change | None:
     return (
         None
         if (run.seats, run.unseated) == ((host,), ())
-        else Change(replace(run, seats=(host,), unseated=()))
+        else Change(replace(run, seats=(host,), unseated=(), recoveries=run.recoveries + 1))
     )
 
 
