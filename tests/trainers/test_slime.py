@@ -122,6 +122,15 @@ async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
     assert scored.status == Sample.Status.TRUNCATED
 
 
+@pytest.mark.parametrize("unlabelled, given", [(False, ["7"]), (True, ["7", "0"])])
+async def test_tokens_with_no_version_count_as_the_oldest(slime, monkeypatch, unlabelled, given):
+    adapter, args, _ = slime
+    sequence = Sequence([1], [2, 3], [1, 1], [-1.0, -1.0], 2, False, ["7"], unlabelled)
+    monkeypatch.setattr(adapter, "sequences", lambda result, masks: [sequence])
+    (made,) = await adapter.generate(args, prompt(), {})
+    assert made.weight_versions == given
+
+
 async def test_an_evaluations_own_sampling_settings_reach_the_agent(slime, book):
     adapter, args, _ = slime
     given = {"repetition_penalty": 1.5, "min_new_tokens": 2, "skip_special_tokens": False}

@@ -216,7 +216,7 @@ def _samples(args: Any, asked: Any, result: Result, evaluation: bool, state: Any
         sample.response = state.tokenizer.decode(sequence.response_ids)
         sample.response_length = len(sequence.response_ids)
         sample.loss_mask, sample.rollout_log_probs = sequence.mask, sequence.logprobs
-        sample.weight_versions = sequence.versions
+        sample.weight_versions = sequence.versions + ["0"] * sequence.unlabelled  # No weights are older.
         sample.reward = _agents_reward(args, result, evaluation)
         sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
         sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout, "agent_reward": result.reward}
