@@ -147,6 +147,33 @@ def test_a_path_that_could_not_be_restored_is_not_saved(driver):
     assert (driver.snapshots(), driver.state("a")) == ([], "running")
 
 
+@pytest.mark.parametrize("kind", [Runc, Criu])
+def test_a_container_that_has_run_out_of_inodes_is_restored(kind, tidy, tmp_path):
+    driver = own(tidy, kind(tmp_path / "boxes", KIT / "image", limits=LIMITS))
+    before = """
+import contextlib, itertools, os
+if not os.path.exists("last"):
+    open("last", "w").close(), os.mkdir("many")
+    with contextlib.suppress(OSError):
+        for number in itertools.count():
+            open(f"many/{number}", "w").close()
+    print(number, flush=True), os.link("last", "ready")
+"""
+    saved(driver, before, "print(len(os.listdir('many')), flush=True), os.remove('many/0')")
+    driver.restore("b", "s", COPY)
+    made, kept = printed(driver, "b").split()
+    assert made == kept
+
+
+@only("podman")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine mounts that file anew.")
+def test_an_edit_of_etc_hosts_is_kept(driver):
+    before = "import os\nif not os.path.exists('ready'): print('10.1.2.3 db', file=open('/etc/hosts', 'a'))"
+    saved(driver, before, "print('10.1.2.3 db' in open('/etc/hosts').read())")
+    driver.restore("b", "s", COPY)
+    assert printed(driver, "b") == "True"
+
+
 @only("criu")
 def test_files_that_are_open_by_a_name_that_is_gone_are_kept(driver):
     before = """

@@ -4,6 +4,7 @@ It is packed since a copy would lose what its target cannot store. On NFS, that 
 folder that was removed and made again hides the image's files.
 """
 
+import errno
 import os
 import stat
 from pathlib import Path
@@ -17,6 +18,7 @@ PACKED, _SOCKETS = "disk.tar", "sockets"
 _TAR = "tar", "--force-local", "--numeric-owner", "--xattrs", "--xattrs-include=*"
 _LONGEST_PATH = 4000
 """tar packs a path that is too long for the kernel, and then cannot unpack it."""
+_SPARE_INODES = 8
 
 
 def packing(upper: Path, file: Path) -> list[str]:
@@ -41,6 +43,16 @@ def unpack(snapshot: Path, upper: Path) -> None:
         os.mknod(path := upper / os.fsdecode(name), stat.S_IFSOCK)
         os.chown(path, int(user), int(group))
         path.chmod(int(mode, 8))
+
+
+def reserve_inodes(mounted: Path) -> None:
+    """Keeps a few from the container, since mounting the overlay at a restore needs some for a moment."""
+    try:
+        for number in range(_SPARE_INODES):
+            (mounted / f"spare-{number}").touch()
+    except OSError as error:
+        if error.errno != errno.ENOSPC:  # The snapshot's own files may have left fewer.
+            raise
 
 
 def has_lost_writes(mounted: Path) -> bool:
