@@ -162,6 +162,14 @@ async def test_strict_tools_need_a_mask_where_the_server_does_not_show_its_gramm
     assert (shown["tool_grammar"], bool(truncation(shown))) == ("unknown", may_be_truncated)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The server does not show its grammar.")
+async def test_plain_tools_need_a_mask_where_a_server_makes_a_grammar_of_them_unseen():
+    chat = request([user("Hi")], tools=TOOLS, top_p=1, top_k=-1, min_p=0)
+    async with asking(Constraining(WORK, of_any_tools=True, always_thinks=True).serve()) as upstreams:
+        made = await upstreams.generate("r", chat.for_engine, tools=chat.tool_use)
+    assert truncation(json.loads(rows.delta_of(chat.row(b"{}", made, None)[1]).origin.sampling))
+
+
 async def test_a_server_that_is_silent_about_its_grammars_costs_no_reply(monkeypatch):
     monkeypatch.setattr("rollbook.engines.upstream._FIRST_LOOK_S", 0.05)
     engine = Signed("vllm", WORK)
