@@ -9,7 +9,7 @@ import pytest
 from rollbook.adapters.net.path_probe import PathProbe
 from rollbook.protocol import timing
 
-_SO_ATTACH_FILTER = 26
+_SO_ATTACH_FILTER, _SO_MEMINFO = 26, 55
 
 
 @pytest.fixture
@@ -28,10 +28,27 @@ def drop_what_is_over(sock, size):
     )
 
 
+def dropped(sock):
+    return struct.unpack("9I", sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 36))[8]
+
+
 @pytest.mark.parametrize(("limit", "obstacle"), [(2**20, None), (1400, "large"), (0, "silent")])
 async def test_a_knock_says_what_is_dropped(listener, limit, obstacle):
     drop_what_is_over(listener, limit)
     assert await PathProbe().knock(*listener.getsockname()) == obstacle
+
+
+async def test_a_knock_says_that_its_packet_had_to_be_sent_again(listener, monkeypatch):
+    monkeypatch.setattr(timing, "KNOCK", 60)
+    drop_what_is_over(listener, 1400)
+    listener.setblocking(False)
+    knock = asyncio.ensure_future(PathProbe().knock(*listener.getsockname()))
+    connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+    with connection:
+        while not dropped(connection):
+            await asyncio.sleep(0.01)
+        drop_what_is_over(connection, 2**20)
+        assert await knock == "resent"
 
 
 async def test_a_port_that_has_closed_refuses(listener):

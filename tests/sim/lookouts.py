@@ -96,10 +96,12 @@ class Cluster:
         self.run = SimpleNamespace(
             first_worker="w0", roster=names, weight_version=None, served_as=None, pause=None
         )
-        self.lookouts, view = {}, SimpleNamespace(run=self.run)
+        self.lookouts, view, self.admits = {}, SimpleNamespace(run=self.run), False
         for name in names:
             process = SimpleNamespace(name=name, view=view, network=self, crew=Crew(), random=Random(name))
-            self.lookouts[name] = EngineMonitor(process, self, UPDATE_PATIENCE_S)
+            self.lookouts[name] = EngineMonitor(
+                process, self, UPDATE_PATIENCE_S, admits_any=lambda: self.admits
+            )
             self.lookouts[name].start()
 
     def call(self, peer, request):

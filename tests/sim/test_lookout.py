@@ -90,6 +90,16 @@ async def test_a_server_that_generates_nothing_is_found_out_in_a_checkpoints_pau
     assert not any(server.asked["progress"] for server in cluster.servers)
 
 
+@pytest.mark.parametrize(("state", "within_s"), [("stuck", 10), ("lame", 35)])
+@in_virtual_time
+async def test_a_server_with_no_metrics_is_found_hung_in_a_pause_that_admits_calls(state, within_s):
+    cluster = Cluster()
+    cluster.run.pause, cluster.admits, cluster.servers[0].has_metrics = object(), True, False
+    await cluster.after(2)
+    verdicts = await cluster.after(within_s, state)
+    assert verdicts[0] in ("hung", "moved") and verdicts[1] == "ok"
+
+
 @in_virtual_time
 async def test_the_next_watcher_does_not_give_a_hung_server_its_rollouts_back():
     cluster = Cluster()

@@ -79,3 +79,34 @@ async def test_shedding_hardly_lengthens_a_wave_and_shortens_that_of_a_slow_host
 
     with_it_s, without_s = await asyncio.gather(stalls_s(Shedding), stalls_s(Never))
     assert with_it_s < most * without_s
+
+
+@in_virtual_time
+async def test_a_slow_spell_has_one_grace_however_far_apart_its_redirects_are():
+    fleet = Fleet(3, 0.2)
+    worker = fleet.workers[0]
+    for _ in range(2):
+        await asyncio.sleep(60)
+        worker.shedding.keeps = lambda rollout: True  # Its other clients follow no redirect.
+        worker.speed = 0.1
+        await asyncio.sleep(5)
+        spared = []
+        for _ in range(3):
+            worker.shedding.note_redirect()
+            spared.append(worker.shedding.is_coping)
+            await asyncio.sleep(13)
+        assert spared == [True, False, False]
+        worker.speed = 1
+
+
+@pytest.mark.parametrize(("every_s", "spared"), [(0.01, True), (5, False)])
+@in_virtual_time
+async def test_it_copes_only_if_it_really_sends_a_fair_share_of_its_calls_away(every_s, spared):
+    fleet = Fleet(3, 0.7)
+    worker = fleet.workers[0]
+    await asyncio.sleep(10)
+    worker.speed = 0.5
+    for _ in range(int(30 / every_s)):
+        await asyncio.sleep(every_s)
+        worker.shedding.note_redirect()
+    assert worker.shedding.is_coping == spared

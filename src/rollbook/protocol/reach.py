@@ -4,9 +4,9 @@ Heartbeats are small, and travel on old connections that one side opened. Calls 
 able to dial the other, and packets of the full size must get through. So twice a second a process knocks at
 the port of another host's keeper, its *witness*, and has the witness knock back.
 
-Kernels answer knocks, and only a knock that fails counts against a process. So a busy or frozen witness, or
-a change of leader, proves nothing. A process that is *cut off* stands aside, which turns each of these faults
-into one that the cluster already rides out. Safety rests on none of this.
+Kernels answer knocks, and only one that fails or loses a packet counts against a process. So a busy or frozen
+witness, or a change of leader, proves nothing. A process that is *cut off* stands aside, which turns each of
+these faults into one that the cluster already rides out. Safety rests on none of this.
 """
 
 import asyncio
@@ -19,11 +19,12 @@ from random import Random
 
 from rollbook.common.racks import ENOUGH, Racks
 from rollbook.core.cluster import hosts
+from rollbook.core.cluster.losses import Losses
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.split import Split
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CallBack, CalledBack
-from rollbook.protocol.ports import Network, Obstacle, Unreachable
+from rollbook.protocol.ports import PASSED, Network, Obstacle, Unreachable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew, ask, now, until_tick
 
@@ -32,7 +33,7 @@ logger = logging.getLogger(__name__)
 _WITNESSES = 2
 """One may be the host that is at fault."""
 _FAILURES = 5
-"""Enough that a link which only loses some packets is not taken for a cut one."""
+"""Enough that a link which only loses some packets is not taken for a cut one. `Losses` judges that."""
 _STEADY = 3
 """How many rounds in a row must succeed, with one witness, before a process that was cut off returns."""
 
@@ -51,6 +52,7 @@ _INWARD: dict[Obstacle, str] = {
     "silent": "the other hosts cannot connect to its peer port",
     "large": "large packets to it from the other hosts are dropped",
 }
+_LOSSY = "many packets between it and the other hosts are lost"
 
 
 @dataclass
@@ -83,6 +85,7 @@ class Reach:
         self._refused_since = 0
         """The run's serial when the other racks began to refuse its knocks, if they do."""
         self._split = Split(name)
+        self._losses = Losses()
         self._streaks: Counter[str] = Counter()
         self._reports: dict[str, tuple[float, str]] = {}
 
@@ -96,6 +99,10 @@ class Reach:
         """It is cut off, and not on its way back."""
         return bool(self.problem) and not self._streaks.total()
 
+    @property
+    def _lossy(self) -> bool:
+        return self._losses.with_all(self._witnesses[:_WITNESSES])
+
     def is_witness(self, keeper: str) -> bool:
         """Whether it can tell that a fault is not this process's. One in its rack may be cut off with it."""
         return keeper in self._witnesses
@@ -107,7 +114,7 @@ class Reach:
             self._inward.ticks += 1
             usual, others = self._witnesses[:_WITNESSES], self._witnesses[_WITNESSES:]
             ticks = max(self._outward.ticks, self._inward.ticks)
-            if ticks > _USUAL_TICKS or not self.proven:
+            if ticks > _USUAL_TICKS or not self.proven or self._losses.with_any(usual):
                 for witness in usual:
                     self._crew.spawn(self._round(witness))
             elif ticks == _USUAL_TICKS:
@@ -172,33 +179,46 @@ class Reach:
             self._outward.failures, self._inward.failures = [], []
         else:
             self._note(self._inward, failures, witness, answer.obstacle)
-        if answer.lonely or (await knock and not answer.obstacle):
+        if answer.lonely or self._is_sound(witness, await knock, answer):
             self._streaks[witness] += 1
             if not self.proven and (not self.problem or self._streaks[witness] >= _STEADY):
                 self._decide(None, None)
         else:
             del self._streaks[witness]
 
-    async def _knock(self, witness: str) -> bool:
+    def _is_sound(self, witness: str, outward: Obstacle | None, answer: CalledBack) -> bool:
+        """Whether both knocks of a round got through, and this host is not losing many packets."""
+        both = outward, answer.obstacle
+        self._losses.note(
+            witness, self._witnesses[:_WITNESSES], lost="resent" in both, witness_is_lossy=answer.lossy
+        )
+        if not self.problem and self._losses.are_own:
+            self._streaks.clear()
+            self._decide(_LOSSY, "large")
+        if self.problem == _LOSSY and not self._losses.is_cleared_by(witness):
+            return False
+        return all(obstacle in PASSED for obstacle in both)
+
+    async def _knock(self, witness: str) -> Obstacle | None:
         failures = self._outward.failures
         try:
             obstacle = await self._network.knock(witness)
         except Unreachable:
-            return False
+            return "silent"
         self._split.note_knock(host_of(witness), self._view.run, silent=obstacle == "silent")
         if self._view.run.racks and self._is_abroad(witness):
-            if not obstacle:
+            if obstacle in PASSED:
                 self._refused_since = 0
             elif obstacle == "refused" and self._outward.ticks > _USUAL_TICKS + 1:
                 self._refused_since = self._refused_since or self._view.run.serial
         # With no second keeper to try, a refusal is most likely a restart, and calls should wait for it.
         if obstacle != "refused" or len(self._witnesses) >= _WITNESSES:
             self._note(self._outward, failures, witness, obstacle)
-        return not obstacle
+        return obstacle
 
     def _note(self, way: _Direction, failures: list[str], witness: str, obstacle: Obstacle | None) -> None:
         """`failures` is the list that `way` had when the knock began."""
-        if not obstacle:
+        if not obstacle or obstacle in PASSED:
             way.clear()
         elif failures is way.failures and not self.problem:
             failures.append(witness)
@@ -227,7 +247,7 @@ class Reach:
             obstacle = await self._network.knock(request.process)
         except Unreachable:
             return None
-        return CalledBack(obstacle, self.lonely)
+        return CalledBack(obstacle, self.lonely, self._lossy)
 
     def cut_off(self) -> dict[str, str]:
         """This process if it is cut off, and those that have just told it that they are, with the reasons."""

@@ -97,7 +97,13 @@ def watch(models: Models, config: Config, worker: Worker) -> None:
     for model in models:
         name = model.role.name
         engine_list.follow(process, tables[name].upstreams, model.pool.use, name)
-        worker.lookouts[name] = EngineMonitor(process, model.pool, tables[name].update_patience_s, model.role)
+        worker.lookouts[name] = EngineMonitor(
+            process,
+            model.pool,
+            tables[name].update_patience_s,
+            model.role,
+            lambda: bool(worker.session and worker.session.admits_any()),
+        )
         worker.lookouts[name].start()
         process.crew.spawn(_watch_alone(process, model))
         if model.role.trained:

@@ -15,11 +15,13 @@ from collections.abc import Callable
 from typing import Any
 
 from rollbook.protocol import timing
-from rollbook.protocol.ports import FULL_PACKET_BYTES, Obstacle, Unreachable
+from rollbook.protocol.ports import FULL_PACKET_BYTES, PASSED, Obstacle, Unreachable
 from rollbook.protocol.waiting import now
 
 FILLER = b"\xff"
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_TOTAL_RETRANSMISSIONS = struct.Struct("100xI")
+"""`tcpi_total_retrans`, in Linux's `struct tcp_info`."""
 _ROUND_TRIPS = 4
 """On a congested link, the packet gets this many times as long as the connection took."""
 
@@ -36,7 +38,7 @@ class PathProbe:
         obstacle: Obstacle | None = "silent"
         for address in [known] if known else await _look_up(host, port):
             obstacle = await _knock(address)
-            if obstacle in (None, "large"):
+            if obstacle in (*PASSED, "large"):
                 self._known[host, port] = address
                 return obstacle
         self._known.pop((host, port), None)
@@ -68,11 +70,10 @@ async def _knock(address: _Address) -> Obstacle | None:
             sock.send(FILLER * size)
         except OSError:
             return "refused"
-        return (
-            None
-            if await _soon(lambda: _taken(sock), timing.KNOCK + _ROUND_TRIPS * (now() - began))
-            else "large"
-        )
+        if not await _soon(lambda: _taken(sock), timing.KNOCK + _ROUND_TRIPS * (now() - began)):
+            return "large"
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TOTAL_RETRANSMISSIONS.size)
+        return "resent" if any(_TOTAL_RETRANSMISSIONS.unpack(info)) else None
 
 
 def _is(sock: socket.socket, event: int) -> bool:

@@ -79,14 +79,17 @@ def _confined(run: Run, worker: str, case: Quarantine, base_s: float) -> Run:
 
 
 def evict(run: Run, lost: Incarnation, how: str, at: float, base_s: float) -> Change | None:
-    """Also counts the loss against the worker. A restart is often the cure, so a death gets a third try."""
+    """Also counts the loss against the worker. The second puts it in quarantine.
+
+    A restart is often the cure, so a death gets a third try, unless it has refused a checkpoint.
+    """
     change = barrier.evict(run, lost, how)
     if not change or not change.run or not base_s or run.keeps_out(lost.worker):
         return change
     run = replace(change.run, conduct=_recalled(run, at, base_s))
     before = run.conduct.get(lost.worker, Conduct(at))
     losses, gap_s = before.losses + 1, max(0, at - before.at)
-    if before.quarantines or losses >= (3 if how == "died" else 2):
+    if before.quarantines or losses >= (3 if how == "died" and not change.decided else 2):
         since = "it was let back in" if before.quarantines and not before.losses else "its last loss"
         case = Quarantine("flapping", f"it {how} {gap_s:.0f} s after {since}", at, _OVER_GAP * gap_s)
         if _affordable(confined := _confined(run, lost.worker, case, base_s)):

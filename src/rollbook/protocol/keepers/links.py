@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.ports import Unreachable
+from rollbook.protocol.ports import PASSED, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
 
@@ -63,7 +63,7 @@ class Links:
 
     async def _knock(self, host: str) -> bool:
         try:
-            return not await self._process.network.knock(keeper_name(host))
+            return await self._process.network.knock(keeper_name(host)) in PASSED
         except Unreachable:
             return False
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import compress, takewhile
 from typing import Literal
 
@@ -29,6 +31,30 @@ _AT_FULL_RATE = 48
 """With more workers than this to watch, those of other hosts are asked less often while they answer."""
 
 
+class _Contact:
+    """Whether this keeper can reach the control store. If not, it may be on the smaller side of a split."""
+
+    def __init__(self, process: Process) -> None:
+        self._process = process
+        self._asked_at, self._regained_at = math.inf, -math.inf
+
+    def has_lasted(self, since: float) -> bool:
+        """Whether no read has been late since that time. It begins another read, unless one is under way."""
+        if self._asked_at == math.inf:
+            self._asked_at = now()
+            self._process.crew.spawn(self._read())
+        return self._regained_at < since and now() - self._asked_at < timing.PEER
+
+    async def _read(self) -> None:
+        while True:
+            with suppress(ControlUnavailable):
+                await self._process.view.read()
+                break
+        if now() - self._asked_at >= timing.PEER:
+            self._regained_at = now()
+        self._asked_at = math.inf
+
+
 class Watchdog:
     """A keeper watches the workers of its own host and of the next two hosts that have any.
 
@@ -43,7 +69,9 @@ class Watchdog:
         """Those that have a task. It may outlast a short absence from `_watched`."""
         self._answered: set[Incarnation] = set()
         """Those that have answered a ping since they were last judged. That voids an unwritten verdict."""
-        self._serial = 0
+        self._contact = _Contact(process)
+        self._serial = self._first_serial = 0
+        """The latest and the first version of the run's record that this keeper has seen."""
         self._members: object = None
         self._lost: dict[Incarnation, Callable[[Run], Change | None]] = {}
         self._writing = asyncio.Lock()
@@ -53,7 +81,7 @@ class Watchdog:
         run = self._process.view.run
         if run.serial == self._serial:
             return
-        self._serial = run.serial
+        self._serial, self._first_serial = run.serial, self._first_serial or run.serial
         self._warden.observe()
         if (members := (run.hosts, run.racks, run.roster)) == self._members:
             return
@@ -74,7 +102,8 @@ class Watchdog:
         return ring[: max(_NEIGHBOURS, len(list(alike)))]
 
     async def _watch(self, target: Incarnation) -> None:
-        misses, since, known = 0, 0.0, False
+        # One that has joined in this keeper's time has run since any power cut, if only to ask for its place.
+        misses, since, known = 0, 0.0, target.number > self._first_serial
         pings: list[asyncio.Task[_Sign]] = []
         while target in self._watched:
             asked = now()
@@ -87,8 +116,13 @@ class Watchdog:
             misses = 0 if "alive" in signs else misses + 1
             known |= not misses
             own = host_of(target.worker) == self._process.host
-            if self._process.reach.problem and not own and not refused:
-                misses = min(misses, 1)  # The silence may be this keeper's, so it counts from its return.
+            since = asked if misses == 1 else since
+            # A worker that has just joined misses a ping too, which is worth no read of the store.
+            unheard = misses and not any(signs) and now() - since > timing.PING_REPLY / 2
+            in_contact = own or not unheard or self._contact.has_lasted(since)
+            if (self._process.reach.problem or not in_contact) and not own and not refused:
+                # The silence may be this keeper's, so it counts from its return.
+                misses = min(misses, 1)
             if not refused:
                 self._warden.note(target.worker, now() - asked)
             since = asked if misses == 1 else since

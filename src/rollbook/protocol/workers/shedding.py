@@ -41,6 +41,8 @@ _RETURN_PER_S = 0.05
 """How fast its share may grow after a quarantine."""
 _COPING, _GRACE_S = 0.15, 12.0
 """A quarantine would cut its open calls. It is spared while it keeps such a share, and at first."""
+_RELIEF, _REQUESTS = 0.1, 50
+"""After that first time, it must also have redirected this share of about so many latest requests."""
 
 
 def _draw(name: str) -> float:
@@ -65,6 +67,8 @@ class Shedding:
         self._lasting = 1.0
         """Its share of late, outside pauses. It is for the choices that cannot be taken back at once."""
         self._epoch, self._paused, self._calm_from = 0, False, -math.inf
+        self._redirected = 0.0
+        """The share of its latest requests that it has in fact sent away. Not every client can be."""
         self._ready = self._asking = False
         self._asked_at = self._returned_at = self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
@@ -73,6 +77,7 @@ class Shedding:
         """A request waited this long between reaching the host and starting."""
         weight, self._noted_at = math.exp((self._noted_at - (moment := now())) / _RECENT_S), moment
         self._total_s, self._count = weight * self._total_s + waited_s, weight * self._count + 1
+        self._redirected -= self._redirected / _REQUESTS
 
     @property
     def waits_s(self) -> float:
@@ -107,14 +112,18 @@ class Shedding:
         return self.keeps(rollout) or _draw(rollout) < min(self._lasting, self._ceiling)
 
     def note_redirect(self) -> None:
-        if now() > self._redirected_at + _GRACE_S:
+        """The first of a slow spell begins that spell's only grace."""
+        if self._grace_until == -math.inf:
             self._grace_until = now() + _GRACE_S
         self._redirected_at = now()
+        self._redirected += (1 - self._redirected) / _REQUESTS
 
     @property
     def is_coping(self) -> bool:
         redirects = now() < self._redirected_at + _GRACE_S and self._ceiling == 1
-        return now() < self._grace_until or (redirects and self._lasting > _COPING)
+        return now() < self._grace_until or (
+            redirects and self._lasting > _COPING and self._redirected > _RELIEF
+        )
 
     def _observe(self) -> None:
         run = self._process.view.run
@@ -139,7 +148,7 @@ class Shedding:
                 ready_until = moment + _WATCH_S
             self._ready = moment < ready_until
             if not self._ready:
-                self._lasting = 1.0
+                self._lasting, self._grace_until = 1.0, -math.inf
             elif self.under_way:
                 self._send_away(max(_JAM_S, self._bar_s))
             if self._should_ask(_ASK_LATE_S if is_late or self._ready else _ASK_PROMPT_S):
