@@ -14,7 +14,7 @@ from rollbook.protocol.reach import Reach
 from rollbook.protocol.workers.session import Session
 from rollbook.sim.network import Bottleneck
 from rollbook.sim.plants import Plant
-from tests.sim.stage import Scripts, perform
+from tests.sim.stage import KnownBug, Scripts, perform
 
 SHAPE = {"shards": 3, "quarantine_s": quarantine.USUAL_S, "churns": False, "small_buffers": False}
 SHAPE |= {"clock_skew": 0, "latency_s": 0.0005, "sync_s": 0.004, "lag_s": 0}
@@ -188,3 +188,23 @@ def test_it_is_ridden_out(function, undone, symptom, shape, seed):
 def test_it_is_caught_with_the_fix_undone(function, undone, symptom, shape):
     failures = (perform(function, seed, undone, **SHAPE | shape) for seed in range(1, 11))
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The dead one keeps its part of the third.")
+def test_a_slow_host_is_quarantined_after_a_quarantined_one_has_died():
+    out = []
+
+    async def story(stage):
+        ends = [stage.faults.slow_host("h1/k", 0.6)]
+        await stage.until(lambda: not uses(stage, "h1"))
+        ends.pop()()
+        ends += [stage.faults.crash("h1/w0"), stage.faults.slow_host("h2/k", 0.6)]
+        await asyncio.sleep(2 * OUT_WITHIN_S)
+        out.append(run_of(stage).keeps_out("h2/w0"))
+        for end in ends:
+            end()
+        await stage.health()
+
+    assert perform(story, 1, **SHAPE | {"hosts": 5}) is None
+    if not out[0]:
+        raise KnownBug
