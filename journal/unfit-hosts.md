@@ -11,6 +11,9 @@ No probe was added. The knocks already send a full packet each way, twice a seco
 A process remembers its last 32 rounds with each witness. It stands aside if 7 with each lost a packet, for 24 rounds running, and each witness has a link that loses fewer than 2.
 It returns after 32 rounds with fewer than 2 losses. Standing aside needs no control store, and already moves a host's leads and its etcd member's.
 
+On three real hosts, one run each, the bad host stood aside after 12 s with 35% of its outgoing large packets lost, and 16 s with 25% of all incoming ones.
+When its own firewall dropped them, the kernel counted no retransmission, and nothing was noticed. A knock now also looks for bytes left unsent, and that case took 25 s.
+
 | Option | Why not |
 | --- | --- |
 | Blame whichever shard's leader a refused checkpoint names | On paper. It needs two refusals of 8 s or more, helps no call between checkpoints, and cannot tell an overload from a cable |

@@ -8,6 +8,7 @@ import pytest
 
 from rollbook.adapters.net.path_probe import PathProbe
 from rollbook.protocol import timing
+from tests.network.rig import private_network, set_rule
 
 _SO_ATTACH_FILTER, _SO_MEMINFO = 26, 55
 
@@ -65,3 +66,11 @@ async def test_a_process_that_runs_late_does_not_blame_the_network(listener, mon
         time.sleep(0.1)
         await asyncio.sleep(0)
     assert knock.result() is None
+
+
+def test_a_knock_says_that_its_own_host_dropped_its_packet_at_first(namespaces, monkeypatch):
+    monkeypatch.setattr(timing, "KNOCK", 60)
+    with private_network(), socket.create_server(("127.0.0.1", 0)) as listener:
+        set_rule("output", "meta length > 1400 numgen inc mod 1000 == 0 drop")
+        knocks = [asyncio.run(PathProbe().knock(*listener.getsockname())) for _ in range(2)]
+    assert knocks == ["resent", None]

@@ -20,8 +20,8 @@ from rollbook.protocol.waiting import now
 
 FILLER = b"\xff"
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_TOTAL_RETRANSMISSIONS = struct.Struct("100xI")
-"""`tcpi_total_retrans`, in Linux's `struct tcp_info`."""
+_SETBACKS = struct.Struct("100xI40xI")
+"""`tcpi_total_retrans` and `tcpi_notsent_bytes`, in Linux's `struct tcp_info`."""
 _ROUND_TRIPS = 4
 """On a congested link, the packet gets this many times as long as the connection took."""
 
@@ -70,10 +70,15 @@ async def _knock(address: _Address) -> Obstacle | None:
             sock.send(FILLER * size)
         except OSError:
             return "refused"
+        dropped_here = _has_had_setback(sock)
         if not await _soon(lambda: _taken(sock), timing.KNOCK + _ROUND_TRIPS * (now() - began)):
             return "large"
-        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TOTAL_RETRANSMISSIONS.size)
-        return "resent" if any(_TOTAL_RETRANSMISSIONS.unpack(info)) else None
+        return "resent" if dropped_here or _has_had_setback(sock) else None
+
+
+def _has_had_setback(sock: socket.socket) -> bool:
+    """Whether a packet was sent again, or is still unsent since this host itself has dropped it."""
+    return any(_SETBACKS.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SETBACKS.size)))
 
 
 def _is(sock: socket.socket, event: int) -> bool:
