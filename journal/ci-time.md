@@ -77,3 +77,11 @@ On 16 cores, beside a load of about 80 on the other 16, the whole run took 1,062
 That was before the last row of the table of changes. No run on 32 cores has been timed since, so the 10 minutes are not shown.
 
 **What stands in the way.** The sweep's 3,150 seeds are 160 million callbacks of the real protocol, at 13 microseconds each. Each of 600 clusters imports Python a dozen times.
+
+## Back to turns
+
+With all eleven parts at once, the load passed 150 and one run in nine passed. The aim of ten minutes was dropped for 30.
+CI now has three turns: all that reads no clock, then the clusters alone with five runners to eight cores, and then the trainers, engines, agents and sandboxes on a quarter of the cores each. The idle class is gone, since nothing is left for it to yield to.
+
+On ten cores the first turn took 510 s, and the clusters 1,460 s with six runners. With nine runners on eleven cores they took 1,114 s. Between them those two runs had one failure by chance, and it was [a real deadlock](bugs/a-killed-stub-leaves-its-other-processes-stuck.md).
+The file `oom` that each run left in the checkout was podman's, which now runs in its own folder.
