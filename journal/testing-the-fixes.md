@@ -1,0 +1,42 @@
+# Testing release 0.4.0 and its fixes from outside
+
+Seven testers, all models, used the real programs. None had seen our notes. Three had untried parts, and began from 0.4.0 with a first set of patches. Four each read a group of fixes and tried to break it.
+
+| Part | Finds | Brought by our fixes | Still open |
+| --- | --- | --- | --- |
+| The core, with a record of 61,252 tries and 81 faults | 6 | | 0 |
+| The trainers' adapters and `Qemu` | 11 | | A part of one: SIGTERM to all of verl's processes |
+| The operator's tools | 9 | | 0 |
+| The fixes to unread rows, links and late requests | 6 | 5 | 0 |
+| The fixes to archives and transcripts | 11 | 2 | A part of one: a block-level clone |
+| The fixes to overloads and small clusters | 3 | 2 | A part of one: a quarantined host can be called drained before its transcripts have moved, and `remove` then refuses |
+| The fixes to `Runner` and the drivers | 8 | 6 | 0 |
+
+More than half of what the second four found was new, so a fix of this size that nobody else has tried should be taken to have a bug.
+
+**No tester has tried** the fixes to those four testers' own finds, or those to [unfit hosts](unfit-hosts.md). The adapters' fixes were only read.
+
+## Checks that the testers found looser
+
+Each is still so, and should be made strict again or replaced.
+
+| Check | How |
+| --- | --- |
+| The simulator's oracle | It excuses a row that a rewind may have freed, and skips the rule on interruptions for an adoption after `ledger_unavailable`. Nobody else has read its new allowance of 0.5 s for a receipt |
+| `no_second_permission`, and a plant in `sim/test_receipts.py` | Each now removes a second guard too, so the first alone is not shown to be caught |
+| `test_a_standing_jam` | Its plant need show in one of four seeds |
+| `agent/test_exec.py` | A held call's agent reads during the commit, and a stream's exact stop is covered only above 4 KB |
+| `core/test_verdicts.py` | One case cancels where it finished |
+| `archives/test_newest.py`, `core/test_resume_choice.py`, `archives/test_lineage.py` | One case lost its last step. Choosing by an earlier release's dates has no case, and `find_needed` no assertion of its own |
+
+`test_a_pause_commits_through_a_starved_keepers_hand_over` got a fixed time of generation, and a tester judged it as strict.
+
+## Open, with no test of their own
+
+- A relay outside a container is killed within 0.2 s of an unread reply, and `"latest"` is believed. An `exec` agent that is given workers' URLs can go past its relay.
+- A `Qemu` snapshot of 0.4.0 names no image, so a machine that is built again can corrupt it. A TRL checkpoint of 0.4.0 does not notice another accumulation or group size.
+- A folder of 0.4.0 that has lost its list of groups, and has no group under way, opens as empty.
+- A bad cable among two hosts, one bad link, or a loss of under a tenth of the packets is not blamed. Pauses have no named phases.
+- After an overload of eight times the agents, calls stayed slow for 17 s, where the aim is 10.
+- Each preemption leaves checkpoints in the archive that only a count removes.
+- A script in `sim/test_space_scripts.py` fails at seed 40, which CI does not run. A retry among equal requests in `cluster/test_overtaking.py` failed once on shared cores, and then passed 240 times.
