@@ -274,3 +274,8 @@ No keeper crashed. Neither violation is traced, and neither has a test.
 
 **We cannot say that the new code had no part in it.** At 40,000, on machines as bad, it stalled for less than half as long as `55e4f30f`. But we did not run the eighth run's code beside it.
 Starting both groups of machines at once was a mistake: they may have taken time from each other, and no time was left for a run alone.
+
+## A tenth run
+
+**The question.** A worker's load on a shard is now [bounded](bounded-load.md), a late answer counts, and [one rule](unfit-hosts.md) says which host is unfit. Does the whole run now keep the first and fifth promises, which the last two broke?
+If not, what does each violation come from? On one machine both kinds of failure have stopped showing, but it has a tenth of the cores that this load needs. The run takes the machines of the sixth, with two more for the store, and the same command.
