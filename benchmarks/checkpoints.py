@@ -102,7 +102,9 @@ class Run:
 
 
 async def main(directory: Path, args: argparse.Namespace) -> None:
-    cluster = LocalCluster(directory, Settings(hosts=args.hosts, workers=1, processes=1, control="etcd"))
+    cluster = LocalCluster(
+        directory, Settings(hosts=args.hosts, workers=1, processes=1, control="etcd", https=False)
+    )
     try:
         await cluster.start()
         run = Run(cluster, args)

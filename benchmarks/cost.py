@@ -76,7 +76,9 @@ class Started(NamedTuple):
 
 def rollbook_cost(load: Profile, callers: int, options: argparse.Namespace) -> bench.Cost:
     cost = bench.Cost(lap=callers * HOSTS * options.workers)
-    base = Settings(hosts=HOSTS, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
+    base = Settings(
+        hosts=HOSTS, workers=options.workers, processes=LOAD_PROCESSES * options.workers, https=False
+    )
     scenario = bench.saturation(base, options.seconds, cost, replace(load, rollouts=callers))
     settings = replace(scenario.settings, most_samples=SAMPLES)
 

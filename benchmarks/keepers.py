@@ -113,7 +113,9 @@ def spent(cluster: LocalCluster) -> Counter[str]:
 async def loaded_cluster(gap_s: float, row_bytes: int, turns: int = TURNS, watched: int = 1):
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-keepers-")))
-        cluster = LocalCluster(directory / "cluster", Settings(hosts=3, workers=watched, processes=1))
+        cluster = LocalCluster(
+            directory / "cluster", Settings(hosts=3, workers=watched, processes=1, https=False)
+        )
         stack.push_async_callback(cluster.stop)
         await cluster.start()
         config = load(cluster.directory / CONFIG_NAME)

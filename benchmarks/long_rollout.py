@@ -105,7 +105,7 @@ async def measure(scene: Scene, book: AsyncRollbook, calls: int, archive: Path) 
 
 
 async def main(calls: int, directory: Path) -> None:
-    cluster = LocalCluster(directory / "run", Settings(hosts=3, workers=1, processes=1))
+    cluster = LocalCluster(directory / "run", Settings(hosts=3, workers=1, processes=1, https=False))
     try:
         await cluster.start()
         token = json.loads((cluster.directory / "cluster.json").read_text())["token"]

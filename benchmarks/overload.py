@@ -170,7 +170,7 @@ async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) 
 
 
 async def main(options: argparse.Namespace, directory: Path) -> None:
-    cluster = LocalCluster(directory, Settings(hosts=3, workers=1, processes=options.stubs))
+    cluster = LocalCluster(directory, Settings(hosts=3, workers=1, processes=options.stubs, https=False))
     try:
         await cluster.start()
         url, token = cluster.workers[0], json.loads((directory / "cluster.json").read_text())["token"]

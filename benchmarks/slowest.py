@@ -29,7 +29,7 @@ from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Settings
 from rollbook.drill.spread import Spread
 
-TODAY = PLANS["today"].settings
+TODAY = replace(PLANS["today"].settings, https=False)
 WARM_S = 10
 COMPACTION_LIMIT_S = 120
 

@@ -38,7 +38,10 @@ async def measure(directory: Path, turns: int, group: int) -> None:
     usual = Profile()
     last_kb = usual.first_kb + (usual.last_kb - usual.first_kb) * (turns - 1) / (usual.turns - 1)
     profile = Profile(turns=turns, group=group, last_kb=last_kb, latency_s=0, resample=0, fork=0)
-    script, cluster = Script("stored", 0, profile), LocalCluster(directory, Settings(workers=1, processes=2))
+    script, cluster = (
+        Script("stored", 0, profile),
+        LocalCluster(directory, Settings(workers=1, processes=2, https=False)),
+    )
     episodes = [script.begin(agent, 1) for agent in range(group)]
 
     async def stored() -> int:

@@ -58,7 +58,9 @@ class Timings:
 
 
 def drill(script, profile: Profile, processes: int = 1, tokenizer: str = "") -> record.Record:
-    settings = Settings(profile, workers=1, processes=processes, hold_s=0, leave=0, tokenizer=tokenizer)
+    settings = Settings(
+        profile, workers=1, processes=processes, hold_s=0, leave=0, tokenizer=tokenizer, https=False
+    )
     directory = Path(tempfile.mkdtemp(prefix="rollbook-width-"))
     asyncio.run(runner.run(Scenario("width", script, settings), directory, lambda _: None))
     found = record.load(directory)

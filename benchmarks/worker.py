@@ -117,7 +117,7 @@ async def hold_up(load: Load) -> None:
 
 
 async def main(options: argparse.Namespace, directory: Path) -> None:
-    cluster = LocalCluster(directory, Settings(hosts=3, workers=1, processes=options.stubs))
+    cluster = LocalCluster(directory, Settings(hosts=3, workers=1, processes=options.stubs, https=False))
     try:
         await cluster.start()
         load = Load(cluster.workers[0], json.loads((directory / "cluster.json").read_text())["token"])

@@ -8,6 +8,7 @@ from functools import partial
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from rollbook import stub
 from rollbook.client.cluster import Cluster
@@ -79,7 +80,7 @@ async def one_checkpoint(proxy, orders, trainer):
 
 
 async def test_the_drill_catches_a_faulty_proxy(tmp_path, tiny):
-    cluster = LocalCluster(tmp_path / "cluster", tiny)
+    cluster = LocalCluster(tmp_path / "cluster", replace(tiny, https=False))  # The proxy reads what passes.
     try:
         await cluster.start()
         real = await asyncio.to_thread(Cluster.from_dir, cluster.directory)

@@ -114,7 +114,7 @@ async def test_agents_leave_a_silent_worker_until_it_is_ready_again(monkeypatch)
 
     async with RawTestServer(ready) as lost, RawTestServer(ready) as sound, asyncio.TaskGroup() as tasks:
         urls = [f"http://127.0.0.1:{each.port}" for each in (lost, sound)]
-        watcher = lookout.Lookout(urls, lambda worker, _: silent.put_nowait(worker), answers.put_nowait)
+        watcher = lookout.Lookout(urls, None, lambda worker, _: silent.put_nowait(worker), answers.put_nowait)
         watching = tasks.create_task(watcher.watch())
         assert await silent.get() == urls[0] and watcher.usable == urls[1:]
         awake.set()

@@ -21,7 +21,7 @@ from rollbook.drill.traffic.profile import Profile
 from tests.network.rig import _shell, private_network
 
 PROFILE = Profile(120, first_kb=20, last_kb=100, latency_s=0.5, max_latency_s=2, think_s=0.5)
-SETTINGS = Settings(PROFILE, hosts=1, workers=2, control="sqlite", processes=1, hold_s=2, restores=0)
+SETTINGS = Settings(PROFILE, hosts=1, workers=2, https=False, processes=1, hold_s=2, restores=0)
 TABLE = f"""table ip loss {{
     set agents {{ type inet_service; flags dynamic; }}
     chain lose {{ }}

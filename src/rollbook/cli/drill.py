@@ -263,7 +263,7 @@ def target_of(directory: Path | None, config: Path | None, urls: list[str] | Non
         fail("With --url, set ROLLBOOK_TOKEN to the cluster's token.", Exit.USAGE)
     try:
         if urls:
-            return Cluster.at(",".join(urls), os.environ["ROLLBOOK_TOKEN"])
+            return Cluster.at(",".join(urls), os.environ["ROLLBOOK_TOKEN"], os.environ.get("ROLLBOOK_CA"))
         if directory:
             return Cluster.from_dir(directory)
         return Cluster.from_config(config) if config else None

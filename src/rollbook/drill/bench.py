@@ -114,7 +114,8 @@ def fixed_rate(base: Settings, seconds: float, calls_per_s: int) -> Scenario:
 
 
 def _like(base: Settings, profile: Profile, count: int) -> Settings:
-    return Settings(profile, base.seed, count, base.hosts, base.workers, base.control, hold_s=0, leave=0)
+    cluster = base.hosts, base.workers, base.control
+    return Settings(profile, base.seed, count, *cluster, https=False, hold_s=0, leave=0)
 
 
 def _cpu_s(cluster: LocalCluster) -> CpuTimes:

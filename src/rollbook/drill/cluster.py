@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterable
 from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -21,6 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.client.cluster import Cluster
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
 from rollbook.drill.record import JUDGE
@@ -61,6 +63,11 @@ class LocalCluster:
     def workers(self) -> list[str]:
         return [url for host in self.hosts for url in host.workers]
 
+    def session(self, **options: Any) -> aiohttp.ClientSession:
+        """One that trusts the workers."""
+        trust = Cluster.from_dir(self.directory).trust()
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trust), **options)
+
     async def start(self) -> None:
         """Start it, or reopen it after `stop`."""
         settings, description = self._settings, self.directory / "cluster.json"
@@ -76,6 +83,7 @@ class LocalCluster:
                 ),
                 *([f"--racks={settings.racks}"] if settings.racks else ()),
                 *([f"--shards={2 * settings.hosts}"] if settings.few_shards else ()),
+                *(["--tls"] if settings.https and not settings.proxy else ()),
                 f"--disk-quota={settings.quota_mib}",
                 f"--move-mib-s={settings.move_mib_s}",
                 f"--quarantine={settings.quarantine_s}",
@@ -121,16 +129,19 @@ class LocalCluster:
         await self._children.aclose()
 
     async def replace_with_larger(self, hosts: int) -> None:
-        """Kill every host, erase its disk, and start a new cluster with the same token and ports."""
+        """Kill every host, erase its disk, and start a new cluster with the same token, CA and ports."""
         for host in self.hosts:
             self.signal_host(host, signal.SIGKILL)
         await self.stop()
         file = self.directory / CONFIG_NAME
         config = msgspec.toml.decode(file.read_bytes())
-        shutil.rmtree(self.directory)
+        old = self.directory.rename(self.directory.with_suffix(".old"))
         first, size = config["hosts"][0], 2 * self._settings.workers + 3
         config["hosts"] = [first | {"name": f"h{i}", "port": self._port + i * size} for i in range(hosts)]
         self.directory.mkdir(mode=0o700)
+        if certificates := config.get("certificates"):
+            (old / Path(certificates).name).rename(self.directory / Path(certificates).name)
+        shutil.rmtree(old)
         file.touch(mode=0o600)
         file.write_bytes(msgspec.toml.encode(config))
         self._settings = replace(self._settings, hosts=hosts)
@@ -173,13 +184,13 @@ class LocalCluster:
 
     async def worker_pid(self, url: str) -> int:
         await self.until_healthy([url])
-        async with aiohttp.ClientSession() as session, session.get(f"{url}/healthz") as response:
+        async with self.session() as session, session.get(f"{url}/healthz") as response:
             return int((await response.json())["pid"])
 
     async def until_healthy(self, urls: Iterable[str], limit_s: float = 90) -> None:
         """It releases a host that is quarantined, as an operator would who had mended it."""
         deadline = time.monotonic() + limit_s
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
+        async with self.session(timeout=aiohttp.ClientTimeout(total=3)) as session:
             for url in urls:
                 while not await self._is_healthy(session, url):
                     if time.monotonic() > deadline:

@@ -2,7 +2,6 @@
 
 import asyncio
 
-import aiohttp
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -44,7 +43,7 @@ async def rolling_long_replies(trainer: Trainer) -> None:
 async def _require_takeovers(trainer: Trainer) -> None:
     """The usual checks would pass just as well if every reply were drawn afresh."""
     count, found = 0.0, Cluster.from_dir(trainer.cluster.directory)
-    async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {found.token}"}) as session:
+    async with trainer.cluster.session(headers={"Authorization": f"Bearer {found.token}"}) as session:
         for worker in found.urls:
             async with session.get(f"{worker}/metrics") as answer:
                 for family in text_string_to_metric_families(await answer.text()):

@@ -59,7 +59,7 @@ async def run(
                         run=setup.run,
                         settings=settings,
                         book=book,
-                        target=Cluster(setup.workers, setup.token),
+                        target=Cluster(setup.workers, setup.token, setup.ca),
                         fleet=fleet,
                         writer=writer,
                         timeline=setup.timeline,
@@ -93,11 +93,11 @@ async def stage(
             stack.push_async_callback(cluster.stop)
             await cluster.start()
             target = Cluster.from_dir(cluster.directory)
-        if any(url.startswith("https:") for url in target.urls):
-            raise DrillError("The drill's agents speak plain HTTP. Run it with `https = false`.")
-        if not all(url.startswith("http://") and url.count("/") == 2 for url in target.urls):
-            raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
-        book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
+        if settings.proxy and any(url.startswith("https:") for url in target.urls):
+            raise DrillError("The example proxies speak plain HTTP, so this scenario needs `https = false`.")
+        if not all(url.count("/") == 2 for url in target.urls):
+            raise DrillError("The drill's agents need workers' own URLs, such as https://host:8400.")
+        book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S, ca=target.ca)
         try:
             status = await book.status()
             homes = await _homes(target) if settings.profile.at_home and not settings.proxy else ()
@@ -120,6 +120,7 @@ async def stage(
             processes=settings.process_count,
             homes=homes,
             cluster=status.cluster,
+            ca=target.ca,
         )
         yield setup, book, cluster
 

@@ -1,5 +1,6 @@
 """An agent that calls through the official `openai` package, and is judged like the others."""
 
+import ssl
 import time
 from typing import Any
 
@@ -15,12 +16,15 @@ class SdkAgent:
 
     def __init__(self, trainer: Trainer) -> None:
         try:
-            from openai import AsyncOpenAI
+            from openai import AsyncOpenAI, DefaultAsyncHttpxClient
         except ImportError as error:
             raise DrillError("This scenario needs the official SDK: pip install openai") from error
         self._trainer, self._rollout = trainer, f"{trainer.run}-sdk"
         self._url = trainer.book.base_url(self._rollout)
-        self.client = AsyncOpenAI(base_url=self._url, api_key=trainer.book.key(self._rollout))
+        http = DefaultAsyncHttpxClient(verify=ssl.create_default_context(cafile=trainer.book.ca))
+        self.client = AsyncOpenAI(
+            base_url=self._url, api_key=trainer.book.key(self._rollout), http_client=http
+        )
         self._messages: list[Any] = [{"role": "user", "content": "Fix the failing test."}]
         self._parent: str | None = None
 

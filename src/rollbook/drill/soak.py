@@ -75,7 +75,7 @@ class _Soak:
         self._directory = cluster.directory.parent
         self._target = Cluster.from_dir(cluster.directory)
         self._book = AsyncRollbook.from_dir(cluster.directory)
-        self._elders = [_Elder(self._book, f"elder-{number}") for number in range(ELDERS)]
+        self._elders = [_Elder(cluster, self._book, f"elder-{number}") for number in range(ELDERS)]
         self._series: dict[tuple[str, str], Series] = {}
         self._began = time.monotonic()
         self._checking = asyncio.Lock()
@@ -187,8 +187,8 @@ class _Soak:
 
 
 class _Elder:
-    def __init__(self, book: AsyncRollbook, rollout: str) -> None:
-        self._book, self._rollout = book, rollout
+    def __init__(self, cluster: LocalCluster, book: AsyncRollbook, rollout: str) -> None:
+        self._cluster, self._book, self._rollout = cluster, book, rollout
         self._messages: list[dict[str, Any]] = [{"role": "user", "content": f"Work on {rollout}."}]
         self._taken: list[tuple[str, str]] = []
 
@@ -196,9 +196,8 @@ class _Elder:
         url = f"{self._book.base_url(self._rollout)}/chat/completions"
         body = {"model": "stub", "messages": self._messages, "stub": {"latency_s": 0, "tokens": 20}}
         headers = {"Authorization": f"Bearer {self._book.key(self._rollout)}"}
-        async with aiohttp.request(
-            "POST", url, json=body, headers=headers, raise_for_status=True
-        ) as response:
+        async with self._cluster.session(raise_for_status=True) as session:
+            response = await session.post(url, json=body, headers=headers)
             reply = await response.json()
         message = reply["choices"][0]["message"]
         self._messages += [message, {"role": "user", "content": "Go on."}]

@@ -73,7 +73,7 @@ def _was_waiting(attempt: Attempt, hold: Hold) -> bool:
     """The cluster may be slow to learn of a client that left with no answer, or of a worker's death."""
     if attempt.call:
         return attempt.sent < hold.answered < attempt.arrived
-    unnoticed_s = SETTLES_S if attempt.status else LONGEST_WAIT_S
+    unnoticed_s = SETTLES_S if attempt.arrived else LONGEST_WAIT_S
     return attempt.sent < hold.answered and hold.began < attempt.ended + unnoticed_s
 
 

@@ -22,7 +22,8 @@ PATIENCE_S = 60.0
 def client(cluster: LocalCluster, first: str, timeout_s: float = 30) -> AsyncRollbook:
     """A client that asks the worker `first` for as long as that one answers."""
     found = Cluster.from_dir(cluster.directory)
-    return AsyncRollbook(sorted(found.urls, key=lambda url: url != first), found.token, timeout_s=timeout_s)
+    urls = sorted(found.urls, key=lambda url: url != first)
+    return AsyncRollbook(urls, found.token, timeout_s=timeout_s, ca=found.ca)
 
 
 def etcd_hosts(cluster: LocalCluster) -> dict[str, Host]:

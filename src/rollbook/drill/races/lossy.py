@@ -3,13 +3,14 @@
 import asyncio
 import random
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 
 import aiohttp
 from aiohttp import web
 
+from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError
 
 _Answer = tuple[int, bytes]
@@ -55,11 +56,11 @@ class Relays:
 
 
 @asynccontextmanager
-async def losing_answers(workers: Sequence[str], rng: random.Random) -> AsyncIterator[Relays]:
+async def losing_answers(cluster: LocalCluster, rng: random.Random) -> AsyncIterator[Relays]:
     """Raises at the end if any repeat was answered differently from the request whose answer was lost."""
-    async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
+    async with cluster.session() as session, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
         relays = Relays(session, tasks, rng)
-        for worker in workers:
+        for worker in cluster.workers:
             runner = web.ServerRunner(web.Server(partial(relays.relay, worker), access_log=None))
             await runner.setup()
             stack.push_async_callback(runner.cleanup)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import ssl
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -58,7 +59,7 @@ async def _after(seconds: float, ask: Callable[[], Awaitable[T]]) -> T:
 def _another_trainer(trainer: Trainer) -> AsyncRollbook:
     """A client that prefers a worker chosen at random."""
     cluster = Cluster.from_dir(trainer.cluster.directory)
-    return AsyncRollbook(trainer.rng.sample(cluster.urls, len(cluster.urls)), cluster.token)
+    return AsyncRollbook(trainer.rng.sample(cluster.urls, len(cluster.urls)), cluster.token, ca=cluster.ca)
 
 
 def _require_outcomes(trainer: Trainer, outcomes: Counter[str], *expected: str) -> None:
@@ -205,7 +206,7 @@ async def lost_answers(trainer: Trainer) -> None:
     cluster, direct = Cluster.from_dir(trainer.cluster.directory), trainer.book
     rollouts = (f"aside-{trainer.run}-{number}" for number in itertools.count())
     await trainer.play(3)
-    async with losing_answers(cluster.urls, trainer.rng) as relays:
+    async with losing_answers(trainer.cluster, trainer.rng) as relays:
         trainer.book = AsyncRollbook(relays.urls, cluster.token)
         try:
             for number in range(trainer.settings.checkpoints):
@@ -224,7 +225,10 @@ async def lost_answers(trainer: Trainer) -> None:
 async def _end_rollouts(book: AsyncRollbook, direct: AsyncRollbook, finished: str, cancelled: str) -> None:
     body = {"model": "stub", "messages": [{"role": "user", "content": "Go."}], "stub": {"latency_s": 0}}
     url, key = f"{direct.base_url(finished)}/chat/completions", {"x-api-key": direct.key(finished)}
-    async with aiohttp.request("POST", url, json=body, headers=key, raise_for_status=True) as response:
+    trust = ssl.create_default_context(cafile=direct.ca)
+    async with aiohttp.request(
+        "POST", url, json=body, headers=key, ssl=trust, raise_for_status=True
+    ) as response:
         call = (await response.json())["id"]
     await book.ack(finished, call)
     await book.abandon(finished)

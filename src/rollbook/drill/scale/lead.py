@@ -74,7 +74,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
     async with AsyncExitStack() as stack:
         stage = runner.stage(plan.settings, directory, say, target)
         setup, book, cluster = await stack.enter_async_context(stage)
-        target = Cluster(setup.workers, setup.token)
+        target = Cluster(setup.workers, setup.token, setup.ca)
         if alone := not plan.machines:
             start = time.time() + LOCAL_START_S
             plan = replace(plan, start=start, machines=("127.0.0.1", "agents"), port=free_ports(1))
@@ -84,7 +84,14 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
         await stack.enter_async_context(crew.open("127.0.0.1" if alone else "0.0.0.0"))
         if alone:
             (directory / "agents").mkdir()
-            part: member.Part = plan, "agents", setup.workers, setup.token, str(directory / "agents")
+            part: member.Part = (
+                plan,
+                "agents",
+                setup.workers,
+                setup.token,
+                setup.ca,
+                str(directory / "agents"),
+            )
             environment = os.environ | {member.PART: msgspec.json.encode(part).decode()}
             command = sys.executable, "-m", member.__name__
             await stack.enter_async_context(child(command, grace_s=5, own_group=True, env=environment))
@@ -186,7 +193,7 @@ class _Run:
         async with AsyncExitStack() as stack:
             stack.push_async_callback(cancel_all, watching)
             if plan.settings.outside_faults:
-                witness = Witness(list(self._target.urls), trainer.writer, trainer.say)
+                witness = Witness(self._target, trainer.writer, trainer.say)
                 watching.append(asyncio.create_task(witness.watch()))
             ranks = reading(plan, plan.machines[0], self._target, trainer.timeline, self._directory)
             await stack.enter_async_context(ranks)

@@ -50,7 +50,7 @@ DOUBTS_S = 20.0
 POLL_S = 0.5
 TRAINER_LOST_S = 120.0
 SAVED_AS = "restored"
-Part = tuple[Plan, str, list[str], str, str]
+Part = tuple[Plan, str, list[str], str, str | None, str]
 
 
 async def take_part(
@@ -70,7 +70,7 @@ async def take_part(
         # Each machine begins at another worker, or one would settle every doubt.
         own = len(target.urls) * first // setup.processes
         urls = [*target.urls[own:], *target.urls[:own]]
-        book = AsyncRollbook(urls, target.token, timeout_s=runner.REQUEST_TIMEOUT_S)
+        book = AsyncRollbook(urls, target.token, timeout_s=runner.REQUEST_TIMEOUT_S, ca=target.ca)
         with contextlib.closing(Writer(directory / "clients-usage.jsonl")) as writer:
             async with open_fleet(setup, indexes) as fleet:
                 beside = [
@@ -240,5 +240,5 @@ def _converted(event: record.Event, convert: Callable[[float], float]) -> record
 
 
 if __name__ == "__main__":
-    _plan, _me, _urls, _token, _directory = msgspec.json.decode(os.environ[PART], type=Part)
-    asyncio.run(take_part(_plan, _me, Cluster(_urls, _token), Path(_directory), os.getppid()))
+    _plan, _me, _urls, _token, _ca, _directory = msgspec.json.decode(os.environ[PART], type=Part)
+    asyncio.run(take_part(_plan, _me, Cluster(_urls, _token, _ca), Path(_directory), os.getppid()))

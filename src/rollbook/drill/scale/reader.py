@@ -41,6 +41,7 @@ class Job(msgspec.Struct):
     timeline: int
     urls: list[str]
     token: str
+    ca: str | None
     directory: str
     top_k: int
 
@@ -53,7 +54,7 @@ async def reading(
     async with contextlib.AsyncExitStack() as stack:
         ranks = []
         for rank in plan.ranks_on(me):
-            where = list(target.urls), target.token, str(directory)
+            where = list(target.urls), target.token, target.ca, str(directory)
             job = Job(plan.run, rank, plan.readers, timeline, *where, plan.settings.profile.top_k)
             environment = os.environ | {JOB: msgspec.json.encode(job).decode()}
             command = sys.executable, "-m", MODULE
@@ -79,8 +80,8 @@ class _Rank:
     def __init__(self, job: Job, writer: Writer) -> None:
         self._job, self._writer = job, writer
         first = len(job.urls) * job.rank // job.world
-        target = Cluster([*job.urls[first:], *job.urls[:first]], job.token)
-        self._book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
+        target = Cluster([*job.urls[first:], *job.urls[:first]], job.token, job.ca)
+        self._book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S, ca=target.ca)
         self._transports = itertools.cycle(Transport(target, REQUEST_TIMEOUT_S).abreast(WORKERS_ASKED))
         self._cursor: str | None = None
         self._unswept: dict[str, Counter[str]] = {}

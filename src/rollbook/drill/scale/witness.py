@@ -5,13 +5,15 @@ import os
 import time
 from collections.abc import Callable
 
+from rollbook.client.cluster import Cluster
 from rollbook.drill.record import Fault, Writer
 from rollbook.drill.traffic.lookout import Lookout
 
 
 class Witness:
-    def __init__(self, workers: list[str], writer: Writer, say: Callable[[str], None]) -> None:
-        self._lookout, self._writer, self._say = Lookout(workers, self._lost, self._back), writer, say
+    def __init__(self, target: Cluster, writer: Writer, say: Callable[[str], None]) -> None:
+        self._lookout = Lookout(list(target.urls), target.ca, self._lost, self._back)
+        self._writer, self._say = writer, say
         self._since: dict[str, float] = {}
         self._dead: set[str] = set()
 

@@ -2,6 +2,7 @@
 
 A worker calls a reply delivered once the client's kernel has acknowledged it. So before it leaves, this
 client stops its kernel from accepting more, and then reads what is there. Nothing is acknowledged unseen.
+That holds over HTTPS too: a reply can be decrypted to its end exactly when all of its ciphertext has come.
 """
 
 import asyncio
@@ -11,14 +12,17 @@ import errno
 import os
 import re
 import socket
+import ssl
 import struct
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from urllib.parse import urlsplit
 
 from rollbook.drill.record import Unheard
 from rollbook.drill.traffic.losses import ReplyWatch, RequestWatch
+from rollbook.drill.traffic.tls import Tls
 
 CONNECT_TIMEOUT_S = 3.0
 IDLE_S = 5.0
@@ -76,7 +80,7 @@ class Response:
 class Connection:
     """Carries one request at a time. It is `done` when the answer is whole or the connection has failed."""
 
-    def __init__(self, family: int, address: tuple[str, int]) -> None:
+    def __init__(self, family: int, address: tuple[str, int], tls: Tls | None = None) -> None:
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(family)
         self._socket.setblocking(False)
@@ -84,8 +88,11 @@ class Connection:
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         self._fd = self._socket.fileno()
         self._address: tuple[str, int] | None = address
+        self._tls = tls
         self._unsent = memoryview(b"")
         self._deaf = self._withholding = False
+        self._peeked = 0
+        """How many bytes have been parsed, and are still in the kernel."""
         self._connecting: asyncio.TimerHandle | None = None
         self._on_done: Callable[[], None] = lambda: None
         self._reply_watch: ReplyWatch | None = None
@@ -99,21 +106,28 @@ class Connection:
     def done(self) -> bool:
         return self.response.whole or self.error is not None
 
+    @property
+    def _in_handshake(self) -> bool:
+        return bool(self._tls and not self._tls.ready)
+
+    def _sealed(self, data: bytes) -> bytes:
+        return self._tls.seal(data) if self._tls else data
+
     def send(self, request: bytes, on_done: Callable[[], None], *, read: bool = True) -> None:
-        self.response, self._unsent, self._on_done = Response(), memoryview(request), on_done
+        self.response, self._unsent, self._on_done = Response(), memoryview(self._sealed(request)), on_done
         self._deaf, self.watch = not read, RequestWatch(self._socket, lambda: bool(self._unsent))
         if self._address:
             code, self._address = self._socket.connect_ex(self._address), None
             if code not in (0, errno.EINPROGRESS):
                 return self._finish(os.strerror(code))
             self._connecting = self._loop.call_later(CONNECT_TIMEOUT_S, self._finish, "Connect timed out")
-        if read:
+        if read or self._in_handshake:
             self._loop.add_reader(self._fd, self._on_readable)
         return self._write()
 
     def send_more(self, data: bytes) -> None:
         if not self.done:
-            self._unsent = memoryview(bytes(self._unsent) + data)
+            self._unsent = memoryview(bytes(self._unsent) + self._sealed(data))
             self._write()
 
     def _write(self) -> None:
@@ -132,18 +146,34 @@ class Connection:
         else:
             self._unsent = memoryview(b"")  # An empty slice would keep the whole request in memory.
             self._loop.remove_writer(self._fd)
-            self.written = began
+            self.written = None if self._in_handshake else began
         return None
 
     def _on_readable(self) -> None:
+        if self._in_handshake:
+            return self._shake_hands()
+        error = None
         if self._withholding:
             self._withholding = False
-            self._read(socket.MSG_PEEK)
-            if not self.done:
-                self.response = Response()
-        error = self._read()
-        if error or self.done:
+            error = self._read(socket.MSG_PEEK)
+        if (error := error or self._read()) or self.done:
             self._finish(error)
+        return None
+
+    def _shake_hands(self) -> None:
+        """Even a client that will never read its answer reads the handshake."""
+        if error := self._read():
+            return self._finish(error)
+        try:
+            self.send_more(b"")
+        except ssl.SSLError as failure:
+            return self._finish(f"TLS: {failure.reason}")
+        if not self._in_handshake and not self.done:
+            if self._deaf:
+                self._loop.remove_reader(self._fd)
+            if self._withholding:
+                self.delay_acknowledgement()
+        return None
 
     def _read(self, flags: int = 0) -> str | None:
         """Parse what the kernel has. Returns why no more will come, if the answer is cut short."""
@@ -156,13 +186,17 @@ class Connection:
                 return error.strerror
             if not data:
                 return "Closed by the worker"
-            # The kernel's time, because a busy generator may look long after a reply came.
-            seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2]) if stamps else (time.time(), 0)
-            self.response.arrived = seconds + nanoseconds / 1e9
-            if self._deaf:
-                self.response.arrived = min(self.response.arrived, self._no_data_since())
+            if not self._in_handshake:
+                # The kernel's time, because a busy generator may look long after a reply came.
+                seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2]) if stamps else (time.time(), 0)
+                self.response.arrived = seconds + nanoseconds / 1e9
+                if self._deaf:
+                    self.response.arrived = min(self.response.arrived, self._no_data_since())
+            new, self._peeked = data[self._peeked :], len(data) if flags else max(0, self._peeked - len(data))
             try:
-                self.response.feed(data)
+                self.response.feed(self._tls.open(new) if self._tls else new)
+            except ssl.SSLError as error:
+                return f"TLS: {error.reason}"
             except (ValueError, IndexError):
                 return "Not HTTP"
             if flags:
@@ -249,8 +283,9 @@ class Connection:
 class Pool:
     """Connections to the workers, by URL."""
 
-    def __init__(self, urls: list[str]) -> None:
-        self._targets = {url: _resolve(url) for url in urls}
+    def __init__(self, urls: list[str], ca: str | None = None) -> None:
+        """`ca` is the file of the CA that signed https:// workers. The default is the system's CAs."""
+        self._targets, self._ca = {url: _resolve(url) for url in urls}, ca
         self._idle: dict[str, list[tuple[float, Connection]]] = defaultdict(list)
 
     def take(self, url: str, *, reuse: bool) -> Connection:
@@ -261,7 +296,13 @@ class Pool:
             connection.close()
         if url not in self._targets:  # Its host was added during the run.
             self._targets[url] = _resolve(url)
-        return Connection(*self._targets[url])
+        where = urlsplit(url)
+        tls = Tls(self._trust, where.hostname or "") if where.scheme == "https" else None
+        return Connection(*self._targets[url], tls)
+
+    @cached_property
+    def _trust(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self._ca)
 
     def give_back(self, url: str, connection: Connection) -> None:
         idle = self._idle[url]
@@ -275,14 +316,15 @@ class Pool:
 
 def _resolve(url: str) -> tuple[int, tuple[str, int]]:
     parts = urlsplit(url)
-    found = socket.getaddrinfo(parts.hostname, parts.port or 80, type=socket.SOCK_STREAM)
+    port = parts.port or (443 if parts.scheme == "https" else 80)
+    found = socket.getaddrinfo(parts.hostname, port, type=socket.SOCK_STREAM)
     family, *_, address = min(found, key=lambda each: each[0] != socket.AF_INET)
     return family, (str(address[0]), int(address[1]))
 
 
 def post(url: str, path: str, key: str, body: Sequence[Piece], headers: str = "") -> bytes:
     head = (
-        f"POST {path} HTTP/1.1\r\nHost: {url.removeprefix('http://')}\r\nAuthorization: Bearer {key}\r\n"
+        f"POST {path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\nAuthorization: Bearer {key}\r\n"
         f"Content-Type: application/json\r\nContent-Length: {sum(map(len, body))}\r\n{headers}\r\n"
     )
     return b"".join([head.encode(), *body])

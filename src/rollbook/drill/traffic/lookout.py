@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from urllib.parse import urlsplit
 
 from rollbook.common.probing import PROBE_EVERY_S, PROBE_S
 from rollbook.drill.traffic.connection import Connection, Pool
@@ -15,11 +16,12 @@ class Lookout:
     def __init__(
         self,
         workers: list[str],
+        ca: str | None,
         on_silent: Callable[[str, str | None], None],
         on_answer: Callable[[str], None] = lambda _: None,
     ) -> None:
         """`on_silent` gets the worker and the socket's error, from the second failed probe in a row on."""
-        self._workers, self._pool = workers, Pool(workers)
+        self._workers, self._pool = workers, Pool(workers, ca)
         self._on_silent, self._on_answer = on_silent, on_answer
         self._suspect = {worker: asyncio.Event() for worker in workers}
         self.heard = dict.fromkeys(workers, time.time())
@@ -67,7 +69,7 @@ class Lookout:
 
 
 async def ask_ready(pool: Pool, worker: str) -> Connection:
-    done, host = asyncio.Event(), worker.removeprefix("http://")
+    done, host = asyncio.Event(), urlsplit(worker).netloc
     with contextlib.closing(pool.take(worker, reuse=False)) as connection:
         connection.send(f"GET /readyz HTTP/1.1\r\nHost: {host}\r\n\r\n".encode(), done.set)
         await _wait(done, PROBE_S)
