@@ -37,7 +37,29 @@ Keeping them needs a second copy within the commit's pause, and a bind mount is 
 
 A fixed id for the file system would not show that two builds have the same layout. A copy in the driver's directory costs the image's size. A hard link costs nothing until the folder is built again, and across file systems the snapshot is refused.
 
-## Left open
+## A command's output
 
-A command's output is a plain file, so `echo >/dev/stderr` empties it, under every driver. A pipe needs a process that drains it in each sandbox, and that outlasts the agent's signals and a full disk.
-`cat` will not do, since a daemon that keeps the pipe open would keep the sandbox from ending. That process was not built.
+It was a plain file, which `echo >/dev/stderr` empties. The options were argued, and only the last was built.
+
+| Option | Against |
+| --- | --- |
+| An append-only file, or a socket | The command's `open` then fails |
+| Point `/dev/stderr` elsewhere | It must follow the command's own redirections |
+| A Python process that drains a pipe | Megabytes in each sandbox, and agents run `pkill python` |
+| `command \| cat` | A daemon that keeps the pipe open keeps the sandbox from ending |
+| A named pipe, `cat` in a loop, and a wait of at most 2 s (chosen) | A sandbox with such a daemon ends 2 s late. A snapshot of a disk lacks what is in the pipe at that moment |
+
+The exit code is written before that wait, so a snapshot in it does not run the command again.
+
+## The files that an engine mounts
+
+Docker and podman mount `/etc/hosts` and `/etc/resolv.conf`, so no commit has them.
+
+| Option | Against |
+| --- | --- |
+| `--no-hosts` and `--dns=none` | Only podman has them |
+| Give the edits as `--add-host` and `--dns` | They cannot spell a removal |
+| Pause, copy and commit | A trainer that is killed meanwhile leaves the sandbox paused |
+| Copy them into the layer, commit, and compare (chosen) | Two `exec`s in each snapshot, which need room for a process |
+
+A restore merges three versions, so the new container has its own address and the agent's edits. A sandbox that 0.4.0 started keeps its old first command, and so loses its edits as before.

@@ -166,12 +166,58 @@ if not os.path.exists("last"):
 
 
 @only("podman")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine mounts that file anew.")
 def test_an_edit_of_etc_hosts_is_kept(driver):
     before = "import os\nif not os.path.exists('ready'): print('10.1.2.3 db', file=open('/etc/hosts', 'a'))"
     saved(driver, before, "print('10.1.2.3 db' in open('/etc/hosts').read())")
     driver.restore("b", "s", COPY)
     assert printed(driver, "b") == "True"
+
+
+@only("podman")
+def test_edits_of_the_engines_files_outlast_two_restores_and_its_own_lines_are_new(driver):
+    edits = r"""
+if [ ! -e ready ]; then
+    echo '10.1.2.3 db # $(x) * \q' >>/etc/hosts; echo 'search  example.invalid' >/etc/resolv.conf; : >ready
+fi
+cat /etc/hosts /etc/resolv.conf >seen
+cat /etc/hostname >name; echo started; exec sleep 600
+"""
+    driver.start("a", ["sh", "-c", edits], COPY)
+    names = []
+    for starts, (name, copy) in enumerate(["ab", "bc", "cd"], 1):
+        until(lambda name=name, starts=starts: driver.output(name).count(b"started") == starts, "its start")
+        seen = driver.read(name, "seen").decode()
+        assert seen.count("10.1.2.3 db # $(x) * \\q\n") == 1
+        assert seen.endswith("\nsearch  example.invalid\n")
+        assert not any(each in seen for each in names)
+        names.append(driver.read(name, "name").decode().strip())
+        driver.snapshot(name, name)
+        driver.restore(copy, name, COPY)
+
+
+@only("podman")
+def test_an_edit_of_etc_hosts_just_before_the_commit_is_kept(driver, monkeypatch):
+    script = "until [ -e go ]; do sleep .1; done; [ -e ready ] || echo 10.1.2.3 db >>/etc/hosts; : >ready"
+    driver.start("a", ["sh", "-c", f"{script}; cat /etc/hosts; echo started; exec sleep 600"], COPY)
+    commit = driver._commit
+
+    def late(name, image):
+        driver._run("exec", "rollbook-sandbox-a", "touch", "go")
+        until(lambda: b"started" in driver.output("a"), "the edit")
+        commit(name, image)
+
+    monkeypatch.setattr(driver, "_commit", late)
+    driver.snapshot("a", "s")
+    driver.restore("b", "s", COPY)
+    until(lambda: driver.output("b").count(b"started") == 2, "its start")
+    assert driver.output("b").count(b"10.1.2.3 db") == 2
+
+
+def test_output_is_kept_through_a_snapshot_and_a_command_that_opens_dev_stderr(driver):
+    saved(driver, "print('first', flush=True)", "print('second', file=open('/dev/stderr', 'w'), flush=True)")
+    driver.restore("b", "s", COPY)
+    words = printed(driver, "b").split()
+    assert (words[0], words[-1]) == ("first", "second")
 
 
 @only("criu")
@@ -346,6 +392,18 @@ def test_a_machine_that_was_saved_with_no_processor_or_image_named_is_restored(d
     (driver.directory / "snapshots/s/hardware").write_text("[256, 1]")
     driver.restore("b", "s", COPY)
     assert printed(driver, "b") == "False"
+
+
+@only("qemu")
+def test_a_machine_that_was_saved_with_no_image_named_is_refused_on_another_build(driver, tmp_path):
+    saved(driver, "", "")
+    (driver.directory / "snapshots/s/image").unlink()
+    (other := tmp_path / "machine").mkdir()
+    for part in "vmlinuz", "initrd.gz", "root.img":
+        run("cp", "--sparse=always", KIT / "machine" / part, other)
+    run("tune2fs", "-f", "-U", "random", other / "root.img")
+    with pytest.raises(SnapshotMissing, match="another build"):
+        Qemu(driver.directory, other, limits=LIMITS).restore("b", "s", COPY)
 
 
 @pytest.mark.xdist_group("qemu")

@@ -15,13 +15,29 @@ SANDBOX_ENV = {
     "HOME": "/root",
     "LANG": "C.UTF-8",
 }
-_SUPERVISOR = 'read -r _ <"$0/exit" && exit; (exec "$@") >>"$0/output" 2>&1 </dev/null; echo $? 1<>"$0/exit"'
-"""A command that has exited is not run again. Its code overwrites spaces, so even a full disk has room."""
+_SUPERVISOR = """\
+read -r _ <"$0/exit" && exit
+[ -p "$0/pipe" ] || command -p mkfifo -m 666 "$0/pipe" 2>>"$0/output" || exit
+(
+    trap '' HUP INT QUIT TERM USR1 USR2
+    until command -p cat; do case $? in 126 | 127) exit ;; esac; done
+) <"$0/pipe" >>"$0/output" &
+drain=$!
+(exec "$@") >"$0/pipe" 2>&1 </dev/null
+echo $? 1<>"$0/exit"
+(command -p sleep 1; command -p sleep 1; kill -9 $drain) &
+wait $drain; kill $!; exit 0"""
+"""A command that has exited is not run again. Its code overwrites spaces, so even a full disk has room.
+
+It prints to a pipe, since `>/dev/stderr` would empty a file. `cat` is started again if a signal or a full
+disk ends it. A daemon may keep the pipe open, so the last output is awaited for only two seconds. Those are
+counted singly, since one may pass while the sandbox is paused.
+"""
 
 
-def supervised(command: Sequence[str], folder: object = f"/{OWN_FOLDER}") -> list[str]:
-    """The shell gets the command as arguments, and so never reads it."""
-    return ["/bin/sh", "-c", _SUPERVISOR, str(folder), *command]
+def supervised(command: Sequence[str], folder: object = f"/{OWN_FOLDER}", *, first: str = "") -> list[str]:
+    """The shell gets the command as arguments, and so never reads it. The script `first` runs before."""
+    return ["/bin/sh", "-c", first + _SUPERVISOR, str(folder), *command]
 
 
 def from_root(path: str, workdir: PurePosixPath, own_folder: str | None) -> PurePosixPath:

@@ -1,5 +1,6 @@
 """A virtual machine's disks, from outside: reading its files, and keeping the image that it started on."""
 
+import mmap
 import os
 import re
 import subprocess
@@ -14,6 +15,8 @@ from rollbook.trainers.sandboxes import host
 from rollbook.trainers.sandboxes.protocol import MOST_READ_BYTES, SandboxError, SandboxLost
 
 NOBODY = 65534
+_UUID_AT = 1024 + 0x68
+"""In an ext4 file system."""
 
 
 class Disk:
@@ -96,6 +99,15 @@ class Images:
             with suppress(FileNotFoundError):
                 if each.name not in needed and each.stat().st_nlink == 1:
                     each.unlink()
+
+
+def was_mounted(image: Path, memory: Path) -> bool:
+    """Whether a machine's saved memory has the image's random id, as that of every file system in use."""
+    with image.open("rb") as file:
+        file.seek(_UUID_AT)
+        uuid = file.read(16)
+    with memory.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as saved:
+        return saved.find(uuid) >= 0
 
 
 def _id_of(image: Path) -> str:

@@ -20,7 +20,7 @@ from rollbook.trainers.sandboxes import host
 from rollbook.trainers.sandboxes.contents import HOST_NAME, SANDBOX_ENV, hosts_file, supervised
 from rollbook.trainers.sandboxes.limits import Limits
 from rollbook.trainers.sandboxes.local import Launch, Local
-from rollbook.trainers.sandboxes.machine_disks import NOBODY, Disk, Images, read_overlaid
+from rollbook.trainers.sandboxes.machine_disks import NOBODY, Disk, Images, read_overlaid, was_mounted
 from rollbook.trainers.sandboxes.network import SANDBOX_ADDRESS, SANDBOX_GATEWAY, Bridge, inside
 from rollbook.trainers.sandboxes.protocol import SandboxError, SandboxLost, SnapshotMissing, State
 
@@ -93,10 +93,15 @@ class Qemu(Local):
         return found
 
     def _image(self, folder: Path) -> Path:
-        """The one that a sandbox or a snapshot started on. Those of version 1 do not say."""
-        if not paths.exists(folder / "image"):
-            return self.machine / "root.img"
-        if not (found := self._images.find((folder / "image").read_text())):
+        """The one that a sandbox or a snapshot started on. One of version 1 shows that only in its memory."""
+        found: Path | None = self.machine / "root.img"
+        if paths.exists(folder / "image"):
+            found = self._images.find((folder / "image").read_text())
+        elif paths.exists(folder / "memory") and not was_mounted(
+            self.machine / "root.img", folder / "memory"
+        ):
+            found = None
+        if not found:
             raise SnapshotMissing(
                 f"{folder.name} is from another build of {self.machine}. Copy that folder whole."
             )
