@@ -9,7 +9,7 @@ Seven testers, all models, used the real programs. None had seen our notes. Thre
 | The operator's tools | 9 | | 0 |
 | The fixes to unread rows, links and late requests | 6 | 5 | 0 |
 | The fixes to archives and transcripts | 11 | 2 | A part of one: a block-level clone |
-| The fixes to overloads and small clusters | 3 | 2 | A part of one: a quarantined host can be called drained before its transcripts have moved, and `remove` then refuses |
+| The fixes to overloads and small clusters | 3 | 2 | 0 |
 | The fixes to `Runner` and the drivers | 8 | 6 | 0 |
 
 More than half of what the second four found was new, so a fix of this size that nobody else has tried should be taken to have a bug.
@@ -34,9 +34,6 @@ Each is still so, and should be made strict again or replaced.
 ## Open, with no test of their own
 
 - A relay outside a container is killed within 0.2 s of an unread reply, and `"latest"` is believed. An `exec` agent that is given workers' URLs can go past its relay.
-- A `Qemu` snapshot of 0.4.0 names no image, so a machine that is built again can corrupt it. A TRL checkpoint of 0.4.0 does not notice another accumulation or group size.
-- A folder of 0.4.0 that has lost its list of groups, and has no group under way, opens as empty.
 - A bad cable among two hosts, one bad link, or a loss of under a tenth of the packets is not blamed. Pauses have no named phases.
 - After an overload of eight times the agents, calls stayed slow for 17 s, where the aim is 10.
-- Each preemption leaves checkpoints in the archive that only a count removes.
 - A script in `sim/test_space_scripts.py` fails at seed 40, which CI does not run. A retry among equal requests in `cluster/test_overtaking.py` failed once on shared cores, and then passed 240 times.

@@ -7,6 +7,6 @@
 **Cause.** A reading that outlasted its request counted for a day.
 
 **Fix.** A deletion first reads again all that it has the time for, which is 20 s, and the earlier reading counts only for the rest. So a slow archive's deletion takes 20 s longer. A dry run does not.
-The rest is left: reading it all again would hold a trainer's `keep_last` up for a whole reading at each step, and rot can as well come a moment after it.
+The earlier reading counts only for a request that comes within 30 s of its end. A later one begins a new reading, so a caller that asks once an hour never deletes a slow archive's checkpoint. `[retention]` asks every 10 s.
 
-**Test.** `tests/archives/test_custody.py`: `test_a_deletion_finds_rot_that_came_after_an_earlier_reading`, whose slow case is expected to fail.
+**Test.** `tests/archives/test_custody.py`: `test_a_deletion_finds_rot_that_came_after_an_earlier_reading`.

@@ -10,7 +10,7 @@
 
 **Cost.** Part of that stall is back. If only the first worker's host sees damage, and copies are slow to read, deletions are refused until it is mended.
 
-**What is left.** A slow reading counts for a day, so later rot goes unseen unless [some worker meets it](one-workers-old-reading-hides-anothers-damage.md).
+**What is left.** A slow reading counts [for 30 s](a-deletion-trusts-a-reading-of-yesterday.md), so rot in that time goes unseen unless [some worker meets it](one-workers-old-reading-hides-anothers-damage.md).
 
 **Test.** `tests/archives/test_custody.py`: `test_a_prunes_reading_does_not_stand_for_a_deletions`, `test_damage_voids_an_earlier_reading_of_the_same_files` and
 `test_damage_that_another_worker_found_is_overruled_only_by_a_new_reading`.

@@ -4,9 +4,10 @@ import asyncio
 import os
 from pathlib import Path
 
+import msgspec
 import pytest
 
-from rollbook.archive import markers, standing, upkeep
+from rollbook.archive import markers, setting, standing, upkeep
 from rollbook.archive.files import Archive, Damaged
 from rollbook.archive.standing import Reporter
 from rollbook.core.cluster import retention
@@ -408,12 +409,115 @@ async def test_a_name_can_be_saved_again_after_a_prune_that_had_announced_its_de
     await job.save("step-1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That archive may be gone for good.")
-async def test_a_lost_cluster_s_last_restore_is_known_to_a_backup_that_was_away(world):
-    job = world.outsider()
+async def saved_by_request_and_away(world, job):
     for name in "step-1", "step-2":
         await job.take(name, world.location)
     away = Path(world.location).rename(world.folder / "away")
+    return lambda: away.rename(world.location)
+
+
+async def test_a_restore_is_not_confirmed_until_a_run_s_only_archive_has_heard(world):
+    bring_back = await saved_by_request_and_away(world, job := world.outsider())
+    for _ in range(2):
+        with pytest.raises(ApiError, match="a new cluster would not know it yet"):
+            await job.restore("step-1")
+    bring_back()
     await job.restore("step-1")
-    away.rename(world.location)
     assert await world.next_would_take() == "step-1"
+    Path(world.location).rename(world.folder / "gone")
+    await job.restore("step-1")
+
+
+async def test_a_fresh_start_needs_and_moves_only_an_archive_that_it_names(world):
+    bring_back = await saved_by_request_and_away(world, job := world.outsider())
+    with pytest.raises(ApiError):
+        await job.resume(world.location, fresh=True)
+    assert await job.resume(fresh=True) == "fresh"
+    bring_back()
+    assert await world.next_would_take() == "step-2"
+    await job.resume(world.location, fresh=True)
+    assert await world.next_would_take() is None
+
+
+async def test_an_archive_that_is_gone_stops_no_restore_that_gives_up_nothing_in_it(world):
+    await saved_by_request_and_away(world, job := world.outsider())
+    await job.restore("step-2")
+    for number in range(3, 43):
+        job.restart()
+        await job.commit(f"step-{number}")
+    await job.restore("step-41")
+    assert job.view.run.origins[-1].name == "step-41"
+
+
+async def test_a_save_to_another_archive_replaces_one_that_is_gone_for_good(world):
+    await saved_by_request_and_away(world, job := world.outsider())
+    with pytest.raises(ApiError, match="save a checkpoint to another archive"):
+        await job.restore("step-1")
+    await job.save("step-1", other := world.new_archive())
+    await job.restore("step-1")
+    assert await world.next_would_take(location=other) == "step-1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That archive may be gone for good.")
+async def test_a_lost_cluster_s_last_restore_is_known_to_a_backup_that_was_away(world):
+    bring_back = await saved_by_request_and_away(
+        world, job := await job_with(world, location=world.new_archive())
+    )
+    await job.restore("step-1")
+    bring_back()
+    assert await world.next_would_take() == "step-1"
+
+
+# Long runs
+
+
+async def restarted_often(job):
+    for number in range(40):
+        job.restart()
+        await job.commit(f"debug-{number}")
+
+
+async def test_a_cluster_with_no_archive_finds_its_way_back_past_many_restarts(world):
+    await (job := world.outsider()).commit("step-1")
+    await restarted_often(job)
+    assert retention.restore_point(job.view.run, await job.view.checkpoints(), "step-")
+    assert await job.resume(prefix="step-") == "step-1"
+
+
+async def test_a_resume_does_not_pass_over_a_loaded_checkpoint_that_is_many_restarts_ahead(world):
+    await restarted_often(job := await job_with(world, "step-1"))
+    await job.take("step-2", backup := world.new_archive())
+    await (new := await world.job()).load("step-2", backup)
+    assert await new.resume(prefix="step-") != "step-1"
+
+
+async def test_the_run_s_record_stops_growing_with_restores_and_restarts(world):
+    job, sizes = world.outsider(), []
+    for number in range(1000, 1600):
+        job.restart()
+        await job.commit(name := f"step-{number}")
+        await job.restore(name)
+        await job.delete(name)
+        sizes.append(len(msgspec.msgpack.encode(job.view.run)))
+    assert sizes[-1] <= 1.05 * sizes[300]
+
+
+async def test_an_epoch_that_recurs_after_a_resume_names_nothing_of_the_earlier_cluster(world):
+    first = await job_with(world, "step-1")
+    await first.commit("step-aborted")
+    await first.commit("step-late")
+    second = await job_with(world, "step-2")
+    assert second.view.kept["step-2"].epoch in {each.epoch for each in first.view.kept.values()}
+    for name in "step-aborted", "step-late":
+        assert not await first.save(name)
+        await second.load(name)
+    with pytest.raises(ApiError, match="ended timeline"):
+        await setting.pin(second, "step-", [], first.view.run.epoch, first.view.run.timeline)
+    assert await world.next_would_take() == await second.resume() == "step-2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clone is just what the job's next start is.")
+async def test_a_job_releases_what_it_saved_before_a_preemption(world):
+    successor, earlier = await cloned_job_has_let_go(world)
+    await successor.thin()
+    assert earlier.isdisjoint(await world.names())

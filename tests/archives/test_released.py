@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -17,6 +18,7 @@ from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Answers
+from rollbook.core.cluster.hosts import holds
 from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
@@ -181,6 +183,37 @@ def test_a_release_outlasts_the_death_of_a_worker_that_was_to_keep_some(new_scen
     assert {file.stem for file in kept(scene)} == set(rollouts)
 
 
+def test_a_rollout_that_ends_in_the_middle_of_a_release_stays_or_has_its_transcript(new_scene):
+    """The release waits for a frozen worker, which is to keep another rollout's."""
+    scene = new_scene(hosts=1, workers=2)
+    (asked, frozen), book = scene.cluster.workers, client(scene)
+    agents = {agent.rollout: agent for agent in scene.agents(40)}
+    shares = releasing._shares(agents, {"h0": ["h0/w0", "h0/w1"]})
+    live, *ended = chosen = [*shares["h0/w0"][:2], shares["h0/w1"][0]]
+    last = {rollout: agents[rollout].turn() for rollout in chosen}
+    for rollout in ended:
+        book.finish(rollout, last_call=last[rollout])
+    os.kill(pid := health(frozen)["pid"], signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        try:
+            release = pool.submit(scene.cluster.post, "/v1/rollouts/release", at=asked, rollouts=chosen)
+            until(lambda: kept(scene), "the first transcript")
+            scene.cluster.post(f"/v1/rollouts/{live}/finish", at=asked, last_call=last[live]).ok()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    if release.result().ok()["results"][0]["state"] == "kept":
+        assert [each.state for each in book.release_rollouts([live])] == ["deleted"]
+    assert len(book.transcript(live).turns) == 1
+
+
+@pytest.mark.parametrize("away", ["quarantined", "dead"])
+def test_a_host_that_may_still_run_is_not_drained_while_it_has_transcripts(away):
+    run = Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1}, draining=("h1",), with_transcripts=("h1",))
+    if away == "quarantined":
+        run = replace(run, quarantined={"h1": barrier.Quarantine("operator", "", 0)})
+    assert holds(run, [], "h1") == ("released transcripts" if away == "quarantined" else None)
+
+
 @pytest.mark.parametrize(("reply", "left"), [(None, {"r"}), (Refused(424, "disk_unavailable", ""), set())])
 async def test_a_rollout_stays_if_nobody_answers_for_its_transcript_and_not_if_no_disk_takes_it(
     monkeypatch, reply, left
@@ -188,7 +221,7 @@ async def test_a_rollout_stays_if_nobody_answers_for_its_transcript_and_not_if_n
     view = Mock(run=Run("c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2}))
     monkeypatch.setattr(releasing.Dispatcher, "send", AsyncMock(return_value=reply))
     monkeypatch.setattr(releasing, "KEEP_S", 0.1 if left else 60)
-    assert await releasing.keep(Mock(process=Mock(view=view)), ["r"], 1) == left
+    assert await releasing.keep(Mock(process=Mock(view=view)), ["r"], 1) == (left, set())
 
 
 def test_one_on_a_host_that_is_away_is_not_called_deleted(new_scene):
@@ -234,7 +267,8 @@ def test_a_drained_host_has_handed_its_transcripts_to_the_others(new_scene, quar
             lambda: not scene.cluster.get("/v1/hosts", at=other).ok()["hosts"][-1]["running"], "it to leave"
         )
         scene.cluster.post(f"/v1/hosts/{leaving}/drain", at=other).ok()
-        until(lambda: leaving not in {file.parts[-4] for file in kept(scene)}, "the hand-over")
+        until(lambda: book.hosts().find(leaving).state == "drained", "the drain")
+        assert leaving not in {file.parts[-4] for file in kept(scene)}
         assert sorted(row.rollout for row in book.calls(released=True)) == sorted(before)
         return
     rollbook("host", "drain", leaving, "--dir", scene.cluster.dir)

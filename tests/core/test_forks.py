@@ -155,11 +155,12 @@ def test_a_child_is_served_a_part_of_its_history_at_which_its_id_was_once_forked
     assert code(ask("c", lost)[1]) == DISCARDED
 
 
-@pytest.mark.parametrize("buried", [False, True])
-def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix(shard, buried):
-    def ask(rollout, quote):
+def short_discarded_ids(shard, buried):
+    """Returns how to quote them, in a child whose prefix is longer."""
+
+    def ask(rollout, quote, **sender):
         id = f"{next(ids)}-{rollout}"
-        request = CallRequest(rollout, Fingerprint(id.encode(), quote))
+        request = CallRequest(rollout, Fingerprint(id.encode(), quote), **sender)
         return id, shard.ask(commands.Arrive(id, request, shard.run.epoch))
 
     def call(rollout, size):
@@ -181,5 +182,17 @@ def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefi
         shard.forget(base)
         shard.offload()
         shard.fork("p", source, "c")
-    answer = ask("c", compacted)[1]
+    return lambda **sender: ask("c", compacted, **sender)[1]
+
+
+@pytest.mark.parametrize("buried", [False, True])
+def test_a_childs_discarded_ids_are_refused_though_they_are_fewer_than_its_prefix(shard, buried):
+    answer = short_discarded_ids(shard, buried)()
     assert isinstance(answer, commands.Refused) and code(answer) == DISCARDED
+
+
+@pytest.mark.parametrize("buried", [False, True])
+def test_a_childs_present_agent_is_served_ids_that_its_parents_harness_may_have_written(shard, buried):
+    answer = short_discarded_ids(shard, buried)(timeline=shard.run.timeline)
+    assert isinstance(answer, commands.Generate)
+    assert [*shard.book.branch("c").calls.values()][-1].parent.link == "unresolved"

@@ -72,6 +72,24 @@ def test_only_the_first_ending_says_that_it_ended_the_rollout(jobs, monkeypatch)
     play(work)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The shard takes the second try for a repeat.")
+def test_an_ending_whose_first_answer_is_lost_is_still_counted():
+    answers = []
+
+    async def work(_, session, calls):
+        ask = (shards := Shards(session)).ask_about
+
+        async def twice(rollout, command):
+            await ask(rollout, command)
+            return await ask(rollout, command)
+
+        shards.ask_about = twice
+        answers.append(await tell(shards, Declare(calls[0].prompt.rollout, 0, ending="cancelled")))
+
+    play(work)
+    assert answers[0].ended_now
+
+
 def test_reads_that_nobody_waits_for_leave_the_queue(jobs):
     async def work(_, session, calls):
         with pytest.raises(TimeoutError):

@@ -2,10 +2,13 @@
 
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 
 from rollbook import RequestRejected, Runner
+from rollbook.trainers.folders import Directory
+from rollbook.trainers.saved import read
 from tests.support.waiting import PATIENCE_S, until
 from tests.trainers.agents import Chatter, known, run
 
@@ -95,3 +98,27 @@ def test_an_evaluation_in_the_same_directory_leaves_the_job_its_claim(job, book)
         with job("one") as evaluation:
             evaluation.take_over()
         until(lambda: book().claimed().run == name, "the claim")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A killed job's successor sends the same.")
+@pytest.mark.parametrize("by", ["a branch, while it is silent", "its own directory", "a plain client"])
+def test_a_job_that_is_alive_keeps_its_timeline_through_anothers_restore(
+    job, book, tmp_path, monkeypatch, by
+):
+    if by.startswith("a branch"):
+        monkeypatch.setattr("rollbook.trainers.claim.POLL_S", 600)
+    with job("one") as first, job("one" if by == "its own directory" else "branch") as second:
+        run(first, "a")
+        first.save(folder := tmp_path / "one/1", 1)
+        before = book().status().timeline
+        with suppress(RequestRejected):
+            book().restore(read(folder).checkpoint) if by == "a plain client" else second.restore(folder, 1)
+        assert book().status().timeline == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A copy at the same path has only a new inode.")
+def test_a_job_keeps_its_id_on_a_file_system_that_numbers_its_files_anew(tmp_path):
+    before, [file] = Directory(tmp_path).prefix, tmp_path.iterdir()
+    (renumbered := tmp_path / "new").touch()
+    renumbered.replace(file)
+    assert Directory(tmp_path).prefix == before

@@ -154,6 +154,27 @@ def test_a_folder_that_has_lost_its_list_of_groups_gives_none(launch, tmp_path, 
         runner.groups(tasks(count))
 
 
+NO_TRACE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="It is just what a save before any group wrote."
+)
+
+
+@pytest.mark.parametrize("steps", [(1, 2), pytest.param((2,), marks=NO_TRACE)])
+def test_an_earlier_releases_folder_that_has_lost_its_list_and_has_no_member_gives_no_group(
+    launch, tmp_path, steps
+):
+    runner = launch(Chatter())
+    assert len(list(runner.groups(tasks(1), size=1))) == 1
+    for step in steps:
+        runner.save(tmp_path / str(step), step)
+    runner.close()
+    lose_the_list(folder := tmp_path / "2", format=4)
+    (folder / "rollbook.json").write_text(json.dumps(saved(folder) | {"tasks": {}}))
+    (runner := launch(Chatter())).restore(folder, 2)
+    with pytest.raises(RollbookError, match="which groups step 2 had consumed"):
+        runner.groups(tasks(1))
+
+
 def test_a_folder_that_an_earlier_release_saved_before_any_group_opens_again_and_again(launch, tmp_path):
     run(runner := launch(Chatter()), "a")
     runner.save(folder := tmp_path / "7", 7)

@@ -9,6 +9,7 @@ import subprocess
 from contextlib import ExitStack
 from itertools import pairwise
 
+import msgspec
 import pytest
 from aiohttp import web
 from huggingface_hub import snapshot_download
@@ -157,6 +158,29 @@ def test_trl_resumes_at_a_batchs_end_only_with_as_many_prompts_in_a_step(new_job
     assert "Prompts would be skipped or learned twice" in job.output()
     shutil.rmtree(job.runs.pop())
     job.start(*command(2, 2), **source)
+    job.wait()
+    job.check(resumed_from=2, prompts=8, under_way={})
+
+
+def test_trl_refuses_another_accumulation_or_group_size_for_a_checkpoint_of_an_earlier_release(
+    new_job, model
+):
+    job = new_job("trl", 8)
+    settings = {"per_device_train_batch_size": 4, "steps_per_generation": 1, "max_steps": 4}
+    job.start(*trl(job, model, settings), HANG_IN_STEP="3")
+    job.wait_for(lambda: job.notes(0, "hung"))
+    job.kill()
+    files = list(job.checkpoints.rglob("rollbook-trl.msgpack"))
+    assert files
+    for file in files:
+        extra = msgspec.msgpack.decode(file.read_bytes())
+        file.write_bytes(msgspec.msgpack.encode(extra | {"format": 2, "pace": None}))
+    for other in {"gradient_accumulation_steps": 2}, {"num_generations": 4}:
+        job.start(*trl(job, model, settings | other))
+        job.wait(status=1)
+        assert "Prompts would be skipped or learned twice" in job.output()
+        shutil.rmtree(job.runs.pop())
+    job.start(*trl(job, model, settings))
     job.wait()
     job.check(resumed_from=2, prompts=8, under_way={})
 

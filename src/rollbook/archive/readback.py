@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Set
 from contextlib import asynccontextmanager, suppress
@@ -15,8 +16,10 @@ from rollbook.protocol.waiting import now
 logger = logging.getLogger(__name__)
 
 UNREAD = "archive_unread"
+SOUND_S = 30
+"""How long a reading that outlasted its request counts once it has ended. It covers one more request."""
 _KEPT_S = 86_400
-"""How long a reading that outlasted its request counts. It is more than the time between two checkpoints."""
+"""How long a failure is kept for the next request. It is more than the time between two checkpoints."""
 _STUCK_S = 15
 _MARKS = "damaged"
 
@@ -170,9 +173,9 @@ async def read_back(
     """Raises what a load would, or gives the time after which all of it was read.
 
     A part that has been read after `since` is not read again.
-    At the deadline it raises `UNREAD`. The reading goes on, and a later request gets its result,
-    unless that one asks `afresh`, or damage has been marked since. With `again`, that later request first
-    reads all that it has the time for, so the earlier reading counts only for the rest.
+    At the deadline it raises `UNREAD`. The reading goes on, and a request that comes by `SOUND_S` after its
+    end gets its result, unless that one asks `afresh`, or damage has been marked since. With `again`, that
+    request first reads all that it has the time for, so the earlier reading counts only for the rest.
     """
     await archive.require_files(manifest)
     reader, name, key = _reader(archive.location), manifest.checkpoint.name, _key(manifest)
@@ -183,10 +186,13 @@ async def read_back(
             raise unread
         del reader.readings[key]
     if again and (kept := reader.readings.get(key)) and kept.is_sound and kept.since < since:
+        began = now()
         with suppress(TimeoutError):
             async with asyncio.timeout(max(0, deadline - now())):
                 await reader.read(archive, manifest, since, tell)
                 return since
+        if all(reader.damaged_at.get(file, -math.inf) < began for file in manifest.files):
+            return kept.since  # It counted as this request came, though it may have lapsed since.
     if own := key not in reader.readings:
         task = asyncio.create_task(reader.read(archive, manifest, since, tell))
         reader.readings[key] = _Reading(manifest, task, since, markers)
@@ -197,9 +203,9 @@ async def read_back(
             del reader.readings[key]
 
     def keep(done: asyncio.Task[None]) -> None:
-        if not done.cancelled() and (error := done.exception()):
+        if error := not done.cancelled() and done.exception():
             logger.warning("Checkpoint %s cannot be read back, so it is not deleted. %s", name, error)
-        done.get_loop().call_later(_KEPT_S, forget)
+        done.get_loop().call_later(_KEPT_S if error else SOUND_S, forget)
 
     try:
         await asyncio.wait([reading], timeout=max(0, deadline - now()))

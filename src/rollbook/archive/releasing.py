@@ -50,19 +50,21 @@ _NAMES, _READ_AT_ONCE, _READ_BYTES = 10_000, 256, 2**22
 # The worker that has the request
 
 
-async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> set[str]:
-    """Has the hosts keep these transcripts. Returns the rollouts that time ran out for, which must stay.
+async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> tuple[set[str], set[str]]:
+    """Has the hosts keep these transcripts. Returns the rollouts that must stay: those that time ran out for,
+    and those that had not ended.
 
     Each goes to the worker that its id picks, so hosts fill evenly. If no host's disk can take it, it is
     dropped, since the ledger must not fill.
     """
     dispatcher, view, left = Dispatcher(worker), worker.process.view, set(rollouts)
-    failed, unusable = set[str](), set[str]()
+    failed, unusable, live = set[str](), set[str](), set[str]()
 
     async def send(name: str, own: list[str]) -> None:
         reply = await dispatcher.send(name, KeepReleased("", (), own, timeline))
-        if result_of(reply):
+        if done := result_of(reply):
             left.difference_update(own)
+            live.update(done.names)
         elif isinstance(reply, commands.Refused) and reply.code == _NO_DISK:
             unusable.add(host_of(name))
         elif isinstance(reply, commands.Refused) and reply.status == 410:
@@ -83,7 +85,7 @@ async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> set[st
                 else:
                     logger.warning("No host has the room to keep up to %d released rollouts.", len(left))
                     left.clear()
-    return left
+    return left, live
 
 
 def _hosts_with_room(run: Run) -> set[str]:
@@ -255,16 +257,19 @@ async def do(worker: Worker, folder: Transcripts, job: OfReleased) -> Moved:
             for name, (data, age_s) in job.files.items():
                 await asyncio.to_thread(folder.take_over, name, data, age_s)
             return Moved()
-        shards, left = Shards(await worker.enrolled()), list(job.rollouts)
+        shards, left, live = Shards(await worker.enrolled()), list(job.rollouts), list[str]()
         await shards.require_timeline(job.timeline)
 
         async def in_turn() -> None:
             while left:
-                if found := await _transcript(shards, left.pop(), worker.process.unix_time()):
-                    await asyncio.to_thread(folder.write, found)
+                try:
+                    if found := await _transcript(shards, rollout := left.pop(), worker.process.unix_time()):
+                        await asyncio.to_thread(folder.write, found)
+                except _Live:
+                    live.append(rollout)
 
         await every(in_turn() for _ in range(_AT_ONCE))
-        return Moved()
+        return Moved(names=live)
     except OSError as error:
         raise ApiError(424, _NO_DISK, f"Cannot use the released rollouts' folder: {error}") from error
 
@@ -307,11 +312,17 @@ async def hand_over(worker: Worker, folder: Transcripts) -> None:
     await _note(worker, kept=False)
 
 
+class _Live(Exception):
+    """The rollout has not ended."""
+
+
 async def _transcript(shards: Shards, rollout: str, at: float) -> Transcript | None:
-    """None if it has no call, has not ended, or is deleted or lost."""
+    """None if it has no call, or is deleted or lost. It raises `_Live` if it has not ended."""
     reader = SampleReader(shards)
     try:
         [[outline]] = [page async for page in reader.outlines_of([rollout])]
+        if outline.live:
+            raise _Live
         if outline.deleted or not (outline.ended and outline.steps):
             return None
         rows = [row async for page in records.calls(shards, rollout, with_data=True) for row in page]

@@ -61,6 +61,9 @@ class Hosts(Record):
         if host and host.state != "drained" and not moving:
             if host.etcd and not host.copies:
                 return f"waiting for a host with `etcd` on its PATH to take over the member on {name}"
+            if not host.copies:
+                dead = f": if it is dead, run `rollbook host release {name}`" if host.quarantined else ""
+                return f"waiting for {name} to hand over its released transcripts{dead}"
             why = f"a shard waits, as {self.obstacles[0]}" if self.obstacles else "waiting for their leaders"
             return f"{name} has {host.copies} copies: {why}"
         left = f"{name} has {host.copies} copies: " if host and host.copies else ""

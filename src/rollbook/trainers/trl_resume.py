@@ -1,13 +1,16 @@
 """Finding the checkpoint of TRL to resume from, and what TRL itself leaves out of it."""
 
 import json
+import pickletools
+import zipfile
 from contextlib import suppress
 from dataclasses import asdict
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from transformers.trainer import TRAINER_STATE_NAME
+from transformers.trainer import TRAINER_STATE_NAME, TRAINING_ARGS_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from rollbook.system import durable, paths
@@ -61,9 +64,24 @@ def write(folder: Path, extra: Extra) -> None:
 
 
 def read(folder: Path | None) -> Extra:
-    if folder and paths.exists(folder / FILE):
-        return msgspec.msgpack.decode((folder / FILE).read_bytes(), type=Extra)
-    return Extra()
+    if not (folder and paths.exists(folder / FILE)):
+        return Extra()
+    extra = msgspec.msgpack.decode((folder / FILE).read_bytes(), type=Extra)
+    if extra.layout and not extra.pace:
+        extra.pace = _pace_in(folder / TRAINING_ARGS_NAME)
+    return extra
+
+
+def _pace_in(arguments: Path) -> Pace | None:
+    """From the arguments that transformers has pickled. They are only scanned, as a pickle can run code."""
+    with suppress(FileNotFoundError, zipfile.BadZipFile, KeyError), zipfile.ZipFile(arguments) as packed:
+        [name] = [each for each in packed.namelist() if each.endswith("/data.pkl")]
+        values = [value for code, value, _ in pickletools.genops(packed.read(name)) if "PUT" not in code.name]
+        after = {key: value for key, value in pairwise(values) if isinstance(value, int)}
+        return after["generation_batch_size"] // after["num_generations"], after[
+            "gradient_accumulation_steps"
+        ]
+    return None
 
 
 def step_of(folder: Path) -> int:

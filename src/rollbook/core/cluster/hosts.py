@@ -122,7 +122,7 @@ def holds(run: Run, placements: Sequence[Placement], host: str) -> str | None:
     """What the cluster still keeps on this host."""
     if copies := sum(host in placement.members for placement in placements):
         return f"{copies} {'copy' if copies == 1 else 'copies'}"
-    if host in run.with_transcripts and host in running(run):  # Those of a dead host are lost with it.
+    if host in run.with_transcripts and host in may_run(run):  # Those of a dead host are lost with it.
         return "released transcripts"
     return "an etcd member" if host in (*run.seats, *run.unseated) else None
 
@@ -140,11 +140,10 @@ def remove(run: Run, placements: Sequence[Placement], host: str) -> Change | Non
     if host not in run.draining:
         raise ApiError(409, "host_not_drained", f"Host {host} is active. Drain it first.")
     if what := holds(run, placements, host):
-        raise ApiError(409, "host_not_drained", f"Host {host} still has {what}. Wait for the drain to end.")
-    if host in run.with_transcripts and host in may_run(run):
-        what = f"Host {host} is quarantined, and still has released transcripts."
-        advice = "Let its node run until it has handed them over. If it is dead, `release` it first."
-        raise ApiError(409, "host_not_drained", f"{what} {advice}")
+        advice = "Wait for the drain to end."
+        if host in may_run(run) - running(run):
+            advice += " It is quarantined, so if it is dead, `release` it first."
+        raise ApiError(409, "host_not_drained", f"Host {host} still has {what}. {advice}")
     if host in running(run):
         raise ApiError(409, "host_running", f"Host {host} still has workers. Send its node SIGTERM first.")
     return Change(

@@ -47,6 +47,11 @@ def extended(way: Way, leg: Leg) -> Way:
     return (*way, leg)[-_LEGS_KEPT:]
 
 
+def has_forgotten(way: Way, epoch: int) -> bool:
+    """Whether a commit of that epoch may have led here by a leg that the way has lost."""
+    return len(way) >= _LEGS_KEPT and epoch < way[0].epoch
+
+
 def links_of(way: Way) -> set[tuple[str, Leg]]:
     """Each line of the way but the first, with the leg from which it began."""
     return {(later.line, earlier) for earlier, later in pairwise(way)}

@@ -111,7 +111,11 @@ def _quoted(
     matches = best_matches(fingerprint.quote, candidates)
     if not matches:
         buried = not any(call.history_digest and call.history_digest.ends_in(chain) for call in candidates)
-        refused = buried and book.echoes(rollout, chain) and not _may_be_in_prefix(branch, fingerprint)
+        refused = (
+            buried
+            and book.echoes(rollout, chain)
+            and not _may_be_in_prefix(branch, fingerprint, from_this_life)
+        )
         return DISCARDED_HISTORY if refused else explain(fingerprint, branch)
     if not (picked or fingerprint.follows) and _is_anothers_reply(branch, request, pointed, matches):
         return explain(fingerprint, branch)
@@ -203,18 +207,21 @@ def _may_be_a_lookalikes(book: Book, fingerprint: Fingerprint, call: Call, match
     return not call.forked_from and (bool(lookalikes) or book.echoes(call.rollout, fingerprint.quote.chain))
 
 
-def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint) -> bool:
+def _may_be_in_prefix(branch: Branch, fingerprint: Fingerprint, from_this_life: bool) -> bool:
     """Whether the quoted reply may be part of the history that this rollout was forked with.
 
-    An earlier child with this id may have been forked at that reply, and then discarded.
+    An earlier child with this id may have been forked at that reply, and then discarded. Or a discarded draw
+    may equal what the parent's harness wrote. No fork keeps that, so only this life's agent is believed.
     """
     if not ((prefix := branch.prefix) and prefix.history_digest and (quote := fingerprint.quote)):
         return False
     if step("assistant", quote.chain) in prefix.steps:
         return True
     if earlier := tombstones.echoes_in(prefix.history_digest.earlier):
-        return any(tombstones.echo(digest) in earlier for digest in (quote.chain, quote.tokens) if digest)
-    # An earlier release made the fork, and kept too little to tell.
+        if any(tombstones.echo(digest) in earlier for digest in (quote.chain, quote.tokens) if digest):
+            return True
+        if not from_this_life:  # An earlier release's fork has no `earlier`, so any agent is believed.
+            return False
     if not fingerprint.steps:
         return 0 < quote.size < prefix.history_digest.size
     return bool(prefix.steps) and lacks_its_start(branch)
@@ -287,7 +294,7 @@ def _may_be_own(
             for call in longer
         )
         or any(_is_longer(branch, fingerprint, discarded, call) for call in again)
-        or _may_be_in_prefix(branch, fingerprint)
+        or _may_be_in_prefix(branch, fingerprint, from_this_life)
     )
 
 
