@@ -106,7 +106,7 @@ def was_mounted(image: Path, memory: Path) -> bool:
     with image.open("rb") as file:
         file.seek(_UUID_AT)
         uuid = file.read(16)
-    with memory.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as saved:
+    with memory.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as saved:
         return saved.find(uuid) >= 0
 
 
