@@ -1,6 +1,8 @@
 """Sandboxes outside the cluster: the port with the agents' routes alone, and the public URL."""
 
 import socket
+import subprocess
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -73,15 +75,25 @@ def test_a_wrong_setting_is_named(settings):
 )
 def test_a_stream_gets_its_keep_alives_early_only_where_a_balancer_may_cut_it(headers, early):
     config = config_with(public_url="https://rollbook.example.org")
-    worker = SimpleNamespace(process=None)
+    worker = SimpleNamespace(process=None, has_successor=False)
     assert Signpost(config, worker, "http://h0:8400").may_be_cut_off(headers) == early
 
 
 @pytest.mark.parametrize("public_url", ["https://lb", "https://LB:443/"])
 @pytest.mark.parametrize(("host", "early"), [("lb", True), ("lb:443", True), ("lb:80", False)])
 def test_the_public_url_is_known_with_its_default_port_or_without(public_url, host, early):
-    signpost = Signpost(config_with(public_url=public_url), SimpleNamespace(process=None), "http://h0:8400")
+    worker = SimpleNamespace(process=None, has_successor=False)
+    signpost = Signpost(config_with(public_url=public_url), worker, "http://h0:8400")
     assert signpost.may_be_cut_off({"host": host}) == early
+
+
+@pytest.mark.parametrize(("retry", "early"), [("0", False), ("1", True), (None, True)])
+def test_in_a_restart_a_stream_that_can_be_retried_does_not_begin_early(retry, early):
+    """Or a lone host would never come to a moment with no stream to wait for."""
+    worker = SimpleNamespace(process=None, has_successor=True)
+    signpost = Signpost(config_with(public_url="https://lb"), worker, "http://h0:8400")
+    headers = {"host": "lb"} | ({"x-stainless-retry-count": retry} if retry else {})
+    assert signpost.may_be_cut_off(headers) == early
 
 
 @pytest.mark.parametrize(("address", "listen"), [("fd00::1", "::"), ("10.0.0.1", "0.0.0.0")])
@@ -89,10 +101,29 @@ def test_a_host_listens_on_the_family_of_the_clusters_addresses(address, listen)
     assert Config("t" * 32, [Host("h0", address)], ["http://127.0.0.1:1/v1"]).listen == listen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The node holds only each worker's own port.")
 def test_the_agents_port_stays_open_between_two_workers():
     with port_block() as own, port_block() as agents:
         ports = AgentPorts(config_with(listen="127.0.0.1", port=own, agents_port=agents), "h0")
         ports.hold(0)
         with ports.take(0), socket.socket() as client:
             assert client.connect_ex(("127.0.0.1", agents)) == 0
+
+
+def test_no_connection_to_an_agents_port_is_refused_through_restarts_in_place(tmp_path):
+    with port_block() as port:
+        options = ["--agents-port", port]
+        with running_cluster(tmp_path / "run", hosts=1, workers=2, options=options) as cluster:
+            [host] = cluster.hosts
+            node = [*host._command[: host._command.index("node")], "node", "--host", host.name]
+            urls = [f"http://127.0.0.1:{each}/r/r/v1/chat/completions" for each in (port, port + 1)]
+            for _ in range(2):  # The second hands over sockets that were themselves handed over.
+                with subprocess.Popen(
+                    [*node, "--config", cluster.dir / "rollbook.toml", "--restart"]
+                ) as restart:
+                    while restart.poll() is None:
+                        for each in port, port + 1:
+                            socket.create_connection(("127.0.0.1", each)).close()
+                        time.sleep(0.05)
+                assert restart.returncode == 0
+                for url in urls:
+                    fetch("POST", url, ASK, bearer(cluster.token)).ok()

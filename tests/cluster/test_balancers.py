@@ -27,7 +27,6 @@ def test_a_keyed_call_that_a_balancer_cuts_adopts_its_generation(own_scene):
         raise CutOff
 
 
-@pytest.mark.xfail(strict=True, raises=CutOff, reason="A restart does not wait for streams that have begun.")
 def test_a_lone_hosts_restart_ends_no_stream_that_no_sdk_would_retry(upstream, tmp_path):
     options = {
         "hosts": 1,

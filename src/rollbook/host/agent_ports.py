@@ -12,7 +12,8 @@ import math
 import os
 import socket
 import time
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
 from rollbook.adapters.net.client_socket import BACKLOG, listen
 from rollbook.config import Config
@@ -23,40 +24,47 @@ _VARIABLE = "ROLLBOOK_NODE_PORTS"
 
 
 class AgentPorts:
+    """A worker has its own port, and one more if the configuration has an `agents_port`."""
+
     def __init__(self, config: Config, host: str) -> None:
-        self._wanted = [(config.listen, config.http_endpoint(host, at)[1]) for at in range(config.workers)]
+        self._address, outer = config.listen, config.agents_ports(host)
+        self._wanted = [
+            [config.http_endpoint(host, index)[1], *outer[index : index + 1]]
+            for index in range(config.workers)
+        ]
         self._held: dict[int, socket.socket] = {}
+        """By port."""
         self._died_at: dict[int, float] = {}
         self._is_readdressed = False
         for address, port, descriptor in json.loads(os.environ.pop(_VARIABLE, "[]")):
-            if (address, port) in self._wanted:
-                self._held[self._wanted.index((address, port))] = socket.socket(fileno=descriptor)
-                os.set_inheritable(descriptor, False)
+            if address == self._address and any(port in ports for ports in self._wanted):
+                self.adopt([socket.socket(fileno=descriptor)])
             else:
                 os.close(descriptor)
 
     @property
     def numbers(self) -> set[int]:
-        return {self._wanted[index][1] for index in self._held}
+        return set(self._held)
 
     def hold(self, index: int) -> None:
-        """Its worker has just ended. If the port cannot be had, the next worker says why."""
-        with suppress(OSError):
-            if self._is_readdressed and (old := self._held.pop(index, None)):
-                old.close()
-            self._held[index] = self._held.get(index) or listen(*self._wanted[index])
-            self._held[index].listen(BACKLOG)  # A worker that sends its clients elsewhere stops listening.
+        """Its worker has just ended. If a port cannot be had, the next worker says why."""
+        for port in self._wanted[index]:
+            with suppress(OSError):
+                if self._is_readdressed and (old := self._held.pop(port, None)):
+                    old.close()
+                self._held[port] = self._held.get(port) or listen(self._address, port)
+                self._held[port].listen(BACKLOG)  # A worker that sends its clients elsewhere stops listening.
 
     def follow(self, config: Config) -> None:
         """Listens from now on where its successor will, if that is every address and was only one."""
-        if config.listen in ("0.0.0.0", "::") and config.listen != self._wanted[0][0]:
-            self._wanted, self._is_readdressed = [(config.listen, port) for _, port in self._wanted], True
+        if config.listen in ("0.0.0.0", "::") and config.listen != self._address:
+            self._address, self._is_readdressed = config.listen, True
 
-    def adopt(self, ports: dict[int, socket.socket]) -> None:
-        """From workers that are about to end."""
-        for sock in ports.values():
+    def adopt(self, socks: Iterable[socket.socket]) -> None:
+        """From workers that are about to end, or from the node before this one."""
+        for sock in socks:
             sock.set_inheritable(False)
-        self._held |= ports
+            self._held[sock.getsockname()[1]] = sock
 
     def hold_after_death(self, index: int) -> None:
         """If its worker keeps dying, clients do better to be refused, since some then try another."""
@@ -64,14 +72,22 @@ class AgentPorts:
         if self._died_at[index] - before >= STEADY_S:
             self.hold(index)
 
-    def take(self, index: int) -> socket.socket | None:
-        """For the next worker. The caller closes it once that has its own descriptor."""
-        return self._held.pop(index, None)
+    @contextmanager
+    def take(self, index: int) -> Iterator[list[int]]:
+        """The descriptors of the next worker's own port and its `agents_port`, with -1 for one not held.
+
+        They are closed at the end, by when that worker must have its own.
+        """
+        with ExitStack() as stack:
+            descriptors = [-1, -1]
+            for at, port in enumerate(self._wanted[index]):
+                if sock := self._held.pop(port, None):
+                    descriptors[at] = stack.enter_context(sock).fileno()
+            yield descriptors
 
     def bequeath(self) -> dict[str, str]:
         """The variables with which the program that replaces this one finds the ports."""
         for sock in self._held.values():
             sock.set_inheritable(True)
-        return {
-            _VARIABLE: json.dumps([(*self._wanted[at], sock.fileno()) for at, sock in self._held.items()])
-        }
+        held = [(self._address, port, sock.fileno()) for port, sock in self._held.items()]
+        return {_VARIABLE: json.dumps(held)}

@@ -32,24 +32,23 @@ class Successions:
     async def until_ready(self, ports: AgentPorts) -> None:
         """It takes over their listening sockets, so that no connection is refused or reset in between."""
         while True:
-            lines = dict(self._lines)
-            answers = dict(zip(lines, await asyncio.gather(*map(_ask, lines.values())), strict=True))
-            living = {index: port for index, (lives, port) in answers.items() if lives}
-            if all(living.values()):
-                ports.adopt({index: port for index, port in living.items() if port})
+            answers = await asyncio.gather(*map(_ask, self._lines.values()))
+            socks = [sock for _, given in answers for sock in given]
+            if all(given for lives, given in answers if lives):
+                ports.adopt(socks)
                 return
-            for port in filter(None, living.values()):
-                port.close()
+            for sock in socks:
+                sock.close()
             await asyncio.sleep(_ASK_EVERY_S)
 
 
-async def _ask(line: socket.socket) -> tuple[bool, socket.socket | None]:
-    """Whether the worker lives, and its port if it is ready."""
+async def _ask(line: socket.socket) -> tuple[bool, list[socket.socket]]:
+    """Whether the worker lives, and its ports if it is ready."""
     with suppress(OSError):
         line.send(b"?")
         while True:
             with suppress(BlockingIOError):
-                said, descriptors, *_ = socket.recv_fds(line, 1, 1)
-                return bool(said), socket.socket(fileno=descriptors[0]) if descriptors else None
+                said, descriptors, *_ = socket.recv_fds(line, 1, 2)
+                return bool(said), [socket.socket(fileno=each) for each in descriptors]
             await asyncio.sleep(_ASK_EVERY_S / 10)
-    return False, None
+    return False, []

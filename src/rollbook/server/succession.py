@@ -2,12 +2,13 @@
 
 No scheduler is waiting to kill it, so the calls that are open may end by themselves. New calls go to other
 hosts meanwhile. Those that cannot are served here, so there may always be some, and they get only `drain_s`.
+A stream that has had a keep-alive is always waited for, since no SDK would retry it.
 """
 
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 import aiohttp
@@ -16,13 +17,22 @@ from rollbook.config import Config, tls
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
+from rollbook.server.calls.caller import HttpCaller
 from rollbook.server.http.port import Door
 
 _LOCK_S = 3.0
 
 
 class Succession:
-    def __init__(self, worker: Worker, drain_s: float, can_redirect: Callable[[], object]) -> None:
+    def __init__(
+        self,
+        worker: Worker,
+        drain_s: float,
+        can_redirect: Callable[[], object],
+        streams: Collection[HttpCaller],
+    ) -> None:
+        """`streams` is kept up to date with the open calls that can get keep-alives."""
+        self._streams = streams
         self._worker, self._drain_s, self._can_redirect = worker, drain_s, can_redirect
         self._began = 0.0
         self.begun = asyncio.Event()
@@ -36,14 +46,17 @@ class Succession:
             return False
         if (spent_s := now() - self._began) < self._drain_s:
             return not self._worker.is_needed
-        have_ended = self._earlier.isdisjoint(self._open_calls())
-        return have_ended or spent_s > timing.RESTART or not self._can_redirect()
+        if spent_s > timing.RESTART:
+            return True
+        if any(stream.socket.begun for stream in self._streams):
+            return False
+        return self._earlier.isdisjoint(self._open_calls()) or not self._can_redirect()
 
     def _open_calls(self) -> set[str]:
         return set(self._worker.session.attempts) if self._worker.session else set()
 
-    async def answer(self, node: socket.socket, port: socket.socket) -> None:
-        """The node's first question begins the restart. An answer has the port if this worker is ready."""
+    async def answer(self, node: socket.socket, ports: list[socket.socket]) -> None:
+        """The node's first question begins the restart. An answer has the ports if this worker is ready."""
         node.setblocking(False)
         with suppress(OSError):  # A worker dies with its node.
             while await asyncio.get_running_loop().sock_recv(node, 1):
@@ -53,7 +66,7 @@ class Succession:
                     self.begun.set()
                 if now() < self._began + timing.PEER:  # Some had been accepted, and were yet to start.
                     self._earlier |= self._open_calls()
-                socket.send_fds(node, [b"."], [port.fileno()] if self.is_ready else [])
+                socket.send_fds(node, [b"."], [port.fileno() for port in ports] if self.is_ready else [])
 
 
 async def shut_out_while_others_serve(

@@ -48,6 +48,8 @@ class Calls:
     cluster_id: Callable[[], Awaitable[str]]
     keeps: Callable[[str], bool]
     may_be_cut_off: Callable[[Mapping[str, str]], bool]
+    streams: set[HttpCaller]
+    """The open calls that can get keep-alive events."""
     point_away: PointAway
     turn_away: Callable[[Http], Awaitable[None]]
 
@@ -114,6 +116,7 @@ class Calls:
         if is_behind or not self.keeps(request.rollout):
             caller.ask_to_move()
         if caller.kept_alive:
+            self.streams.add(caller)
             patient_s = 0 if self.may_be_cut_off(http.headers) else patience_s(http.headers)
             caller.keep_alive(max(self.keep_alive_s, patient_s - waited_s), self.keep_alive_s)
         elif is_fetch(http.headers):
@@ -136,6 +139,7 @@ class Calls:
             unlink(error)
             return False
         finally:
+            self.streams.discard(caller)
             caller.forget()
         return http.keep_alive and not caller.socket.preceded
 
