@@ -3,6 +3,7 @@
 The keys `ts`, `level` and `msg` are those of etcd, whose lines go to the same place.
 """
 
+import asyncio
 import json
 import logging
 import os
@@ -102,6 +103,17 @@ def secrets_of(config: Config) -> list[str]:
     keys = [key or "" for table in tables for key in (table.api_key, table.admin_api_key)]
     found = [config.token, read_token(config.token), *keys, *passwords, *map(unquote, passwords)]
     return [secret for secret in found if len(secret) >= _SHORTEST_SECRET]
+
+
+def on_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Logs all but one, which is uvloop's own and harms nothing.
+
+    If a TLS connect is cancelled in the turn in which its handshake ends, as by a timeout in a starved
+    process, uvloop closes the socket and then tries to send the handshake's last bytes on it.
+    """
+    error, in_tls = context.get("exception"), context["message"] == "Fatal error on SSL protocol"
+    if not (in_tls and isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")):
+        loop.default_exception_handler(context)
 
 
 def start(process: str, config: Config) -> None:
