@@ -133,8 +133,8 @@ def wait_for(agent: int, line: socket.socket, stops: "set[signal.Signals]") -> i
             if child == agent and not os.WIFSTOPPED(status):
                 return status
             if child == agent and os.WSTOPSIG(status) in stops:
-                if os.WSTOPSIG(status) == signal.SIGSTOP and signal.SIGCONT in {number, *signal.sigpending()}:
-                    continue  # The relay passed on our own stop, which is over.
+                if signal.SIGCONT in {number, *signal.sigpending()}:
+                    continue  # The relay passed on a stop that is over. Stopping would wipe out that SIGCONT.
                 with suppress(OSError):
                     line.send(AGENT_STOPPED, socket.MSG_NOSIGNAL)
                 os.kill(os.getpid(), signal.SIGSTOP)
