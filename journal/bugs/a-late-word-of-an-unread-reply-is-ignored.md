@@ -8,6 +8,6 @@
 
 **Fix.** The word is a dated fact of the call, which samples heed even after the ending. `"latest"` waits for the last send's outcome, and refuses a reply that was unread when its client last spoke. A client that leaves a call before its reply says so by the call's key. `exec` also stays whenever it notes the last call in a file.
 
-**What remains.** If a platform kills a relay that does not stay, within 0.2 s of a reply that its agent left, nobody learns of that, and the trainer's `"latest"` is believed.
+A relay that is killed before it can speak was [a bug of its own](latest-is-believed-with-no-receipt.md).
 
 **Tests.** `core/test_calling_off.py`; `agent/test_exact_delivery.py`, `test_a_call_that_is_given_up_behind_a_tunnel_gets_no_reply_and_is_not_the_latest`; `agent/test_exec.py`, `test_it_outlasts_its_last_word_if_it_notes_the_last_call`.

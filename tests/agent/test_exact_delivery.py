@@ -1,93 +1,20 @@
 """Under `rollbook exec` or the HTTP client, no acknowledgement by a proxy or a tunnel delivers a reply."""
 
-import json
-import os
 import signal
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
 
 import pytest
 from openai import APIStatusError, OpenAI
 
 from rollbook import RequestRejected
 from rollbook.agent import HttpClient
-from tests.agent.relays import relayed, session_runs
+from tests.agent.relays import relayed
+from tests.agent.sandboxes import WAYS, Sandbox
 from tests.agent.tunnel import Tunnel
-from tests.support.cluster import ROLLBOOK
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
 
 BY_RECEIPT = {"Rollbook-Delivery": "receipt"}
-UNDER_EXEC = """
-import json, os, signal, sys, urllib.request
-signal.signal(signal.SIGINT, signal.default_int_handler)
-url = os.environ["OPENAI_BASE_URL"] + "/chat/completions"
-headers = {"Authorization": "Bearer " + os.environ["OPENAI_API_KEY"], "Content-Type": "application/json"}
-print(json.load(urllib.request.urlopen(urllib.request.Request(url, sys.argv[1].encode(), headers)))["id"])
-"""
-WITH_THE_CLIENT = """
-import json, os, signal, sys
-signal.signal(signal.SIGINT, signal.default_int_handler)
-from rollbook.agent import HttpClient
-with HttpClient() as http:
-    url, key = os.environ["ROLLOUT_URL"] + "/chat/completions", os.environ["ROLLOUT_KEY"]
-    headers = {"Authorization": "Bearer " + key}
-    print(http.post(url, json=json.loads(sys.argv[1]), headers=headers, timeout=None).json()["id"])
-"""
-WAYS = {
-    "exec": [ROLLBOOK, "exec", "--", sys.executable, "-c", UNDER_EXEC],
-    "client": [sys.executable, "-c", WITH_THE_CLIENT],
-}
-
-
-class Sandbox:
-    """An agent that makes one call. It and its relay have a process group of their own."""
-
-    def __init__(self, stack, book, agent, way, origin, **more):
-        self.agent, key = agent, book.key(agent.rollout)
-        env = os.environ | {"ROLLOUT_URL": f"{origin}/r/{agent.rollout}/v1", "ROLLOUT_KEY": key} | more
-        command = [*WAYS[way], json.dumps({"messages": agent.messages, **agent.fields})]
-        self._process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, start_new_session=True)
-        stack.enter_context(self._process)
-        stack.callback(self.signal, signal.SIGKILL)
-
-    def signal(self, number):
-        with suppress(ProcessLookupError):
-            os.killpg(self._process.pid, number)
-
-    def interrupt(self):
-        """Its agent alone gets a Ctrl-C. Returns once any relay has ended too."""
-        self._process.send_signal(signal.SIGINT)
-        self._process.wait(PATIENCE_S)
-        until(lambda: not session_runs(self._process.pid), "its last word to have left")
-
-    def reply(self):
-        return self._process.communicate(timeout=PATIENCE_S)[0].decode().strip()
-
-
-@pytest.fixture
-def stack():
-    with ExitStack() as stack:
-        yield stack
-
-
-@pytest.fixture
-def tunnel(stack, book):
-    return stack.enter_context(Tunnel(book.urls[0]))
-
-
-@pytest.fixture
-def generating(stack, scene, book):
-    def start(origin, ways=tuple(WAYS), **env):
-        agents = scene.agents(len(ways))
-        scene.upstream.stalled |= {agent.rollout for agent in agents}
-        sandboxes = [Sandbox(stack, book, *each, origin, **env) for each in zip(agents, ways, strict=True)]
-        until(lambda: all(agent.generated for agent in agents), "the calls")
-        return sandboxes
-
-    return start
 
 
 def hold(scene, sandboxes):
@@ -260,7 +187,9 @@ def test_a_quote_or_the_trainers_word_does_for_a_receipt(scene, book):
     last = agent.ask(headers).id
     agent.wait_for_fate(last, "in_doubt")
     assert agent.fates()[first] == "delivered"
-    book.finish(agent.rollout, last_call="latest")
+    with pytest.raises(RequestRejected, match="which reply was the agent's last"):
+        book.finish(agent.rollout, last_call="latest")
+    book.finish(agent.rollout, last_call=last)
     assert [sample.calls for sample in book.samples(agent.rollout)] == [[first, last]]
 
 
@@ -299,3 +228,16 @@ def test_a_receipt_goes_round_a_worker_that_has_gone_silent(stack, scene, book, 
     tunnel.swallows_receipts = True
     sandbox.agent.let_generate()
     sandbox.agent.wait_for_fates("delivered")
+
+
+def test_a_reply_whose_relay_was_killed_before_it_could_say_unread_is_not_the_latest(stack, scene, book):
+    """The relay is kept from speaking, as if it had been killed within 0.2 s of the reply."""
+    agent, tunnel = scene.agent(), stack.enter_context(Tunnel(book.urls[0]))
+    tunnel.passing.clear()
+    sandbox = Sandbox(stack, book, agent, "exec", tunnel.url)
+    assert tunnel.keeps_a_reply.wait(PATIENCE_S)
+    sandbox.signal(signal.SIGKILL)
+    [call] = agent.fates()
+    for last_call in "latest", f"latest:{call}":
+        with pytest.raises(RequestRejected, match="which reply was the agent's last"):
+            book.finish(agent.rollout, last_call=last_call)

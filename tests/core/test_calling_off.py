@@ -91,7 +91,7 @@ def test_latest_waits_to_hear_whether_the_last_reply_was_read(run, is_read):
     assert finish(run) == "Wait"
     (read if is_read else leave_unread)(run, "a")
     run.ask(commands.Settle("r", "a", UNKNOWN, NO_RECEIPT))
-    assert finish(run) == ("Declared" if is_read else "latest_unknown")
+    assert finish(run, waited=True) == ("Declared" if is_read else "latest_unknown")
 
 
 def test_latest_is_no_reply_that_was_unread_when_its_client_last_spoke(run):
@@ -125,7 +125,7 @@ def test_latest_is_no_reply_that_has_since_been_left_unread(run, outcome, cause,
 
 def test_a_word_after_the_ending_keeps_the_reply_out_of_samples_and_changes_no_checkpoint(run):
     run.call("first")
-    run.call("a", after="first", outcome=UNKNOWN, cause=NO_RECEIPT)
+    run.call("a", after="first", outcome=TAKEN, cause=PAUSED)
     run.declare(ending="finished", ack="a", latest=True)
     sealed = run.seal()
     leave_unread(run)

@@ -718,14 +718,13 @@ def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after)
 
 
 @pytest.mark.parametrize(("after", "named"), [(None, None), (None, "b"), ("a", None)])
-def test_latest_makes_no_row_of_a_reply_with_no_receipt_beside_an_unrelated_one(run, after, named):
+def test_latest_makes_no_row_of_a_reply_with_no_receipt(run, after, named):
+    """Its relay may have been killed before it could say that the agent left the reply unread."""
     run.call("a")
     run.call("b", after=after, outcome=UNKNOWN, cause=NO_RECEIPT)
-    answer = run.declare(ending="finished", latest=True, ack=named)
-    if after or named:
-        assert "b" in run.trained()
-    else:
-        assert answer.code == "latest_unknown" and run.fates()["b"] == "in_doubt"
+    assert run.declare(ending="finished", latest=True, ack=named) == commands.Wait()
+    answer = run.declare(ending="finished", latest=True, ack=named, waited=True)
+    assert answer.code == "latest_unknown" and run.fates()["b"] == "in_doubt"
 
 
 def test_latest_is_the_one_answer_of_an_agent_that_first_waited_for_a_title(run):
