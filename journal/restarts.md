@@ -66,6 +66,7 @@ A call that waited in the port must not cross a restore, and a new worker cannot
 
 - Calls wait while the new processes start. That took 3 s with cores to spare, and about 10 s on those hosts of 0.75 of a core. An old worker could go on redirecting until its successor accepts, but it would then have to refuse the clients that now wait.
 - A call that came during the drain and could not be redirected gets a 503 if it is open at the end. That is every open call of a lone host.
+- Both were looked at again, and left. Both need an old worker that serves beside its successor, and so beside keepers of another release. A lone host could instead hold new calls back while it drains, but then every call would wait for up to `drain_s`, to spare some a retry that goes on from their saved tokens.
 - SIGTERM and a new start close the port in between. The worker stays for 2 s after it has cut calls, to redirect their retries.
 
 ## Versions

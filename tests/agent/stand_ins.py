@@ -43,6 +43,8 @@ class Worker:
         self.says, self.receipts = b"", queue.Queue()
         self.pending = queue.Queue()
         """Kept apart from `receipts`, since any agent on a busy machine may be slow to read."""
+        self.lists, self.awaited, self.lost = 0, [], set()
+        """How often it was asked for the list, the tries that were asked after, and those that it denies."""
         self.door = stack.enter_context(socket.create_server(address))
         self.url = f"http://127.0.0.1:{self.door.getsockname()[1]}"
         stack.callback(self.refuse_connections)
@@ -72,9 +74,11 @@ class Worker:
                 self._tries.put(Try(sock, headers, file.read(int(headers["content-length"]))))
             elif line and not self.frozen:
                 body = json.dumps(self.listing).encode()
-                sock.sendall(
-                    b"HTTP/1.1 200 OK\r\n%bContent-Length: %d\r\n\r\n%b" % (self.says, len(body), body)
-                )
+                awaited = headers["rollbook-awaited"]
+                says = b"Rollbook-Open: 0\r\n" if awaited in self.lost else self.says
+                sock.sendall(b"HTTP/1.1 200 OK\r\n%bContent-Length: %d\r\n\r\n%b" % (says, len(body), body))
+                self.awaited += filter(None, [awaited])
+                self.lists += b"/v1/workers" in line
                 self.probes += 1
                 if self.keeps_alive:
                     in_background(self._serve, sock)

@@ -212,11 +212,11 @@ def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(w
 
 
 def test_a_worker_that_is_dead_from_the_start_needs_spares(workers, refusing, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(openai.APIConnectionError):
+        patch.setattr(retrying, "PATIENCE_S", 0)
+        sdk(refusing).chat.completions.create(**ASK)
     assert sdk(refusing, [workers[1].url]).chat.completions.create(**ASK).id == workers[1].url
     assert tries(workers[1])[0][1] == "0"
-    monkeypatch.setattr(retrying, "PATIENCE_S", 0)
-    with pytest.raises(openai.APIConnectionError):
-        sdk(refusing).chat.completions.create(**ASK)
 
 
 def test_a_spare_of_another_cluster_gets_no_call(workers, refusing):
@@ -474,10 +474,12 @@ def test_the_timeout_ends_a_plain_call_whatever_its_history_says(workers, pool, 
         workers[0].generating = False
 
 
-def test_the_timeout_ends_a_stream_only_once_its_worker_is_silent(workers, pool, monkeypatch):
+@pytest.mark.parametrize("is_listed", [True, False], ids=["direct", "behind a proxy"])
+def test_the_timeout_ends_a_stream_only_once_its_worker_is_silent(workers, pool, monkeypatch, is_listed):
     monkeypatch.setattr(transport, "_KEEP_ALIVE_S", 0)
     own, _ = workers
-    own.listing, own.generating = None, True
+    own.listing, own.generating = [own.url] * is_listed, True
+    own.says = {} if is_listed else {"Rollbook-Open": "1"}
     reply = pool.submit(sdk(own.url, timeout=0.2).chat.completions.create, **ASK, stream=True)
     try:
         until(lambda: own.calls, "the call")

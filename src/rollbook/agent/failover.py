@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import aiohttp
 
@@ -10,7 +10,8 @@ from rollbook.agent.network import FAILURES, Answer, Worker
 from rollbook.agent.route import Route
 from rollbook.relay.caller import Moved
 from rollbook.relay.pieces import IN_PIECES, Sent, Upload
-from rollbook.relay.retrying import BEHIND, Patience, another_may_serve, code_of
+from rollbook.relay.retrying import BEHIND, DELIVERY, Patience, another_may_serve, code_of, given_up
+from rollbook.relay.sight import Sight
 
 _NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 
@@ -30,6 +31,8 @@ class Request:
     """Those that a worker may have seen. A first try that wakes up late must not displace a later one."""
     worker: Worker | None = None
     """That of the latest try."""
+    sight: Sight = field(default_factory=Sight)
+    """Likewise."""
     sent: Sent | None = None
     """With this, only what is new of the body is sent."""
 
@@ -44,7 +47,7 @@ async def fail_over(route: Route, request: Request) -> Answer:
         untrusted = False
         if worker := await route.choose():
             headers = request.headers | {"x-stainless-retry-count": str(request.tries)}
-            request.tries, request.worker = request.tries + 1, worker
+            request.tries, request.worker, request.sight = request.tries + 1, worker, Sight()
             try:
                 answer = await _try(route, worker, request, headers)
             except FAILURES as error:
@@ -72,8 +75,13 @@ async def fail_over(route: Route, request: Request) -> Answer:
 
 async def _try(route: Route, worker: Worker, request: Request, headers: dict[str, str]) -> Answer:
     upload = Upload(request.body, request.sent)
+    awaited = (
+        (given_up(headers["idempotency-key"], request.tries), request.sight) if DELIVERY in headers else None
+    )
     while True:
         coding = {"content-encoding": IN_PIECES} if upload.in_pieces else {}
-        answer = await route.send(worker, request.method, request.target, headers | coding, upload.body)
+        answer = await route.send(
+            worker, request.method, request.target, headers | coding, upload.body, awaited
+        )
         if not upload.again_after(answer.status, answer.body):
             return answer

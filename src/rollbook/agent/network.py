@@ -67,6 +67,10 @@ class Worker:
     """When it last said so. That lasts, so it is avoided like one that failed."""
     shut: float = -math.inf
     """When its machine last refused a probe's connection."""
+    is_listed: bool = False
+    """Its list has this address, so no other worker answers there."""
+    list_due: dict[URL, float] = field(default_factory=dict)
+    """When to ask it for that again, for the rollouts whose URLs have each origin."""
     probe: asyncio.Task[bool] | None = field(default=None, repr=False)
 
     def trouble(self, moment: float) -> float:
@@ -102,9 +106,7 @@ class Network:
         self._addresses: dict[str, list[str]] = {}
         self._lookups: dict[str, tuple[float, asyncio.Task[None]]] = {}
         self.siblings: dict[URL, list[URL]] = {}
-        """The other workers of each worker's cluster, as it told."""
-        self.asked: dict[URL, float] = {}
-        """When each was last asked that."""
+        """The other workers of each worker's cluster, as one of them last told."""
         self.moved: dict[tuple[URL, str], Worker] = {}
         """By a rollout's URL, the worker that has it since its own was behind."""
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -186,18 +188,18 @@ class Body(aiohttp.Payload):
         super().__init__(value, content_type="application/json")
         self._size = len(value)
         self._before_sending = before_sending
-        self._socket: socket.socket | None = None
+        self.socket: socket.socket | None = None
         self.pulse = Pulse()
 
     def has_stopped(self) -> bool:
-        return self.pulse.has_stopped(self._socket)
+        return self.pulse.has_stopped(self.socket)
 
     @property
     def cut_off(self) -> bool:
         """Whether its connection has stopped hearing from the other machine. Only Linux tells."""
         with suppress(OSError, struct.error):
-            if self._socket and sys.platform == "linux":
-                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK_MS.size)
+            if self.socket and sys.platform == "linux":
+                info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK_MS.size)
                 return bool(_LAST_ACK_MS.unpack(info)[0] > UNACKNOWLEDGED_S * 1000)
         return False
 
@@ -205,7 +207,7 @@ class Body(aiohttp.Payload):
         return str(self._value, encoding, errors)
 
     async def write(self, writer: Any) -> None:
-        self._socket = writer.transport and writer.transport.get_extra_info("socket")
+        self.socket = writer.transport and writer.transport.get_extra_info("socket")
         if self._before_sending:
             await self._before_sending()
         await writer.write(self._value)

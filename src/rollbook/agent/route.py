@@ -4,9 +4,10 @@ import asyncio
 import errno
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from hashlib import blake2b
 
 import aiohttp
@@ -15,11 +16,12 @@ from yarl import URL
 
 from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
 from rollbook.common.probing import PROBE_EVERY_S, PROBE_S
+from rollbook.relay.caller import origin_of
 from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S
+from rollbook.relay.sight import ANSWER_S, AWAITED, LISTED_S, OPEN, PROBES_PER_QUESTION, Sight, entry_for
 
 NEXT_PROBE_S = 0.2
 LISTING_S = 30.0
-LISTED_S = 600.0
 
 
 class Silent(ConnectionError):
@@ -52,7 +54,6 @@ class Route:
         if (moved := self.network.moved.get((self.origin, self.base))) and moved.trouble(moment) == -math.inf:
             return moved
         if own and own[0].failed <= own[0].heard and own[0].trouble(moment) == -math.inf:
-            self._learn_siblings(own[0])
             return own[0]
         if not (everyone := sorted(await self._everyone(), key=lambda each: each.trouble(moment))):
             return None
@@ -86,19 +87,31 @@ class Route:
         self.network.keep(asyncio.create_task(look()))
 
     async def send(
-        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes
+        self,
+        worker: Worker,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
+        body: bytes,
+        awaited: tuple[str, Sight] | None,
     ) -> Answer:
-        """Raises `Silent` if the worker stops answering probes. A generation or a pause may take any time."""
-        watching: asyncio.Task[None] | None = None
+        """Raises `Silent` if the worker stops answering probes. A generation or a pause may take any time.
+
+        So it does if the cluster loses a call's try. `awaited` names that, and takes what is said of it.
+        """
+        self._learn_siblings(worker)
+        watching: list[asyncio.Task[None]] = []
         call = Body(body, self.network.before_sending) if body else None
 
-        async def watch() -> None:
-            await self._until_silent(worker, call)
-            limit.reschedule(0)
+        async def watch(until: Callable[[], Awaitable[None]]) -> None:
+            await until()
+            if not limit.expired():
+                limit.reschedule(0)
 
         def begin_watch() -> None:
-            nonlocal watching
-            watching = asyncio.create_task(watch())
+            watching.append(asyncio.create_task(watch(partial(self._until_silent, worker, call))))
+            if awaited and call and not worker.is_listed:
+                watching.append(asyncio.create_task(watch(partial(self._until_lost, worker, call, *awaited))))
 
         timer = asyncio.get_running_loop().call_later(PROBE_EVERY_S, begin_watch)
         try:
@@ -112,8 +125,23 @@ class Route:
             raise
         finally:
             timer.cancel()
-            if watching:
-                watching.cancel()
+            for each in watching:
+                each.cancel()
+
+    async def _until_lost(self, worker: Worker, call: Body, named: str, sight: Sight) -> None:
+        asked = worker
+        await asyncio.sleep((PROBES_PER_QUESTION - 1) * PROBE_EVERY_S)
+        while True:
+            if not worker.is_listed:
+                try:
+                    async with asyncio.timeout(ANSWER_S):
+                        said = (await self.ask(asked, "POST", "receipts", {AWAITED: named})).headers.get(OPEN)
+                except FAILURES:
+                    said, asked = None, await self.other_than(asked)
+                sight.hear(said, call.socket)
+                if sight.is_lost:
+                    return
+            await asyncio.sleep(PROBES_PER_QUESTION * PROBE_EVERY_S)
 
     async def _until_silent(self, worker: Worker, call: Body | None) -> None:
         """Another must answer between its two failures. Or this process may be the one that was stopped."""
@@ -123,6 +151,7 @@ class Route:
             if worker.heard + PROBE_EVERY_S > time.monotonic() or await self._answers(worker):
                 if call and call.has_stopped():
                     return
+                self._learn_siblings(worker)
                 continue
             if call:
                 call.pulse.forget()
@@ -205,29 +234,30 @@ class Route:
         return worker.probe
 
     def _learn_siblings(self, worker: Worker) -> None:
-        """Beside the first request, so that they are known before a long generation ends."""
-        network, origin = self.network, self.origin
+        """From the worker in use, beside a request, so that they are known before a long generation ends."""
+        due = worker.list_due
 
         async def learn() -> None:
             with suppress(*FAILURES, ValueError):
                 async with asyncio.timeout(LISTING_S):
-                    urls = list(map(URL, (await self._listing(worker)).workers))
-                # Behind a proxy or a translated address, those URLs may mean other machines, or none.
-                own = [origin] if origin in urls else []
-                if not own:
-                    places = {
-                        (each.address, origin.port) for each in await network.workers_at(origin, self.ca)
-                    }
-                    own = [url for url in urls if (url.host, url.port) in places]
-                    if len(own) == 1 and origin.scheme == "https" and not await self._is_certified(own[0]):
-                        own = []
-                network.siblings[origin] = [url for url in urls if url not in own] if len(own) == 1 else []
+                    urls = {origin_of(url): URL(url) for url in (await self._listing(worker)).workers}
+                origin = origin_of(str(worker.origin))
+                worker.is_listed |= origin in urls or (worker.address, origin[1]) in urls
+                entry = await self._entry_for(worker.origin, [*urls])
+                is_plain = worker.origin.scheme != "https"
+                if entry and (entry == origin or is_plain or await self._is_certified(urls[entry])):
+                    own = await self._entry_for(self.origin, [*urls])
+                    self.network.siblings[self.origin] = [url for at, url in urls.items() if at != own]
+                due[self.origin] = time.monotonic() + LISTED_S
             await self._everyone()  # Their names may be needed when no more can be looked up.
 
-        again_s = LISTED_S if origin in network.siblings else PROBE_EVERY_S
-        if time.monotonic() > network.asked.get(origin, -math.inf) + again_s:
-            network.asked[origin] = time.monotonic()
-            network.keep(asyncio.create_task(learn()))
+        if time.monotonic() > due.get(self.origin, -math.inf):
+            due[self.origin] = time.monotonic() + PROBE_EVERY_S
+            self.network.keep(asyncio.create_task(learn()))
+
+    async def _entry_for(self, url: URL, listed: list[tuple[str, int]]) -> tuple[str, int] | None:
+        addresses = [each.address for each in await self.network.workers_at(url, self.ca)]
+        return entry_for(origin_of(str(url)), addresses, listed)
 
     async def _is_certified(self, url: URL) -> bool:
         """A certificate may have only names. The listed addresses are then of no use."""

@@ -8,7 +8,7 @@ import os
 import re
 
 MODULES = (
-    *("__init__", "messages", "retrying", "pieces", "caller", "workers", "following", "receipts"),
+    *("__init__", "messages", "retrying", "pieces", "caller", "sight", "workers", "following", "receipts"),
     *("reading", "keep_alives", "keys", "last_reply", "exchange", "door", "outlasting", "command"),
 )
 """Each comes after those that it imports."""

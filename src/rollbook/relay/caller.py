@@ -5,6 +5,7 @@ Its launcher tells it the new ones through the file that ROLLOUT_FILE names.
 """
 
 import json
+import os
 import re
 import ssl
 import threading
@@ -17,6 +18,8 @@ LOOK_S = 0.25
 """How often a call that waits looks at the file."""
 REPLACED = {"timeline_ended", "life_ended", "agent_replaced", "discarded_history", "invalid_api_key"}
 """The refusals that an image gets if it runs before its file is written."""
+RELAY_VARIABLE = "ROLLBOOK_RELAY"
+"""Where the relay listens, for an agent under `rollbook exec`."""
 _BASE_URL = re.compile(r"(https?://\S+?/r/[\w.:-]+)(/v1)?/?")
 
 Caller = namedtuple("Caller", ["url", "key", "ca", "spares"])
@@ -32,6 +35,11 @@ def origin_of(url: str) -> "tuple[str, int]":
     if parts.scheme not in ("http", "https") or not parts.hostname:
         raise ValueError("A worker's URL looks like http://host:8400.")
     return parts.hostname, parts.port or (443 if parts.scheme == "https" else 80)
+
+
+def is_relay(url: str) -> bool:
+    """A client of the relay must use no spare, since only the relay knows whose calls they are by now."""
+    return RELAY_VARIABLE in os.environ and origin_of(url) == origin_of(os.environ[RELAY_VARIABLE])
 
 
 def ca_text(given: str) -> str:
@@ -60,6 +68,7 @@ def caller_of(said: "dict[str, str]") -> Caller:
         raise ValueError("Set ROLLOUT_URL, such as http://host:8400/r/task-17, and ROLLOUT_KEY.")
     for each in filter(None, map(str.strip, [found[1], *spares.split(",")])):
         origin_of(each)
+    spares = "" if is_relay(found[1]) else spares
     return Caller(found[1], key.strip(), ca_text(ca) if url.strip().startswith("https:") else "", spares)
 
 

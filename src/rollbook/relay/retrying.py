@@ -57,7 +57,7 @@ def pending(receipt: str) -> str:
 
 
 def given_up(key: str, tries: int) -> str:
-    """That header's value, for a call that was tried so often."""
+    """That header's value, and `AWAITED`'s, for a call that was tried so often."""
     return f"{tries - 1}:{key}"
 
 

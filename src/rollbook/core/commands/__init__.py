@@ -26,7 +26,7 @@ PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = (
     ListDoubts
     | FindSeal
-    | CountWithout
+    | (CountWithout | CountTries)
     | ReadAncestry
     | (ReadLatestRows | ListLive)
     | ListReplies

@@ -83,6 +83,14 @@ class LivePage(Message):
     next: int | None
 
 
+class CountTries(Message):
+    """The open requests with this idempotency key, from this retry count on. Answered by `Counted`."""
+
+    rollout: str
+    key: bytes
+    retry: int
+
+
 class ListReplies(Message):
     """The calls that a prompt of token ids may extend. Answered by `Replies`."""
 

@@ -12,7 +12,7 @@ from aiohttp import web
 
 from rollbook.config import Config
 from rollbook.core.cluster.run import Run
-from rollbook.core.commands import Declare
+from rollbook.core.commands import Counted, CountTries, Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.control import records
@@ -59,8 +59,13 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
         if given := receipts.parse(headers.get(receipts.HEADER)):
             await records.give_receipts(Shards(await worker.enrolled()), rollout, given)
         if (header := headers.get(receipts.GIVEN_UP)) is not None:
-            word = Declare(rollout, 0, given_up=receipts.parse_given_up(header))
+            word = Declare(rollout, 0, given_up=receipts.parse_try(header))
             await records.tell(Shards(await worker.enrolled()), word)
+        if (header := headers.get(receipts.AWAITED)) is not None:
+            named, shards = receipts.parse_try(header), Shards(await worker.enrolled())
+            found = await shards.ask_about(rollout, CountTries(rollout, named.key, named.retry))
+            assert isinstance(found, Counted)
+            return replace(_TAKEN, headers={receipts.OPEN: "1" if found.count else "0"})
         return _TAKEN
 
     def if_behind() -> dict[str, str]:

@@ -14,6 +14,8 @@ MOVED = "rollbook-moved"
 """On a call of a restored memory image. See `CallRequest.moved`."""
 GIVEN_UP = "rollbook-given-up"
 """A retry count and an idempotency key. See `GivenUp`."""
+AWAITED, OPEN = "rollbook-awaited", "Rollbook-Open"
+"""The first names a try in the same way. The second answers whether some worker has it."""
 _GIVEN_UP = re.compile(r"([0-9]{1,9}):(.+)")
 _DELIVERY = re.compile(r"receipt(?:\s*;\s*from=(\S{1,64}):([0-9]{1,5})(\s*;\s*prompt)?)?")
 MOST = 64
@@ -34,9 +36,9 @@ def parse(header: str | None) -> tuple[Receipt, ...]:
     )
 
 
-def parse_given_up(header: str) -> GivenUp:
+def parse_try(header: str) -> GivenUp:
     if not (found := _GIVEN_UP.fullmatch(header)):
-        raise ApiError(400, "invalid_request", "`Rollbook-Given-Up` is `COUNT:KEY`.")
+        raise ApiError(400, "invalid_request", "`Rollbook-Given-Up` and `Rollbook-Awaited` are `COUNT:KEY`.")
     return GivenUp(key_digest(found[2]), int(found[1]))
 
 
