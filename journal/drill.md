@@ -64,12 +64,8 @@ during the roll, the close is taken to be the roll's opening, and for one that w
 In these scenarios a roll's snapshots begin over 8 s, and each takes 2 s, give or take a quarter. 70% of them freeze the agent and its tool, and 30% close its connections. 4% fail,
 and each further try fails half of the time, so a quarter of those rollouts end in `without`. `--rolling`, `--hold`, `--dropping`, `--failing` and `--slow` change this.
 
-With `--outside-faults` the drill cannot know when a fault struck, so it skips the checks that are marked † below. It also excuses a wait of over 30 s if the
-record shows that the worker was down, in one of two ways:
-
-- The request got no answer at all, and for 2 s of its wait that worker answered nobody else either.
-- Before the 30 s were over, and after the last byte that this request got, the worker refused another connection. A machine that loses power closes
-  no connection, so its clients go on waiting after it has restarted.
+The checks that are marked † below are skipped near the loss of a worker, though a try and its retry must make one call there too. A fault that kills or freezes no worker excuses nothing.
+With `--outside-faults` the trainer probes every worker, and records one that is silent, refuses connections or has restarted. Only those count as faults.
 
 ### The matrix
 
@@ -176,7 +172,8 @@ them all by what the agents read. To check their tokens, it plays each rollout a
 requests in a timeline it does so for an even share of the rollouts, and past 4 GB of checkpoints it reads only the latest.
 `--all-samples` lifts both limits.
 
-Some cases cannot be judged from what the clients saw. The report counts them by reason, most of them on its `not judged` line:
+Some cases cannot be judged from what the clients saw. The report counts them by reason, most of them on its `not judged` line.
+A promise is `untested`, and the run fails, if [under 90% of a rule's cases](checks-on-real-clusters.md#a-floor-under-what-is-judged) away from faults were judged.
 
 - **`rollouts whose samples cannot be foretold`.** One has a call that is still undecided or that no client's socket got,
   or its agent is not scripted.
@@ -191,7 +188,6 @@ Some cases cannot be judged from what the clients saw. The report counts them by
   A Chat Completions reply says when the stub finished it, so for those only the delay after that counts, and none if its row shows that its worker had it.
 - **`near a fault`.** A fault is near from its start until 10 s after its end. One that takes workers away for long is near other workers' calls only in its first 30 s, and within 10 s of its end.
 - **`finished while its worker did not answer`.** It was frozen or cut off until the reopening.
-- **`gave no sign of running`, `maybe kept by lost packets`.** These arise only in `drill run --outside-faults`, which knows of no fault's time. A call that finished in time is judged there if its worker took in a later reply, and its own came before the commit answered.
 - **`while other calls were as slow`.** A reply came over a second after a retry or a cancel, which may have taken that long to reach the ledger. Once the ledger has answered either, no load excuses more than 4 s.
 
 ### The figures
@@ -327,7 +323,7 @@ Each call goes to a random worker, which is the worst case, unless you give `--r
 | `saturated` | 64 a worker | No waits. 128 KB a request | 30 s of calls, then one checkpoint |
 
 With `--outside-faults`,
-the trainer probes every worker, and the checks allow only for the outages that it saw. Before it judges, it prints `chronicle.txt`, which has each checkpoint, fault and 5 s of calls, with the time of day.
+it probes the workers only as often as an agent does. Before it judges, it prints `chronicle.txt`, which has each checkpoint, fault and 5 s of calls, with the time of day.
 
 In any run, a stuck upload or a lost acknowledgement excuses a call only if [its client's own kernel shows it](lost-packets.md#the-drills-evidence).
 

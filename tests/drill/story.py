@@ -14,7 +14,7 @@ class Story:
     """The ledger is honest unless a step is told otherwise."""
 
     def __init__(self):
-        start = records.Start(records.FORMAT, "story", 0, 1, msgspec.to_builtins(Settings()), False)
+        start = records.Start(records.FORMAT, "story", 0, 1, msgspec.to_builtins(Settings()))
         self.record, self.rows, self.timeline, self._now = records.Record(start), {}, 1, 0
 
     def _step(self):

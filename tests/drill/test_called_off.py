@@ -1,5 +1,7 @@
 """Which replies after a retry or a cancel an overloaded cluster excuses, on records written by hand."""
 
+from collections import Counter
+
 import pytest
 
 from rollbook.drill.checks import History, called_off
@@ -27,21 +29,17 @@ def pause_around(story, late, *, released, reopened=None):
     story.record.pauses.append(Pause("c", 1, "any", 28, reopened=early, **times))
 
 
-@pytest.mark.parametrize(("worker", "wrong"), [("w", True), ("another", False)])
-def test_a_retry_that_is_refused_unread_counts_only_at_the_worker_that_has_its_try(worker, wrong):
+@pytest.mark.parametrize(
+    ("worker", "replayed", "wrong"), [("w", True, True), ("another", False, True), ("another", True, False)]
+)
+def test_a_retry_that_is_refused_unread_counts_unless_the_agent_took_that_reply_later(
+    worker, replayed, wrong
+):
     late = given_up(story := Story(), "retry", late_s=4)
     retry = story.ask("late", retry=1, status=503, error="503 worker_busy")
     retry.worker, retry.sent, retry.ended = worker, late.gave_up, late.gave_up + 2
-    assert is_wrong(story) == wrong
-
-
-@pytest.mark.parametrize(("others_late_s", "wrong"), [(0, True), (3, False)])
-def test_calls_that_a_pause_has_let_go_on_show_how_slow_the_cluster_is(others_late_s, wrong):
-    late = given_up(story := Story(), "cancel", late_s=3, cancel_s=None)
-    other = story.call("other")
-    other.sent, other.arrived, other.ended = late.sent, *[late.sent + 1 + others_late_s] * 2
-    late.arrived += 2 * wrong
-    pause_around(story, late, released=30, reopened=3)
+    if replayed:
+        story.call("late", retry=2)
     assert is_wrong(story) == wrong
 
 
@@ -65,21 +63,44 @@ def slow_call_in_a_pause(story, late, *, late_s, worker="w"):
     pause_around(story, late, released=50, reopened=3)
 
 
-@pytest.mark.parametrize(("answered_s", "wrong"), [(1, True), (6, False), (None, False)])
-def test_no_load_excuses_a_reply_once_the_ledger_has_its_cancel_and_its_permit_is_old(answered_s, wrong):
+@pytest.mark.parametrize("answered_s", [1, 6, None])
+def test_slow_calls_in_a_pause_excuse_no_reply_after_a_cancel(answered_s):
     late = given_up(story := Story(), "cancel", late_s=8, cancel_s=answered_s)
     slow_call_in_a_pause(story, late, late_s=10)
-    assert is_wrong(story) == wrong
+    assert is_wrong(story)
 
 
-@pytest.mark.parametrize(("slow", "wrong"), [("w", False), ("the retry's", False), ("a third", True)])
-def test_only_the_load_of_its_own_workers_excuses_a_reply_after_a_retry_in_a_pause(slow, wrong):
+@pytest.mark.parametrize("slow", ["w", "the retry's", "a third"])
+def test_slow_calls_in_a_pause_excuse_no_reply_after_a_retry(slow):
     late = given_up(story := Story(), "retry", late_s=8)
     retry = story.ask("late", retry=1, left="close")
     retry.worker, retry.sent, retry.ended = "the retry's", late.gave_up, late.gave_up + 7
     slow_call_in_a_pause(story, late, late_s=10, worker=slow)
-    called_off.check(History(story.record), verdict := Verdict("Exact", needs=""))
-    assert (verdict.violations.total(), verdict.unjudged.total()) == (wrong, not wrong)
+    assert is_wrong(story)
+
+
+def test_a_run_whose_load_excuses_most_late_replies_has_not_tested_the_rule():
+    late = given_up(story := Story(), "cancel", late_s=3, cancel_s=0.6)
+    other = story.call("other")
+    other.sent, other.arrived = late.sent, late.sent + 6
+    called_off.check(History(story.record), verdict := Verdict("Exact", needs="rows", counts=Counter(rows=1)))
+    assert verdict.outcome == "untested" and "only 0 of 1 tries" in verdict.gaps[0]
+
+
+@pytest.mark.parametrize(
+    "fault", [Fault("frozen", 0, 1000, frozen=["w"]), Fault("killed", 9, 9, killed=["w"])]
+)
+def test_a_try_and_its_retry_make_one_call_near_a_fault_too(fault):
+    given_up(story := Story(), "retry", late_s=0.1)
+    story.call("second", request="late", retry=1)
+    story.record.faults.append(fault)
+    assert is_wrong(story)
+
+
+def test_a_fault_that_takes_no_worker_excuses_no_reply():
+    given_up(story := Story(), "cancel", late_s=3, cancel_s=0.6)
+    story.record.faults.append(Fault("flipped a bit", 0, 1000))
+    assert is_wrong(story)
 
 
 @pytest.mark.parametrize(("lost_at", "wrong"), [(-100, True), (0, False)])
@@ -105,5 +126,5 @@ def test_nor_does_one_that_began_after_the_reply():
 
 def test_no_fault_excuses_a_reply_that_was_made_after_its_cancel_was_answered():
     given_up(story := Story(), "cancel", late_s=0.7, cancel_s=0.4)
-    story.record.start.outside_faults = True
+    story.record.faults.append(Fault("frozen", 0, 1000, frozen=["w"]))
     assert is_wrong(story)

@@ -1,10 +1,12 @@
 """Each checker must fail when its promise is broken. These break them by doctoring a real run's record."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
 from rollbook.drill import record as records
-from rollbook.drill.checks import History
+from rollbook.drill.checks import History, durable
 from rollbook.drill.record import Doubt, End, Fault, Link, Record, Strike
 from rollbook.drill.recovery import Recovery
 from rollbook.drill.report import Report
@@ -182,9 +184,9 @@ def drops_a_held_call_while_another_worker_is_frozen(run):
 
 
 @lie("Exact", "missing")
-def drops_a_held_call_among_outside_faults(run):
-    run.record.start.outside_faults = True
-    run.take_in(run.leave_out(sent_s=61, finished_s=60), before_s=59)
+def drops_a_call_sent_in_time_during_a_fault_that_takes_no_worker(run):
+    run.leave_out(sent_s=61, finished_s=-1.1)
+    run.record.faults.append(Fault("flipped a bit", run.pause.began - 1, run.pause.ended))
 
 
 @lie("Exact", "missing")
@@ -542,7 +544,6 @@ def keeps_a_call_waiting_long_after_a_short_freeze(run):
 
 
 def never_answer(run, *, others_served_at):
-    run.record.start.outside_faults = True
     served, start = run.taken[-1], run.record.end.at + 100
     hung = replace(served, sent=start, ended=start + 40, status=None, call=None, stub=None, taken=False)
     others = [replace(served, sent=start + at - 1, arrived=start + at) for at in others_served_at]
@@ -554,28 +555,9 @@ def never_answers_one_call_while_it_serves_others(run):
     never_answer(run, others_served_at=range(40))
 
 
-def test_a_wait_is_excused_if_its_worker_fell_silent(real_run):
-    run = Run(records.load(real_run))
-    never_answer(run, others_served_at=range(10, 40))
-    assert "waited too long" not in run.violations()
-
-
-@pytest.mark.parametrize(
-    ("refused_at", "took_s", "excused"),
-    [(-1, 0, False), (4, 0, False), (10, 0, True), (29, 0, True), (29, 2, False), (39, 0, False)],
-)
-def test_a_stream_is_excused_only_if_its_worker_died_after_its_last_byte_and_in_time(
-    real_run, refused_at, took_s, excused
-):
-    run = Run(records.load(real_run))
-    never_answer(run, others_served_at=range(40))
-    hung = next(each for each in run.record.attempts if each.ended == each.sent + 40)
-    hung.status, hung.left, hung.arrived, hung.latency_s = 200, "stopped", hung.sent + 5, 0.1
-    at = hung.sent + refused_at
-    run.record.attempts.append(
-        replace(hung, sent=at, ended=at + took_s, status=None, left=None, error="Connection refused")
-    )
-    assert ("waited too long" not in run.violations()) == excused
+@lie("Refused, not guessed", "waited too long")
+def answers_nobody_though_no_fault_was_seen(run):
+    never_answer(run, others_served_at=())
 
 
 def test_a_call_that_a_slow_stub_had_not_finished_is_not_missing(real_run):
@@ -631,10 +613,15 @@ def test_a_keyless_try_must_not_be_served_after_its_retry_was_answered(real_run,
     assert ("not replayed" in run.violations()) == (retry is Run.replayed)
 
 
+@pytest.mark.parametrize("row_says_unread", [False, True])
 @pytest.mark.parametrize("witnessed", [False, True])
-def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_later_one(real_run, witnessed):
+def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_later_one(
+    real_run, witnessed, row_says_unread
+):
     run = Run(records.load(real_run))
     dropped = run.leave_out(sent_s=1.6, finished_s=0.5)
+    if row_says_unread:
+        run.take_in(dropped, before_s=-0.1)
     later = run.another_held(than=dropped)
     later.stub, later.generated = dropped.stub, dropped.generated + 0.3
     dropped.worker = "alone"
@@ -643,40 +630,39 @@ def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_late
     assert ("missing" in run.violations()) == witnessed
 
 
-@pytest.mark.parametrize("outside_faults", [False, True])
-@pytest.mark.parametrize(("others_late_s", "wrong"), [(59.5, False), (30, True), (0, True)])
-def test_a_reply_may_stay_unread_only_as_long_as_its_worker_is_behind_with_others(
-    real_run, outside_faults, others_late_s, wrong
-):
+@pytest.mark.parametrize("others_late_s", [59.5, 30, 0])
+def test_a_reply_may_not_stay_unread_however_late_its_worker_is_with_others(real_run, others_late_s):
     run = Run(records.load(real_run))
-    run.record.start.outside_faults = outside_faults
     run.take_in(unread := run.leave_out(sent_s=61, finished_s=60), before_s=-0.5)
     run.finish(later := run.another_held(than=unread), before_s=0.5 + others_late_s)
     run.take_in(later, before_s=0.5)
     later.worker = unread.worker
     unread.arrived = min(unread.arrived, run.pause.ended - 0.001)
-    assert ("missing" in run.violations()) == wrong
+    assert "missing" in run.violations()
 
 
-@pytest.mark.parametrize(
-    ("running", "with_the_held", "reason"),
-    [
-        (True, True, None),
-        (True, False, "finished, and maybe kept by lost packets"),
-        (False, True, "finished while its worker gave no sign of running"),
-    ],
-)
-def test_outside_faults_excuse_an_unread_reply_only_by_their_signs(real_run, running, with_the_held, reason):
+@pytest.mark.parametrize("near_a_fault", [False, True])
+@pytest.mark.parametrize(("share", "enough"), [(0.05, True), (0.15, False)])
+def test_a_run_must_judge_nine_in_ten_of_a_rules_cases_away_from_faults(
+    real_run, share, enough, near_a_fault
+):
     run = Run(records.load(real_run))
-    run.record.start.outside_faults = True
-    unread = run.leave_out(sent_s=61, finished_s=60)
-    run.row(unread).generated_s = None
-    unread.worker, unread.arrived = "alone", run.pause.ended + (-0.001 if with_the_held else 0.001)
-    if running:
-        run.another_held(than=unread).worker = "alone"
-    exact = Report.of(run.record).verdicts[0]
-    assert ("missing" in exact.violations) == (not reason)
-    assert not reason or exact.unjudged[reason] == 1
+    taken, restore = [each for each in run.taken if each.timeline == 1], run.record.restores[0]
+    for each in taken[: int(share * sum(each.taken for each in run.record.attempts))]:
+        each.arrived = restore.began + 0.001
+    run.record.faults = [Fault("flipped a bit", restore.began, restore.began)] * near_a_fault
+    verdict = durable.check(History(run.record))
+    assert bool(verdict.gaps) == (not enough and not near_a_fault)
+    verdict.violations.clear()
+    assert verdict.outcome == ("untested" if verdict.gaps else "held")
+
+
+def test_an_earlier_record_of_outside_faults_has_one_fault_that_covers_it(real_run, tmp_path):
+    shutil.copytree(real_run, tmp_path, dirs_exist_ok=True)
+    file = tmp_path / records.TRAINER_FILE
+    file.write_text(file.read_text().replace('"outside_faults":false', '"outside_faults":true'))
+    history = History(records.load(tmp_path))
+    assert all(map(history.was_struck, history.record.attempts))
 
 
 @pytest.mark.parametrize(
@@ -761,13 +747,11 @@ def test_only_a_worker_that_is_joining_a_later_timeline_may_ask_for_a_retry(
     assert ("wrongly turned away" in run.violations()) == wrong
 
 
-@pytest.mark.parametrize("outside_faults", [False, True])
-def test_a_worker_that_has_answered_since_it_started_may_not_ask_for_a_retry(real_run, outside_faults):
+def test_a_worker_that_has_answered_since_it_started_may_not_ask_for_a_retry(real_run):
     run = Run(records.load(real_run))
     served = run.attempt(lambda each: each.timeline == 2)
     failed = run.turn_away("503 timeline_ended", status=503)
     failed.timeline, failed.worker = 2, served.worker
     failed.sent = failed.ended = served.arrived + 0.01
     run.record.faults = [Fault("killed", served.sent - 1, served.sent - 1, killed=[served.worker])]
-    run.record.start.outside_faults = outside_faults
     assert "wrongly turned away" in run.violations()

@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from rollbook.drill import record
+from tests.support.cluster import running_cluster
+
 ROLLBOOK = (sys.executable, "-m", "rollbook")
 
 
@@ -59,6 +62,21 @@ def test_the_promises_hold_in_every_dialect():
     done = rollbook("drill", "run", "dialects", *small, "--json")
     assert done.returncode == 0, done.stdout + done.stderr
     assert json.loads(done.stdout)["passed"]
+
+
+def test_a_run_over_https_sees_which_worker_an_outside_fault_took(tmp_path):
+    with running_cluster(tmp_path / "run", workers=1, options=["--tls"]) as cluster:
+        small = ["--rollouts=40", "--first-kb=1", "--last-kb=4", "--play=3", "--latency=0.2", "--think=0.2"]
+        where = [f"--config={cluster.dir / 'rollbook.toml'}", f"--out={tmp_path / 'out'}"]
+        command = [*ROLLBOOK, "drill", "run", "--outside-faults", *small, *where]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as drill:
+            next(line for line in drill.stdout if "Preparing" in line)
+            cluster.kill_worker(victim := cluster.workers[0])
+            said = drill.stdout.read()
+    assert drill.returncode == 0, said
+    found = record.load(tmp_path / "out")
+    assert {worker for fault in found.faults for worker in fault.killed} == {victim}
+    assert all(found.start.at < fault.began < fault.ended < found.end.at for fault in found.faults)
 
 
 def test_a_record_is_checked_again(real_run):

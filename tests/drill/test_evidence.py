@@ -126,9 +126,11 @@ def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before
 
 @pytest.mark.parametrize(
     ("before_s", "after_s", "rows", "late"),
-    [(25, 12, 1, False), (31, 1, 1, True), (1, 31, 1, True), (25, 12, 0, True), (25, 12, 2, True)],
+    [(25, 12, 1, True), (31, 1, 1, True), (1, 31, 1, True), (25, 12, 0, True), (25, 4, 1, False)],
 )
-def test_only_its_own_row_splits_the_wait_of_a_call_that_failed(story, before_s, after_s, rows, late):
+def test_its_workers_own_times_do_not_split_the_wait_of_a_call_that_failed(
+    story, before_s, after_s, rows, late
+):
     failed = story.ask("b", "a", status=503, error="503 ledger_unavailable")
     failed.arrived = failed.ended = failed.sent + before_s + failed.latency_s + after_s
     for id in "bc"[:rows]:

@@ -14,7 +14,7 @@ from rollbook.drill.checks import History, check, continuous
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.record import Fault, Link, Listing, Row, Start, Writer
 from rollbook.drill.scale import clock, followed
-from rollbook.drill.scale.readings import as_changes
+from rollbook.drill.scale.readings import _Parsed, as_changes
 from rollbook.drill.scale.session import judge, refusals_with_no_fault
 from rollbook.drill.traffic import lookout
 from tests.drill.story import Story
@@ -37,7 +37,7 @@ def spread_run(tmp_path_factory):
             stack.callback(process.terminate)
             return process
 
-        up = start(f"up --dir cluster --workers 1 --port {port}")
+        up = start(f"up --dir cluster --tls --workers 1 --port {port}")
         while not (folder / "cluster/cluster.json").exists():
             assert up.poll() is None
             time.sleep(0.1)
@@ -122,6 +122,13 @@ async def test_agents_leave_a_silent_worker_until_it_is_ready_again(monkeypatch)
             pass
         assert watcher.usable == urls
         watching.cancel()
+
+
+@pytest.mark.parametrize(("candidates", "only"), [(["a"], "a"), (["a", "b"], None)])
+def test_a_row_that_is_read_in_bulk_keeps_its_only_candidate(candidates, only):
+    parent = {"link": "unresolved", "reason": "ambiguous", "candidates": candidates}
+    line = json.dumps({"id": "c", "rollout": "r", "fate": "delivered", "parent": parent}).encode()
+    assert _Parsed()[line].parent == Link("unresolved", None, "ambiguous", only)
 
 
 def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):

@@ -8,9 +8,10 @@ from tests.drill.story import Story
 
 
 @pytest.mark.parametrize(
-    ("pauses", "took_s", "wrong"), [(2, 42, False), (1, 42, True), (0, 42, True), (2, 91, True)]
+    ("pauses", "took_s", "wrong"),
+    [(2, 42, True), (1, 42, True), (0, 42, True), (2, 91, True), (1, 29, False)],
 )
-def test_it_goes_unjudged_only_if_two_pauses_may_have_held_it(pauses, took_s, wrong):
+def test_it_waits_no_longer_for_meeting_two_pauses(pauses, took_s, wrong):
     first = (story := Story()).call("a", read=False, stub="s")
     first.generated = first.arrived
     retry = story.call("a", retry=1, stub="s", generated=first.generated)
@@ -18,4 +19,4 @@ def test_it_goes_unjudged_only_if_two_pauses_may_have_held_it(pauses, took_s, wr
     for began in (retry.sent + 0.3, retry.sent + 32)[:pauses]:
         story.record.pauses.append(Pause(f"c{began}", 1, "any", 28, began, ended=began + 31))
     verdict = refused.check(History(story.record))
-    assert (verdict.violations["waited too long"], verdict.unjudged.total()) == (wrong, not wrong)
+    assert (verdict.violations["waited too long"], verdict.unjudged.total()) == (wrong, 0)

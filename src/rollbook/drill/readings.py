@@ -189,5 +189,4 @@ def _row(call: Call) -> Row:
 
 
 def _link(parent: Parent) -> Link:
-    candidates = parent.candidates or []
-    return Link(parent.link, parent.id, parent.reason, candidates[0] if len(candidates) == 1 else None)
+    return Link(parent.link, parent.id, parent.reason, candidates=parent.candidates)

@@ -78,7 +78,7 @@ def verdict_lines(verdicts: list[Verdict], failure: str | None, *, passed: bool)
         if +verdict.unjudged:
             yield f"   not judged: {_tally(+verdict.unjudged)}"
         if verdict.outcome == "untested":
-            yield f"   The run had no {verdict.needs}."
+            yield from (f"   {gap}" for gap in verdict.gaps)
         if verdict.violations:
             yield f"   violations: {_tally(verdict.violations)}"
             yield from (f"   - {example}" for example in verdict.examples)

@@ -24,6 +24,7 @@ from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import open_fleet
 from rollbook.drill.traffic.generator import Setup
 from rollbook.drill.trainer import Trainer
+from rollbook.drill.witness import KEEN, Witness
 
 REQUEST_TIMEOUT_S = 30.0
 
@@ -42,24 +43,16 @@ async def run(
         with contextlib.closing(Writer(directory / record.TRAINER_FILE)) as writer:
             settings = scenario.settings
             described = msgspec.to_builtins(settings)
-            writer.write(
-                Start(
-                    record.FORMAT,
-                    scenario.name,
-                    time.time(),
-                    setup.timeline,
-                    described,
-                    settings.outside_faults,
-                )
-            )
+            writer.write(Start(record.FORMAT, scenario.name, time.time(), setup.timeline, described))
             failure = None
             try:
                 async with asyncio.TaskGroup() as tasks:
+                    workers = Cluster(setup.workers, setup.token, setup.ca)
                     trainer = Trainer(
                         run=setup.run,
                         settings=settings,
                         book=book,
-                        target=Cluster(setup.workers, setup.token, setup.ca),
+                        target=workers,
                         fleet=fleet,
                         writer=writer,
                         timeline=setup.timeline,
@@ -67,15 +60,18 @@ async def run(
                         tasks=tasks,
                         say=say,
                     )
-                    watching = tasks.create_task(
-                        trainer.doubts.watch(while_playing=settings.on_doubt != "keep")
-                    )
+                    watching: list[asyncio.Task[None]] = [
+                        tasks.create_task(trainer.doubts.watch(while_playing=settings.on_doubt != "keep"))
+                    ]
+                    if settings.outside_faults:
+                        watching.append(tasks.create_task(Witness(workers, writer, say, KEEN).watch()))
                     try:
                         await scenario.script(trainer)
                     except* (DrillError, RollbookError) as errors:
                         failure = first_error(errors)  # What was recorded so far is still worth checking.
                     await trainer.finish()
-                    watching.cancel()
+                    for task in watching:
+                        task.cancel()
             except* (DrillError, RollbookError) as errors:
                 failure = failure or first_error(errors)
             writer.write(End(time.time(), failure))

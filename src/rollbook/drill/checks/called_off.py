@@ -13,28 +13,38 @@ _LONGEST_CANCEL_S = 15
 """With no fault, a cancel that takes longer is no excuse."""
 _PERMIT_S = 4
 """Nothing is sent under a permission that was asked for 3.5 s ago. The rest is for the packet's way."""
+_RULE = "tries that a retry or a cancel called off"
 
 
 def check(history: History, verdict: Verdict) -> None:
     for attempt in history.record.attempts:
         if attempt.left not in ("retry", "cancel"):
             continue
+        verdict.meet(_RULE)
         if not attempt.call:
             verdict.count(f"kept out by a {attempt.left} elsewhere")
         elif any(
             each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
             verdict.count("late tries replayed what their retry had got")
-        elif _after_the_ledger_knew(history, attempt):
+        elif _after_the_ledger_knew(history, attempt) or _beside_its_retry(history, attempt):
             verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
+        elif attempt.arrived <= attempt.gave_up + 1:
+            verdict.count("sent within a second of a retry or a cancel")
         elif history.may_have_suffered(_workers(history, attempt), attempt.sent, attempt.arrived):
-            verdict.pass_over("sent after a retry or a cancel, near a fault")
-        elif _beside_its_retry(history, attempt) or _long_after(history, attempt, _slack_s(history, attempt)):
+            _pass_over(history, attempt, verdict, "sent after a retry or a cancel, near a fault")
+        elif _long_after(history, attempt, _slack_s(history, attempt)):
             verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
         elif _may_never_have_heard(history, attempt, _slack_s(history, attempt)):
-            verdict.pass_over("sent after a retry that was itself given up at once")
+            _pass_over(history, attempt, verdict, "sent after a retry that was itself given up at once")
         elif _long_after(history, attempt, slack_s=1):
-            verdict.pass_over("sent after a retry or a cancel, while other calls were as slow")
+            _pass_over(
+                history, attempt, verdict, "sent after a retry or a cancel, while other calls were as slow"
+            )
+
+
+def _pass_over(history: History, attempt: Attempt, verdict: Verdict, why: str) -> None:
+    verdict.pass_over(_RULE, why, near_a_fault=history.is_near_a_fault(attempt.sent, attempt.arrived))
 
 
 def _workers(history: History, attempt: Attempt) -> set[str]:
@@ -42,10 +52,8 @@ def _workers(history: History, attempt: Attempt) -> set[str]:
 
 
 def _slack_s(history: History, attempt: Attempt) -> float:
-    """How long its retry or cancel may have taken to reach the ledger. Any worker may have had a cancel."""
-    span, workers = (attempt.sent, attempt.arrived), _workers(history, attempt)
-    in_pauses_s = history.slack_in_pauses_s(*span, workers if attempt.left == "retry" else ())
-    return max(history.usual_slack_s(*span), in_pauses_s)
+    """How long its retry or cancel may have taken to reach the ledger."""
+    return history.usual_slack_s(attempt.sent, attempt.arrived)
 
 
 def _after_the_ledger_knew(history: History, attempt: Attempt) -> bool:
@@ -80,12 +88,8 @@ def _sharers(history: History, attempt: Attempt) -> list[Attempt]:
     return history.receipts[attempt.timeline][attempt.call or ""] if attempt.left == "retry" else []
 
 
-def _uploaded(attempt: Attempt) -> float:
-    return math.inf if attempt.upload_s is None else attempt.sent + max(attempt.upload_s, attempt.stuck_s)
-
-
 def _beside_its_retry(history: History, attempt: Attempt) -> bool:
-    """It and its retry each got a call of their own. Whichever came first, there should be one."""
+    """It and its retry each got a call of their own. Whatever the times and faults, there should be one."""
     if attempt.left == "retry" and history.was_overtaken(attempt):
         return True
     tries = history.tries[attempt.timeline, attempt.request]
@@ -124,9 +128,10 @@ def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
     if _may_never_have_heard(history, attempt, slack_s):
         return False
     tries = history.tries[attempt.timeline, attempt.request]
-    # A worker with no room turns a retry away unread, unless it has the earlier try itself.
-    read = [each for each in tries if each.code != "worker_busy" or each.worker == attempt.worker]
-    later = [each for each in read if each.sent > attempt.sent]
+    later = [each for each in tries if each.sent > attempt.sent]
+    if any(each.taken for each in _sharers(history, attempt)):
+        # Another worker with no room refuses a retry unread. That did no harm, as the agent took this reply.
+        later = [each for each in later if each.code != "worker_busy" or each.worker == attempt.worker]
     # A retry that came and went before this one was whole could do nothing about it.
-    word = [_uploaded(each) for each in later if each.call or _uploaded(each) >= _uploaded(attempt)]
+    word = [each.uploaded for each in later if each.call or each.uploaded >= attempt.uploaded]
     return attempt.arrived > min(word, default=math.inf) + slack_s

@@ -12,7 +12,7 @@ from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore, Rewind, Row
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
-_QUICKEST_RESTART_S, _RESTART_S = 0.1, 30.0
+_RESTART_S = 30.0
 
 
 def check(history: History) -> Verdict:
@@ -71,8 +71,6 @@ def _may_be_joining(history: History, attempt: Attempt) -> bool:
         return False
     replies = history.replies_by_worker.get((attempt.timeline, attempt.worker), ())
     earlier = [each for each in replies if each.arrived < attempt.sent]
-    if history.record.start.outside_faults:
-        return all(each.arrived < attempt.sent - _QUICKEST_RESTART_S for each in earlier)
     return any(
         attempt.worker in fault.killed
         and fault.began < attempt.ended < fault.ended + _RESTART_S

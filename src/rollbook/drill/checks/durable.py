@@ -32,11 +32,13 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
     audited = max(listing.at for listing in history.listings("audit") if listing.timeline == timeline)
     began, over = _restore_after(history, timeline)
     moment = Moment(history, timeline, audited, audited)
+    verdict.meet("replies", len(taken))
     for attempt in taken:
         row = rows.get(attempt.call or "")
         if began < attempt.arrived < over:
             # The restore discards it, or it is in a checkpoint and its fate is judged there.
-            verdict.pass_over("replies that raced a restore")
+            near = history.is_near_a_fault(began, attempt.arrived)
+            verdict.pass_over("replies", "replies that raced a restore", near_a_fault=near)
             if not row and (history.generated(attempt) or math.inf) < audited:
                 verdict.violate("lost", history.describe(attempt))
         elif not row:

@@ -1,9 +1,6 @@
 """Promise 5. A checkpoint that cannot be known is refused, the gate reopens, and no call waits over 30 s."""
 
-from bisect import bisect
 from itertools import pairwise
-
-from msgspec.structs import replace
 
 from rollbook.drill.checks import losses, rolls
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
@@ -12,8 +9,6 @@ from rollbook.drill.record import Attempt, Pause
 
 REOPENING_S = 5.0
 """How soon replies must flow again after a worker is killed in a pause, or the pause reaches its limit."""
-OUTAGE_S = 2.0
-"""A worker that gives no reply for this long may have been cut off, or have lost power and restarted."""
 
 
 def check(history: History) -> Verdict:
@@ -36,7 +31,7 @@ def check(history: History) -> Verdict:
         if history.wait_s(attempt) <= LONGEST_WAIT_S:
             verdict.count("waits within 30 s")
         elif _worker_was_cut_off(history, attempt):
-            verdict.pass_over("long waits on a worker that was cut off")
+            verdict.pass_over_for_a_fault("long waits on a worker that was cut off")
         else:
             _check_long_wait(history, attempt, verdict)
     return verdict
@@ -48,10 +43,6 @@ def _check_long_wait(history: History, attempt: Attempt, verdict: Verdict) -> No
     story = f"{history.wait_s(attempt):.1f} s, of which {left_s:.1f} count: {history.explain(attempt)}"
     if left_s <= LONGEST_WAIT_S:
         verdict.excuse("long waits for lost packets", story)
-    elif (part_s := history.longer_part_s(attempt)) is not None and part_s <= LONGEST_WAIT_S:
-        verdict.excuse("failed calls that reached the model in time by their rows", story)
-    elif history.spans_two_pauses_as_a_replay(attempt):
-        verdict.pass_over("retries that waited across two pauses")
     else:
         verdict.violate("waited too long", story)
 
@@ -110,7 +101,7 @@ def _check_admitted_between(history: History, first: Pause, second: Pause, verdi
             if attempt.call in history.checkpoints.get(second.name, ()):
                 verdict.count("queued by one pause and held by the next")
             elif history.may_have_suffered([attempt.worker], first.began, second.ended):
-                verdict.pass_over("queued by one pause and not held by the next, near a fault")
+                verdict.pass_over_for_a_fault("queued by one pause and not held by the next, near a fault")
             else:
                 verdict.violate("waited through two pauses", history.describe(attempt))
 
@@ -129,10 +120,6 @@ def _check_catalogues(history: History, verdict: Verdict) -> None:
 
 def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
     """The promise starts when a call arrives, and none arrives at a frozen or unreachable worker."""
-    if history.record.start.outside_faults and _died_under(history, attempt):
-        return True
-    if history.record.start.outside_faults and attempt.status is None:
-        return not _served_throughout(history, attempt)
     # Only the time until it woke is excused.
     return any(
         attempt.worker in fault.frozen
@@ -140,33 +127,3 @@ def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
         and history.wait_s(attempt, excused_s=fault.ended - attempt.sent) <= LONGEST_WAIT_S
         for fault in history.record.faults
     )
-
-
-def _died_under(history: History, attempt: Attempt) -> bool:
-    """Whether its worker, which had not answered, refused a connection before this one had waited too long.
-
-    A machine that loses power closes nothing, so the client goes on waiting, in the middle of a stream too.
-    """
-    if attempt.call or attempt.status not in (None, 200):
-        return False
-    heard = max(attempt.sent, attempt.arrived)
-    # A lost SYN is sent again, so the worker is known to be dead only from when the refusal came back.
-    dead = [each.ended for each in history.refusals[attempt.worker] if each.sent > heard]
-    return bool(dead) and (
-        history.wait_s(replace(attempt, ended=min(dead), status=None, left=None)) <= LONGEST_WAIT_S
-    )
-
-
-def _served_throughout(history: History, attempt: Attempt) -> bool:
-    """Whether its worker kept answering others, or voting for checkpoints, for as long as this one waited."""
-    end = attempt.gave_up if attempt.left == "silent" else attempt.ended
-    arrivals = history.arrivals[attempt.worker]
-    alive = [(at, at) for at in arrivals[bisect(arrivals, attempt.sent) : bisect(arrivals, end)]]
-    voted = (pause for pause in history.committed if not pause.rolling)
-    alive += [(pause.began, pause.ended) for pause in voted if attempt.sent < pause.began < end]
-    seen = attempt.sent
-    for since, until in sorted([*alive, (end, end)]):
-        if since - seen > OUTAGE_S:
-            return False
-        seen = max(seen, until)
-    return True

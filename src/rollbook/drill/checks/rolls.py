@@ -64,7 +64,7 @@ def check_holds(history: History, roll: Pause, verdict: Verdict) -> None:
             elif held_s <= roll.hold_limit_s + LETTING_GO_S:
                 verdict.count("replies held for longer, within the roll's own limit")
             elif _worker_was_frozen(history, attempt):
-                verdict.pass_over("replies held longer by a worker that was frozen")
+                verdict.pass_over_for_a_fault("replies held longer by a worker that was frozen")
             else:
                 verdict.violate("held too long", f"{held_s:.1f} s: {history.describe(attempt)}")
 

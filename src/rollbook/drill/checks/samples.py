@@ -24,6 +24,7 @@ from rollbook.stub.template import TOKEN_BYTES
 
 Truth = dict[str, stub.Generation]
 _script = cache(Script)
+_RULE = "rollouts whose samples were read"
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -37,15 +38,17 @@ def check(history: History, verdict: Verdict) -> None:
         rows: dict[str, list[Row]] = defaultdict(list)
         for row in ledger.values():
             rows[row.rollout].append(row)
-        verdict.pass_over("rollouts whose tokens were not checked", reading.unread)
+        verdict.unjudged["rollouts whose tokens were not checked"] += reading.unread  # As it was told to.
         for rollout, samples in reading.rollouts.items():
             readings[rollout].append((rows[rollout], samples))
     for rollout, found in readings.items():
         truth = _play_again(history, rollout)
         for listed, samples in found:
             delivered = {row.id for row in listed if row.fate == "delivered"}
+            verdict.meet(_RULE)
             if delivered - truth.keys() or any(row.fate in ("open", "in_doubt") for row in listed):
-                verdict.pass_over("rollouts whose samples cannot be foretold")
+                near = history.met_a_fault(rollout)
+                verdict.pass_over(_RULE, "rollouts whose samples cannot be foretold", near_a_fault=near)
             else:
                 _Rollout(rollout, listed, {call: truth[call] for call in delivered}, verdict).check(samples)
 

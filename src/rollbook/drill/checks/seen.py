@@ -34,8 +34,10 @@ def _check_reading(reading: Samples, ledger: dict[str, Row], moment: Moment, ver
     where = reading.checkpoint or f"timeline {reading.timeline}"
     for rollout in sorted({*reading.accounts, *(rows if reading.checkpoint else ())}):
         models.check_rows(moment.history, rollout, rows[rollout], verdict)
+        verdict.meet("rollouts")
         if any(row.fate in ("open", "in_doubt") for row in rows[rollout]):
-            verdict.pass_over("rollouts with a call still undecided")
+            near = moment.history.met_a_fault(rollout)
+            verdict.pass_over("rollouts", "rollouts with a call still undecided", near_a_fault=near)
         else:
             _Rollout(rollout, rows[rollout], reading.accounts.get(rollout), moment, verdict, where).check()
 

@@ -97,9 +97,6 @@ def _was_replayed_after_a_lost_release(history: History, pause: Pause, attempt: 
 
 
 def _lost_its_worker(history: History, pause: Pause, attempt: Attempt) -> bool:
-    """Outside faults may also lose a client's packets, which the cluster cannot tell from silence."""
-    if history.record.start.outside_faults:
-        return True
     struck = (
         fault for fault in history.record.faults if attempt.sent < fault.ended and fault.began < pause.ended
     )

@@ -55,7 +55,7 @@ class Result:
         result.failures += [report.failure] if report.failure else []
         for verdict in report.verdicts:
             result.failures += verdict.examples[:2]
-            result.failures += [f"The run had no {verdict.needs}."] * (verdict.outcome == "untested")
+            result.failures += verdict.gaps
         for each in result.recoveries:
             if each.errors_elsewhere:
                 result.failures.append(f"while {each.phase}, other workers gave {each.errors_elsewhere}")

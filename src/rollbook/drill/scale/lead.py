@@ -29,13 +29,13 @@ from rollbook.drill.scale.crew import Crew
 from rollbook.drill.scale.plan import RESTORE_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.reader import reading
 from rollbook.drill.scale.readings import BulkReadings
-from rollbook.drill.scale.witness import Witness
 from rollbook.drill.settings import Settings
 from rollbook.drill.snapshots import Taken
 from rollbook.drill.traffic.episode import is_outlined
 from rollbook.drill.traffic.fleet import Fleet
 from rollbook.drill.traffic.generator import cancel_all
 from rollbook.drill.trainer import ROLL_SPARE_S, Expected, Trainer
+from rollbook.drill.witness import Witness
 from rollbook.host.process import child
 
 LOCAL_START_S = 10.0
@@ -100,7 +100,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
         hosts = len({host for shard in (await book.status()).shards for host in shard.copies})
         size = {"hosts": hosts, "workers": len(setup.workers) // max(1, hosts), "readers": plan.readers}
         described = msgspec.to_builtins(plan.settings) | size
-        writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described, False))
+        writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described))
         async with asyncio.TaskGroup() as tasks:
             trainer = _Trainer(
                 run=plan.run,

@@ -19,12 +19,19 @@ class Lookout:
         ca: str | None,
         on_silent: Callable[[str, str | None], None],
         on_answer: Callable[[str], None] = lambda _: None,
+        haste: float = 1,
     ) -> None:
-        """`on_silent` gets the worker and the socket's error, from the second failed probe in a row on."""
+        """`on_silent` gets the worker and the socket's error, from the second failed probe in a row on.
+
+        Its probes are `haste` times as frequent as an agent's, and as much less patient.
+        """
+        self._every_s, self._limit_s = PROBE_EVERY_S / haste, PROBE_S / haste
         self._workers, self._pool = workers, Pool(workers, ca)
         self._on_silent, self._on_answer = on_silent, on_answer
         self._suspect = {worker: asyncio.Event() for worker in workers}
         self.heard = dict.fromkeys(workers, time.time())
+        self.said: dict[str, bytes] = {}
+        """The body of each one's last answer to a probe."""
         self.shunned: set[str] = set()
         self.usable = workers
         """Those that are not shunned, unless all are."""
@@ -45,13 +52,14 @@ class Lookout:
         suspect, missed = self._suspect[worker], 0.0
         while True:
             await asyncio.sleep(LEAST_GAP_S)
-            while not suspect.is_set() and (left_s := self.heard[worker] + PROBE_EVERY_S - time.time()) > 0:
+            while not suspect.is_set() and (left_s := self.heard[worker] + self._every_s - time.time()) > 0:
                 await _wait(suspect, left_s)
             in_question = suspect.is_set() or worker in self.shunned
             suspect.clear()
-            asked, probe = time.time(), await ask_ready(self._pool, worker)
+            asked, probe = time.time(), await ask_ready(self._pool, worker, self._limit_s)
             if status := probe.response.status:
                 self.heard[worker] = time.time()
+                self.said[worker] = bytes(probe.response.body)
                 self._shun(worker, in_question and status != 200)
                 self._on_answer(worker)
             elif self.heard[worker] < asked:
@@ -68,11 +76,11 @@ class Lookout:
             self.usable = [each for each in self._workers if each not in self.shunned] or self._workers
 
 
-async def ask_ready(pool: Pool, worker: str) -> Connection:
+async def ask_ready(pool: Pool, worker: str, limit_s: float = PROBE_S) -> Connection:
     done, host = asyncio.Event(), urlsplit(worker).netloc
     with contextlib.closing(pool.take(worker, reuse=False)) as connection:
         connection.send(f"GET /readyz HTTP/1.1\r\nHost: {host}\r\n\r\n".encode(), done.set)
-        await _wait(done, PROBE_S)
+        await _wait(done, limit_s)
     return connection
 
 

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import time
 from collections.abc import Callable
 
@@ -9,13 +10,21 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill.record import Fault, Writer
 from rollbook.drill.traffic.lookout import Lookout
 
+KEEN = 3
+"""The haste at which it notices every silence that is long enough for the cluster to fence a worker."""
+_PID = re.compile(rb'"pid": ?(\d+)')
+
 
 class Witness:
-    def __init__(self, target: Cluster, writer: Writer, say: Callable[[str], None]) -> None:
-        self._lookout = Lookout(list(target.urls), target.ca, self._lost, self._back)
+    """It sees a worker that is silent, refuses connections, or is another process than it was."""
+
+    def __init__(self, target: Cluster, writer: Writer, say: Callable[[str], None], haste: float = 1) -> None:
+        self._lookout = Lookout(list(target.urls), target.ca, self._lost, self._back, haste)
         self._writer, self._say = writer, say
         self._since: dict[str, float] = {}
         self._dead: set[str] = set()
+        self._seen: dict[str, tuple[list[bytes], float]] = {}
+        """Each worker's process id, and when it last answered."""
 
     async def watch(self) -> None:
         try:
@@ -33,6 +42,12 @@ class Witness:
             self._writer.write(Fault("died", self._since[worker], time.time(), killed=[worker]))
 
     def _back(self, worker: str) -> None:
+        pid, now = _PID.findall(self._lookout.said[worker]), time.time()
+        before, then = self._seen.get(worker, (pid, now))
+        self._seen[worker] = pid, now
+        if pid != before and worker not in self._dead:
+            self._writer.write(Fault("was restarted", then, now, killed=[worker]))
+            self._say(f"{worker} was restarted")
         if worker in self._since:
             self._end_outage(worker)
             self._say(f"{worker} answers again")
