@@ -77,15 +77,15 @@ def test_every_first_host_can_be_replaced_under_load_and_the_cluster_reopened(tm
     with running_cluster(tmp_path / "c", control=control, workers=1) as cluster:
         with calling(cluster, cluster.workers):
             hosts = operate(cluster, "add", "h3")
-            assert sorted(column(hosts, "copies").values()) == [4, 4, 5, 5]
-            assert sorted(column(hosts, "leads").values()) == [1, 1, 2, 2]
+            assert sorted(column(hosts, "copies").values()) == [18] * 4
+            assert sorted(column(hosts, "leads").values()) == [6] * 4
             assert operate(cluster, "add", "h3") == hosts
             operate(cluster, "drain", "h0")
             operate(cluster, "replace", "h1", "h4")
             hosts = operate(cluster, "replace", "h2", "h5")
         assert list(column(hosts, "state").values()) == ["drained"] * 3 + ["active"] * 3
-        assert list(column(hosts, "copies").values()) == [0, 0, 0, 6, 6, 6]
-        assert list(column(hosts, "leads").values()) == [0, 0, 0, 2, 2, 2]
+        assert list(column(hosts, "copies").values()) == [0, 0, 0, 24, 24, 24]
+        assert list(column(hosts, "leads").values()) == [0, 0, 0, 8, 8, 8]
         assert list(column(hosts, "etcd").values()) == [False] * 3 + [control == "etcd"] * 3
         assert not health(cluster.hosts[0].workers[0])
         until(lambda: not list(cluster.dir.glob("h[012]/*/[sm]*")), "the old hosts' data to be deleted")
@@ -129,7 +129,7 @@ def test_two_hosts_grow_to_three_and_then_survive_the_loss_of_the_first(tmp_path
     with running_cluster(tmp_path / "c", control="etcd", hosts=2, workers=1) as cluster:
         with calling(cluster, cluster.workers):
             hosts = operate(cluster, "add", "h2")
-        assert [(host["copies"], host["etcd"]) for host in hosts.values()] == [(4, True)] * 3
+        assert [(host["copies"], host["etcd"]) for host in hosts.values()] == [(24, True)] * 3
         worker = described(cluster, "h2").workers[0]
         until(lambda: health(worker) and health(cluster.hosts[1].workers[0]), cluster.logs)
         cluster.hosts[0].kill()
@@ -166,7 +166,7 @@ def test_a_machine_joins_with_a_new_certificate_while_the_others_keep_their_old_
             with calling(cluster, cluster.workers):
                 run("host", "replace", "h0", "far")
             far = operate(cluster, "list")["far"]
-            assert (far["copies"], far["etcd"], far["workers"]) == (6, True, [f"https://127.0.0.2:{port}"])
+            assert (far["copies"], far["etcd"], far["workers"]) == (24, True, [f"https://127.0.0.2:{port}"])
 
             until(lambda: health(far["workers"][0]), log.read_text)
             for host in cluster.hosts[1], cluster.hosts[0]:
@@ -207,7 +207,7 @@ def test_a_dead_host_is_replaced_without_waiting_for_it(tmp_path):
     with running_cluster(tmp_path / "c", workers=1) as cluster:
         cluster.hosts[0].kill()
         operate(cluster, "replace", "h0", "fresh")
-        assert column(operate(cluster, "remove", "h0"), "copies") == {"h1": 6, "h2": 6, "fresh": 6}
+        assert column(operate(cluster, "remove", "h0"), "copies") == {"h1": 24, "h2": 24, "fresh": 24}
 
 
 @pytest.mark.timeout(300)

@@ -6,9 +6,12 @@ import signal
 from rollbook.core.cluster.placement import shard_of
 from tests.cluster.support import persistent_turn, take_when_possible
 from tests.host.support import group_members
-from tests.support.cluster import running_cluster
+from tests.support.cluster import SHARDS, running_cluster
 from tests.support.scene import Scene
 from tests.support.waiting import until
+
+FIRSTS, THIRDS = (0, 4, 8, 9, 13, 17, 18, 22), (1, 5, 6, 10, 14, 15, 19, 23)
+"""The shards of a host's first and third keeper, of three."""
 
 
 def keepers_of(host):
@@ -27,9 +30,9 @@ def metrics(cluster):
 def test_their_number_changes_at_a_restart_and_each_fails_alone(upstream, tmp_path):
     with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url]) as cluster:
         scene, agents = Scene(cluster, upstream), {}
-        while len(agents) < 6:
+        while len(agents) < SHARDS:
             [agent] = scene.agents(1)
-            agents[shard_of(agent.rollout, 6)] = agent
+            agents[shard_of(agent.rollout, SHARDS)] = agent
         calls = {agent: [agent.turn()] for agent in agents.values()}
         assert len(keepers_of(cluster.hosts[0])) == 1
 
@@ -37,7 +40,7 @@ def test_their_number_changes_at_a_restart_and_each_fails_alone(upstream, tmp_pa
         cluster._command += ["--keepers", "3"]
         cluster.start()
         first, _, third = keepers_of(cluster.hosts[0])
-        for victim, shards in ((first, (0, 4)), (third, (1, 5))):
+        for victim, shards in ((first, FIRSTS), (third, THIRDS)):
             until(lambda: not ailing(cluster), lambda: ailing(cluster))
             os.kill(victim, signal.SIGSTOP)
             for agent in agents.values():

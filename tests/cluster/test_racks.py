@@ -82,7 +82,7 @@ def test_the_status_follows_the_racks_and_a_stalled_shard_leaves_a_worker_ready(
         assert "A rack is named by" in operate(cluster, "add", "h3", "--rack", "row 3", code=1)
         hosts = operate(cluster, "add", "h3", "--rack", "r2")
         assert column(hosts, "rack") == load(cluster.dir / "rollbook.toml").racks()
-        assert column(hosts, "copies") == {"h0": 4, "h1": 4, "h2": 8, "h3": 8}
+        assert column(hosts, "copies") == {"h0": 12, "h1": 12, "h2": 24, "h3": 24}
         until(lambda: str(book.status().layout) == "survives the loss of any rack", "the status")
 
         for host in cluster.hosts[2:]:

@@ -10,6 +10,7 @@ from rollbook.adapters.control_store import checksums
 from rollbook.adapters.control_store.sqlite import COPIES
 from rollbook.core.cluster.placement import Reached, shard_of
 from tests.cluster.support import recover
+from tests.support.cluster import SHARDS
 from tests.support.waiting import until
 
 
@@ -30,7 +31,7 @@ def test_two_empty_disks_stall_until_the_survivor_is_trusted(own_scene):
     for host in cluster.hosts:
         host.restart()
 
-    until(lambda: recover(cluster).stdout.count("h0, h1 are empty or damaged") == 6, cluster.logs)
+    until(lambda: recover(cluster).stdout.count("h0, h1 are empty or damaged") == SHARDS, cluster.logs)
     assert recover(cluster).returncode == 1
     assert recover(cluster, "--accept-loss").returncode == 0
     cluster.wait_until_healthy()
@@ -48,7 +49,7 @@ def noted(cluster, shard):
 
 def test_two_old_disks_beside_a_lagging_copy_stall_until_one_is_put_right(own_scene, tmp_path):
     cluster, agent = own_scene.cluster, own_scene.agent()
-    (*aged, lagging), shard = cluster.hosts, shard_of(agent.rollout, 6)
+    (*aged, lagging), shard = cluster.hosts, shard_of(agent.rollout, SHARDS)
     agent.turn()
     lagging.kill()
     until(lambda: set(noted(cluster, shard)) == {"h0", "h1"}, "two copies to go on")

@@ -39,7 +39,7 @@ def add_machine(stack, cluster, name, address):
 @pytest.mark.parametrize(("control", "shards"), [("sqlite", 24), ("etcd", 3)], ids=CONTROL_STORES)
 def test_it_grows_to_three_machines_under_calls_and_outlives_the_first(tmp_path, control, shards):
     options = [] if shards == 24 else ["--shards", shards]
-    up = running_cluster(tmp_path / "c", control=control, hosts=1, workers=1, options=options, defaults=True)
+    up = running_cluster(tmp_path / "c", control=control, hosts=1, workers=1, options=options)
     with up as cluster, ExitStack() as stack:
         book = Rollbook.from_dir(cluster.dir)
         assert "--plain-http" in operate(cluster, "add", "h1", "--address", "127.0.0.11", code=2)

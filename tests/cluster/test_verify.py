@@ -15,10 +15,10 @@ from rollbook.client import Rollbook
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Offloaded
 from rollbook.core.shard.storage import frames
-from tests.support.cluster import ROLLBOOK
+from tests.support.cluster import ROLLBOOK, SHARDS
 from tests.support.waiting import until
 
-SHARD, SHARDS = 0, 6
+SHARD = 0
 
 
 class Ledger:
@@ -91,7 +91,7 @@ def brief(findings):
 def test_old_segments_are_mended_while_the_keepers_run(ledger):
     done = ledger.verify()
     assert (done.returncode, done.stderr) == (0, "")
-    assert "18 copies of 6 shards" in done.stdout
+    assert f"{3 * SHARDS} copies of {SHARDS} shards" in done.stdout
     assert "1 checkpoints: no damage" in done.stdout
 
     first = [ledger.segments(host)[0] for host in range(3)]
@@ -178,4 +178,4 @@ def test_a_host_that_is_down_leaves_the_answer_open(own_scene):
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 5
     assert done.stdout.count(" on h2: Its keeper does not answer") == SHARDS
-    assert "12 copies" in done.stdout
+    assert f"{2 * SHARDS} copies" in done.stdout

@@ -16,6 +16,8 @@ from tests.support.waiting import PATIENCE_S, until
 
 ROLLBOOK = str(Path(sys.executable).with_name("rollbook"))
 CONTROL_STORES = ["sqlite", "etcd"]
+SHARDS = 24
+"""What a cluster of up to twelve hosts has by default."""
 
 
 def health(worker):
@@ -116,6 +118,11 @@ class Cluster:
         os.kill(pid, signal.SIGKILL)
         until(lambda: (health(worker) or {"pid": pid})["pid"] != pid, f"{worker} to be restarted")
 
+    def forget_faults(self):
+        """Tests share clusters, and one test's faults must not count toward a quarantine in the next."""
+        for host in self.hosts:
+            self.post(f"/v1/hosts/{host.name}/release").ok()
+
     def wait_until_healthy(self):
         until(lambda: all(map(health, self.workers)), lambda: f"healthy workers{self.logs()}")
 
@@ -159,15 +166,9 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(
-    directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=(), defaults=False
-):
-    """Unless it has the `defaults`, it has no quarantine, since tests share clusters and one's faults must
-    not outlast it. It then also has few shards, so that each gets some calls."""
+def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=()):
+    """It has the settings that users get. A test names another in `options` only if that is its subject."""
     with port_block() as port:
-        if not defaults:
-            options = ["--quarantine", 0, *options]
-            options += ["--shards", 2 * hosts] * ("--shards" not in options and not Path(directory).exists())
         options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers, *options]
         cluster = Cluster(directory, [*options, *(f"--upstream={url}" for url in upstreams)])
         try:

@@ -238,4 +238,5 @@ class Scene:
                 self.cluster.post(f"/v1/rollouts/{rollout}/cancel", life=life)
         for stage in "queued", "generating", "held", "sending":
             self.cluster.wait_for_calls(stage, 0)
+        self.cluster.forget_faults()
         self.cluster.wait_until_healthy()
