@@ -92,6 +92,26 @@ async def test_an_upgraded_cluster_keeps_the_run_unless_another_has_gone_on_from
     assert await upgraded(world, *STEPS).resume() == ("step-next" if is_replaced else "step-2")
 
 
+@pytest.mark.parametrize(
+    ("restored_at", "saved_at", "chosen"),
+    [
+        (None, None, "step-1"),
+        (None, NOW - 1, "step-1"),
+        (None, NOW + 1, "theirs"),
+        (NOW + 2, NOW + 1, None),
+        (NOW + 2, NOW + 3, None),
+    ],
+)
+async def test_an_upgraded_cluster_takes_anothers_only_if_its_date_is_later(
+    world, restored_at, saved_at, chosen
+):
+    """One that has restored since may or may not have been replaced, so its resume is refused."""
+    await put(world, STEPS[0], replace(old("theirs", 3, saved_at, 7), writer="next"))
+    restored = Origin(2, 4, "step-1", STEPS[0].checkpoint.scope, at=restored_at, committed_in=1)
+    since = {"timeline": 2, "origins": (restored,)} if restored_at else {}
+    assert await upgraded(world, STEPS[0], **since).resume() == chosen
+
+
 async def test_jobs_with_no_setting_go_on_in_an_archive_that_a_request_began(world):
     saved = replace(STEPS[0], checkpoint=replace(STEPS[0].checkpoint, came_by=()), number=10**6)
     await put(world, saved)

@@ -181,7 +181,9 @@ class Mortal(threading.Thread):
         if not (latest := latest and answer.code != "latest_unknown"):
             answer = self.cluster.post(f"{path}/{verb}", **word)
         went_back = word["timeline"] > 1 or word["life"] > 1
-        if answer.code == "agent_unknown" and went_back and not (word["last_call"] or word["one_agent"]):
+        all_named = m.alone and not self.rival and len(word["used"]) == len(m.used)
+        says_whose = word["last_call"] or word["one_agent"] or all_named
+        if answer.code == "agent_unknown" and went_back and not says_whose:
             answer = self.cluster.post(f"{path}/cancel", **word)  # It cannot say whose reward this is.
         note = self.who | {
             "word": word,

@@ -1,12 +1,14 @@
 """Sampling masks and top logprobs, against what the same engine says when it reads the reply as a prompt."""
 
+import base64
 import math
+from unittest import mock
 
 import numpy
 import pytest
 
-from rollbook.wire import rows
-from tests.engines.real.support import STORY
+from rollbook.wire import engine_kept, rows
+from tests.engines.real.support import STORY, ask
 from tests.engines.support import lists_of
 from tests.support.http import fetch
 
@@ -35,6 +37,20 @@ def likeliest(server, made):
     meta = fetch("POST", f"{server.root}/generate", body | {"logprob_start_len": 0, "top_logprobs_num": most})
     listed = meta.ok()["meta_info"]["input_top_logprobs"]
     return [{id: value for value, id, _ in row} for row in listed[-len(made.token_ids) :]]
+
+
+async def sampled(server, upstreams):
+    """A reply. Since SGLang's rounding can shorten a mask, each must be exactly the one that it sent."""
+    with mock.patch.object(engine_kept, "sglangs_mask", wraps=engine_kept.sglangs_mask) as reading:
+        made = await ask(upstreams, SAMPLED | {"max_tokens": 8})
+    if server.name == "sglang":
+        sent, masks = reading.call_args.args[0], lists_of(made.kept.sampling_mask)
+        lengths, ids = (
+            numpy.frombuffer(base64.b64decode(sent[f"output_token_sampling_mask_{part}_b64"]), "<i4").tolist()
+            for part in ("row_lengths", "flat")
+        )
+        assert ([*map(len, masks)], [id for mask in masks for id in mask]) == (lengths, ids)
+    return made
 
 
 def check(server, made, record):

@@ -176,7 +176,7 @@ async def test_a_call_with_a_priority_ends_at_its_rollouts_length(server, token_
 async def check_masks(server):
     for token_in, record in (False, kept.BOTH), (True, None):
         async with server.worker(token_in=token_in, record=record) as upstreams:
-            kept.check(server, await ask(upstreams, kept.SAMPLED | {"max_tokens": 8}), record)
+            kept.check(server, await kept.sampled(server, upstreams), record)
 
 
 @pytest.mark.xdist_group("sglang")
