@@ -100,7 +100,11 @@ def test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on(new_scene, t
     assert (set(trained), left_out) == ({first, *own}, dict.fromkeys(stale, "unproven"))
 
 
-@pytest.mark.xfail(strict=True, reason="A restored harness that adds a turn of its own sends the very same.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A restored harness that adds a turn of its own sends the very same.",
+)
 def test_an_old_agent_that_is_past_the_checkpoint_is_turned_away_by_a_new_cluster(new_scene, tmp_path):
     old, new = new_scene(), new_scene()
     (agent := old.agent()).turn()

@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+import openai
 import pytest
 
 from rollbook import Rollbook
@@ -223,7 +224,11 @@ async def test_an_sdk_with_its_default_retries_gets_through_two_snapshots(scene,
     agent.wait_for_fate(call, "delivered")
 
 
-@pytest.mark.xfail(strict=True, reason="Each dropped connection costs a retry, and no answer gives one back")
+@pytest.mark.xfail(
+    strict=True,
+    raises=openai.APIConnectionError,
+    reason="Each dropped connection costs a retry, and no answer gives one back",
+)
 async def test_an_sdk_with_its_default_retries_gets_through_three_snapshots(scene):
     agent, off_loop, stalled = scene.agent(), asyncio.to_thread, scene.upstream.stalled
     async with (

@@ -14,7 +14,9 @@ def test_latest_is_the_reply_that_a_rejected_request_went_on_from(own_scene):
 
 
 @pytest.mark.xfail(
-    strict=True, reason="An agent that read its reply, and whose side request failed, sends the same."
+    strict=True,
+    raises=AssertionError,
+    reason="An agent that read its reply, and whose side request failed, sends the same.",
 )
 def test_latest_is_refused_if_a_worker_rejected_the_agents_last_request(own_scene):
     agent = own_scene.agent()

@@ -41,7 +41,9 @@ def test_calls_that_were_kept_alive_are_held_abandoned_and_failed_like_any_other
         assert list(agent.fates().values()) == ["abandoned"]
 
 
-LATEST = pytest.mark.xfail(strict=True, reason="Its own client sends the same if a proxy kept its events.")
+LATEST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Its own client sends the same if a proxy kept its events."
+)
 
 
 @pytest.mark.parametrize("spared", [3, pytest.param(4, marks=LATEST)])

@@ -197,7 +197,11 @@ def test_a_stale_first_try_with_no_key_and_no_count_is_a_second_sample(scene, eq
         assert (agent.link(child), trained(agent)) == (("verified", retry.id), {retry.id, child})
 
 
-@pytest.mark.xfail(strict=True, reason="A second sample from a client that does not count sends the same.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A second sample from a client that does not count sends the same.",
+)
 def test_a_stale_request_with_no_key_and_no_count_adds_no_row(scene):
     agent = scene.agent()
     stale, call = agent.send(slow=True), agent.delivered().id

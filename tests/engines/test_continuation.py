@@ -240,7 +240,9 @@ async def test_vllms_cap_counts_the_whole_reply(route):
     assert (made.token_ids, made.completion["choices"][0]["finish_reason"]) == (engine.tokens[:9], "length")
 
 
-HIDDEN = pytest.mark.xfail(strict=True, reason="Unasked, no route shows SGLANG_MAX_NEW_TOKENS_LIMIT")
+HIDDEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Unasked, no route shows SGLANG_MAX_NEW_TOKENS_LIMIT"
+)
 
 
 @pytest.mark.parametrize("shown", [{"SGLANG_MAX_NEW_TOKENS_LIMIT": "9"}, pytest.param({}, marks=HIDDEN)])
@@ -304,7 +306,7 @@ async def test_what_cannot_go_on_starts_again_and_is_counted(name, fields, parse
     assert engine.generated == len(engine.tokens) + 3 * made.restarts + (outcome == "media")  # One to see.
 
 
-@pytest.mark.xfail(strict=True, reason="No engine can take such a reply up part way")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No engine can take such a reply up part way")
 @pytest.mark.parametrize(
     "fields",
     [{"response_format": {"type": "json_object"}}, {"thinking_token_budget": 9}],

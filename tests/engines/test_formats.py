@@ -163,7 +163,11 @@ def test_a_turn_that_the_template_moves_to_the_front_is_not_left_out(deepseek):
     assert joined is None or SYSTEM["content"] in format.decode(joined)
 
 
-@pytest.mark.xfail(strict=True, reason="No prompt both extends the parent's and has that turn at the front")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="No prompt both extends the parent's and has that turn at the front",
+)
 def test_a_turn_that_the_template_moves_to_the_front_keeps_the_parents_tokens(deepseek):
     assert deepseek[1] is not None
 

@@ -82,7 +82,11 @@ async def test_a_seeded_reply_is_left_alone_if_it_would_come_out_otherwise():
     assert greedy.chunks and not drawn.chunks
 
 
-@pytest.mark.xfail(strict=True, reason="Neither engine takes up a grammar or a presence penalty part way")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Neither engine takes up a grammar or a presence penalty part way",
+)
 @either_engine
 @pytest.mark.parametrize("fields", [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1}])
 @steadily

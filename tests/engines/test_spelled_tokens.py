@@ -423,7 +423,9 @@ async def test_a_user_may_say_where_an_image_goes(tokenizer):
     assert (placed["content"], output["content"]) == ("See <|image_pad|>.", f"<|image_pad{MARK}|>")
 
 
-@pytest.mark.xfail(strict=True, reason="Neither chat endpoint takes a prompt of ids beside an image")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Neither chat endpoint takes a prompt of ids beside an image"
+)
 async def test_beside_an_image_the_model_reads_the_text_with_no_mark(tokenizer):
     assert FILE in tokenizer.decode(await Chat("vllm", tokenizer).prompt([*IMAGE, *with_result(FILE)]))
 

@@ -172,7 +172,9 @@ async def test_no_stream_drops_the_sampling_defaults_of_sglangs_model(fields, st
     assert engine.requests[-1].get("lora_path") == ("step-7" if streamed else None)
 
 
-@pytest.mark.xfail(strict=True, reason="No route shows those defaults, and chat streams no ids")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No route shows those defaults, and chat streams no ids"
+)
 async def test_sglang_streams_a_reply_that_has_its_models_sampling():
     engine = Streaming("sglang", PROSE)
     engine.options, engine.aborts = {"sampling_defaults": "model"}, [1]

@@ -256,7 +256,11 @@ async def test_calls_leave_a_server_with_a_hung_rank_until_that_recovers():
     assert await cluster.after(40, "well") == ["ok", "ok"]
 
 
-@pytest.mark.xfail(strict=True, reason="Where no counts tell, a hung call is as silent as a long generation")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Where no counts tell, a hung call is as silent as a long generation",
+)
 @in_virtual_time
 async def test_calls_leave_a_server_whose_other_ranks_go_on_replying():
     cluster = Cluster()

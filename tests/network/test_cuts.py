@@ -78,7 +78,7 @@ def test_a_worker_that_cannot_reach_the_model_servers_says_so_until_it_can(rig, 
     rig.call(victim).ok()
 
 
-@pytest.mark.xfail(strict=True, reason="It looks like a host that no agent calls.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a host that no agent calls.")
 def test_a_host_whose_port_is_closed_to_agents_tells_its_own_prober(rig):
     rig.wait_until_whole()
     victim = rig.hosts[0]

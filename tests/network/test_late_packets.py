@@ -41,7 +41,15 @@ def carried(tap, port):
 
 @pytest.mark.parametrize(
     "late",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="No packet can be called back."))],
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No packet can be called back."
+            ),
+        ),
+    ],
     ids=["lost", "late"],
 )
 def test_a_reply_that_the_network_kept_does_not_arrive_in_a_pause(namespaces, tmp_path, late):

@@ -108,7 +108,9 @@ def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_frozen(tmp_pat
         assert_the_ledger_has_what_the_agents_got(fleet)
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing of a host that has no power can tell its clients so.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Nothing of a host that has no power can tell its clients so."
+)
 def test_an_unmodified_client_hears_within_30_s_that_its_host_has_lost_power(tmp_path):
     with running_rig(tmp_path) as rig:
         lost, other, _ = rig.hosts

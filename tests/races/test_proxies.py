@@ -128,9 +128,8 @@ def test_with_no_word_the_proxy_takes_the_reply_and_a_late_retry_gets_that_one(s
     assert agent.generated == 1
 
 
-ONLY_THE_PROXY = pytest.mark.xfail(
-    strict=True, reason="The proxy acknowledges for a client that has nothing."
-)
+WHY = "The proxy acknowledges for a client that has nothing."
+ONLY_THE_PROXY = pytest.mark.xfail(strict=True, raises=AssertionError, reason=WHY)
 
 
 def taken_by_the_proxy(scene, proxy):
@@ -148,7 +147,7 @@ def test_a_slow_client_is_in_a_checkpoint_only_if_it_takes_its_reply(scene, prox
     assert (call in scene.checkpoint().take().kinds()) == reads
 
 
-@ONLY_THE_PROXY
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=WHY)
 def test_the_end_of_a_reply_does_not_reach_a_slow_client_in_a_pause(scene, proxy):
     exchange, _ = taken_by_the_proxy(scene, proxy)
     scene.checkpoint().prepare().ok()

@@ -6,7 +6,9 @@ from tests.cluster.support import samples
 from tests.support.scene import RETRY
 from tests.support.waiting import PATIENCE_S
 
-ALIKE = pytest.mark.xfail(strict=True, reason="It sends what an agent that has the reply would.")
+ALIKE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It sends what an agent that has the reply would."
+)
 either_agent = pytest.mark.parametrize(
     "reads", [True, pytest.param(False, marks=ALIKE)], ids=["reads", "lacks"]
 )
