@@ -161,7 +161,7 @@ To test the sixth promise, some agents must not read all that they are sent. `st
 | | `no safe point` | A rollout was cut `in_call` with no request open. |
 | | `slow to reopen` | No reply within 5 s of a worker's death in a pause, or of the pause limit. |
 | | `waited through two pauses` † | A call that one pause queued is not held by the next, although it had time to be ready. |
-| | `waited too long` | A call's total time, less its generation and any later pause, is over 30 s. |
+| | `waited too long` | A call's total time, less its generation and any later pause, is over 30 s. If a pause held its reply, the waits before and after the model each have 30 s. |
 | Seen | `lacked reply trained on` | The rewarded agent never read it, nor an identical twin of it. |
 | | `proven reply not trained on`, `trained on twice` | A reply that a [chain of proofs](../docs/reference/samples.md) leads to is not trained on exactly once. |
 | | `wrong reason`, `wrong proof` | The samples' account of a reply disagrees with what the clients and the trainer sent. |

@@ -649,8 +649,9 @@ def test_a_run_must_judge_nine_in_ten_of_a_rules_cases_away_from_faults(
     run = Run(records.load(real_run))
     taken, restore = [each for each in run.taken if each.timeline == 1], run.record.restores[0]
     for each in taken[: int(share * sum(each.taken for each in run.record.attempts))]:
-        each.arrived = restore.began + 0.001
+        each.arrived, each.call, each.stub = restore.began + 0.001, "made after the last reading", None
     run.record.faults = [Fault("flipped a bit", restore.began, restore.began)] * near_a_fault
+    run.record.samples.clear()
     verdict = durable.check(History(run.record))
     assert bool(verdict.gaps) == (not enough and not near_a_fault)
     verdict.violations.clear()

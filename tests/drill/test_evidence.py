@@ -111,8 +111,19 @@ def test_a_roll_commits_a_released_replys_doubt_only_if_a_retry_ended_it(
 
 
 @pytest.mark.parametrize("adopted", [False, True])
-@pytest.mark.parametrize(("before_s", "after_s", "late"), [(22, 9, False), (31, 0, True), (1, 31, True)])
-def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before_s, after_s, late, adopted):
+@pytest.mark.parametrize(
+    ("before_s", "after_s", "held", "late"),
+    [
+        (20, 9, False, False),
+        (22, 9, False, True),
+        (22, 10, True, False),
+        (31, 1, True, True),
+        (1, 32, True, True),
+    ],
+)
+def test_the_waits_before_and_after_the_model_add_up_unless_the_reply_was_held(
+    story, before_s, after_s, held, late, adopted
+):
     (prompt,) = story.record.attempts
     prompt.stub, prompt.generated = "s", prompt.arrived
     first = story.ask("b", "a", left="timeout") if adopted else None
@@ -121,6 +132,10 @@ def test_the_stubs_time_splits_a_long_wait_and_each_part_is_judged(story, before
     answered.arrived = answered.ended = answered.generated + after_s
     if first:
         first.gave_up = first.ended = answered.sent = answered.arrived
+    if held:
+        story.checkpoint(
+            state="aborted", prepared=None, began=answered.generated, ended=answered.generated + 0.5
+        )
     assert ("waited too long" in story.violations()) == late
 
 
@@ -148,7 +163,9 @@ def test_the_row_of_a_request_beside_it_splits_no_wait(story):
     assert "waited too long" in story.violations()
 
 
-@pytest.mark.parametrize(("before_s", "after_s", "late"), [(47, 9, False), (56, 0, True), (25, 31, True)])
+@pytest.mark.parametrize(
+    ("before_s", "after_s", "late"), [(45, 9, False), (47, 9, True), (56, 0, True), (25, 31, True)]
+)
 def test_a_frozen_worker_excuses_only_the_time_until_it_woke(story, before_s, after_s, late):
     (prompt,) = story.record.attempts
     prompt.stub, prompt.generated = "s", prompt.arrived

@@ -37,10 +37,13 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
         row = rows.get(attempt.call or "")
         if began < attempt.arrived < over:
             # The restore discards it, or it is in a checkpoint and its fate is judged there.
-            near = history.is_near_a_fault(began, attempt.arrived)
-            verdict.pass_over("replies", "replies that raced a restore", near_a_fault=near)
-            if not row and (history.generated(attempt) or math.inf) < audited:
+            if row:
+                verdict.count("replies found, which then raced a restore")
+            elif (history.generated(attempt) or math.inf) < audited:
                 verdict.violate("lost", history.describe(attempt))
+            else:
+                near = history.is_near_a_fault(began, attempt.arrived)
+                verdict.pass_over("replies", "replies that raced a restore", near_a_fault=near)
         elif not row:
             verdict.violate("lost", history.describe(attempt))
         elif row.fate != "delivered" and unconfirmed.may_be_undelivered(moment, attempt):

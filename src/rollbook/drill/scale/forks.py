@@ -1,12 +1,10 @@
 """Runs checkers in forks, which share the record that is in memory and send back their verdicts as JSON."""
 
 import os
+import pickle
 import traceback
-from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
-
-import msgspec
 
 from rollbook.drill.checks import Verdict
 from rollbook.drill.errors import DrillError
@@ -28,7 +26,7 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
         try:
             os.close(reading)
             with open(writing, "wb") as pipe:
-                pipe.write(msgspec.json.encode(check()))
+                pickle.dump(check(), pipe)
             os._exit(0)
         except Exception:
             traceback.print_exc()
@@ -43,9 +41,7 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
             raise DrillError(
                 "A checker failed or ran out of memory. `rollbook drill check` uses only one process."
             )
-        return [
-            Verdict(**each | {name: Counter(each[name]) for name in ("counts", "unjudged", "violations")})
-            for each in msgspec.json.decode(sent)
-        ]
+        verdicts: list[Verdict] = pickle.loads(sent)
+        return verdicts
 
     return wait
