@@ -357,11 +357,12 @@ def test_a_reply_that_was_thrown_away_has_no_receipt_and_one_that_was_read_rides
         exchange.answer()
 
 
-def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(own, send, monkeypatch):
+@pytest.mark.parametrize("events", [0, 10, 1000])
+def test_a_stream_is_read_though_its_agent_stops_exactly_at_its_finish_reason(own, send, monkeypatch, events):
     monkeypatch.setattr(receipts, "READ_S", 3600)
     monkeypatch.setattr(reading, "_LOOK_AT_AGENT_S", PATIENCE_S)
     exchange, last = send(), b'data: {"choices":[{"finish_reason":"stop"}]}\n\n'
-    own.next().answer(b"data: {}\n\n" * 1000 + last + b"data: [DONE]\n\n", more=RECEIPT)
+    own.next().answer(b"data: {}\n\n" * events + last + b"data: [DONE]\n\n", more=RECEIPT)
     read = b""
     while not read.endswith(last):
         read += exchange._socket.recv(1)
@@ -659,6 +660,21 @@ def test_a_checkpoint_holds_only_the_held_call_whose_agent_stayed(scene, book):
         checkpoint.commit().ok()
         assert checkpoint.kinds() == {reading.result().id: "held"}
         leaves.wait_for_fates("abandoned")
+
+
+def test_a_held_reply_that_is_read_only_after_the_commit_is_unconfirmed_in_it_and_not_lost(scene, book):
+    agent = scene.agent()
+    with relayed(book, agent.rollout, book.urls[0]) as at:
+        waiting = agent.generating(at=at)
+        (checkpoint := scene.checkpoint()).prepare().ok()
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 1)
+        checkpoint.commit().ok()
+        call = agent.take(waiting.answer())
+        listed = {row["rollout"]: row for row in scene.cluster.get(f"{checkpoint.path}/rollouts").rows()}
+        assert (checkpoint.kinds(), listed[agent.rollout]["unconfirmed"]) == ({}, [call])
+        assert agent.link(agent.turn(at=at)) == ("verified", call)
+        assert agent.fates()[call] == "delivered"
 
 
 def test_a_request_that_is_too_large_gets_the_workers_refusal(scene, book):
