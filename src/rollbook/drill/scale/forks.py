@@ -1,10 +1,12 @@
 """Runs checkers in forks, which share the record that is in memory and send back their verdicts as JSON."""
 
 import os
-import pickle
 import traceback
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+
+import msgspec
 
 from rollbook.drill.checks import Verdict
 from rollbook.drill.errors import DrillError
@@ -26,7 +28,7 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
         try:
             os.close(reading)
             with open(writing, "wb") as pipe:
-                pickle.dump(check(), pipe)
+                pipe.write(msgspec.json.encode(check()))
             os._exit(0)
         except Exception:
             traceback.print_exc()
@@ -41,7 +43,9 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
             raise DrillError(
                 "A checker failed or ran out of memory. `rollbook drill check` uses only one process."
             )
-        verdicts: list[Verdict] = pickle.loads(sent)
-        return verdicts
+        return [
+            Verdict(**{name: Counter(it) if isinstance(it, dict) else it for name, it in each.items()})
+            for each in msgspec.json.decode(sent)
+        ]
 
     return wait
