@@ -18,16 +18,14 @@ More than half of what the second four found was new, so a fix of this size that
 
 ## Checks that the testers found looser
 
-Each is still so, and should be made strict again or replaced.
+Each is still so, and should be made strict again or replaced. [Others have been](checks-on-real-clusters.md#loosened-checks).
 
 | Check | How |
 | --- | --- |
 | The simulator's oracle | It excuses a row that a rewind may have freed, and skips the rule on interruptions for an adoption after `ledger_unavailable`. Nobody else has read its new allowance of 0.5 s for a receipt |
 | `no_second_permission`, and a plant in `sim/test_receipts.py` | Each now removes a second guard too, so the first alone is not shown to be caught |
 | `test_a_standing_jam` | Its plant need show in one of four seeds |
-| `agent/test_exec.py` | A held call's agent reads during the commit, and a stream's exact stop is covered only above 4 KB |
 | `core/test_verdicts.py` | One case cancels where it finished |
-| `archives/test_newest.py`, `core/test_resume_choice.py`, `archives/test_lineage.py` | One case lost its last step. Choosing by an earlier release's dates has no case, and `find_needed` no assertion of its own |
 
 `test_a_pause_commits_through_a_starved_keepers_hand_over` got a fixed time of generation, and a tester judged it as strict.
 
