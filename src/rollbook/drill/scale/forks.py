@@ -44,7 +44,7 @@ def in_a_fork(check: Callable[[], list[Verdict]]) -> Callable[[], list[Verdict]]
                 "A checker failed or ran out of memory. `rollbook drill check` uses only one process."
             )
         return [
-            Verdict(**{name: Counter(it) if isinstance(it, dict) else it for name, it in each.items()})
+            Verdict(**each | {name: Counter(it) for name, it in each.items() if isinstance(it, dict)})
             for each in msgspec.json.decode(sent)
         ]
 
