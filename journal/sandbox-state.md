@@ -50,6 +50,7 @@ It was a plain file, which `echo >/dev/stderr` empties. The options were argued,
 | A named pipe, `cat` in a loop, and a wait of at most 2 s (chosen) | A sandbox with such a daemon ends 2 s late. A snapshot of a disk lacks what is in the pipe at that moment |
 
 The exit code is written before that wait, so a snapshot in it does not run the command again.
+As first built, the reader opened the pipe before it ignored signals, and a command that began with `kill -TERM -1` lost all its output.
 
 ## The files that an engine mounts
 
@@ -61,5 +62,7 @@ Docker and podman mount `/etc/hosts` and `/etc/resolv.conf`, so no commit has th
 | Give the edits as `--add-host` and `--dns` | They cannot spell a removal |
 | Pause, copy and commit | A trainer that is killed meanwhile leaves the sandbox paused |
 | Copy them into the layer, commit, and compare (chosen) | Two `exec`s in each snapshot, which need room for a process |
+
+Under podman on two cores, an idle container's snapshot took 0.31 s without them and 0.61 s with them, as medians of three.
 
 A restore merges three versions, so the new container has its own address and the agent's edits. A sandbox that 0.4.0 started keeps its old first command, and so loses its edits as before.

@@ -196,6 +196,20 @@ cat /etc/hostname >name; echo started; exec sleep 600
 
 
 @only("podman")
+def test_a_read_only_resolv_conf_that_has_changed_outside_stops_no_restore(driver, tmp_path, monkeypatch):
+    (mounted_file := tmp_path / "resolv.conf").write_text("search first.invalid\n")
+    monkeypatch.setattr(
+        driver, "_options", [*driver._options, f"--volume={mounted_file}:/etc/resolv.conf:ro"]
+    )
+    driver.start("a", ["sh", "-c", "cat /etc/resolv.conf; exec sleep 600"], COPY)
+    until(lambda: driver.output("a"), "its start")
+    mounted_file.write_text("search second.invalid\n")
+    driver.snapshot("a", "s")
+    driver.restore("b", "s", COPY)
+    until(lambda: b"second" in driver.output("b"), "its start")
+
+
+@only("podman")
 def test_an_edit_of_etc_hosts_just_before_the_commit_is_kept(driver, monkeypatch):
     script = "until [ -e go ]; do sleep .1; done; [ -e ready ] || echo 10.1.2.3 db >>/etc/hosts; : >ready"
     driver.start("a", ["sh", "-c", f"{script}; cat /etc/hosts; echo started; exec sleep 600"], COPY)

@@ -18,7 +18,7 @@ PUT_BACK = """\
     has() { case $end$1$end in *"$end$2$end"*) ;; *) false ;; esac; }
     for name in hosts resolv.conf; do
         new=$(command -p cat "/etc/$name") old=$(command -p cat "$0/$name.given")
-        if saved=$(command -p cat "$0/$name.saved") && [ "$saved" != "$old" ]; then
+        if saved=$(command -p cat "$0/$name.saved") && [ "$saved" != "$old" ] && [ -w "/etc/$name" ]; then
             {
                 printf '%s\\n' "$saved" | while IFS= read -r line; do
                     has "$old" "$line" && ! has "$new" "$line" || printf '%s\\n' "$line"
