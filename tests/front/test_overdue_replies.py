@@ -1,6 +1,7 @@
 """An engine's reply that a starved worker has not read in time ends in a 503, or in the worker's death."""
 
 import asyncio
+import math
 import signal
 import subprocess
 import sys
@@ -9,9 +10,12 @@ import pytest
 
 from rollbook.adapters.kill_timer import STILL_S
 from rollbook.core.errors import WorkerStarved
+from rollbook.core.worker.drawing import Drawing
 from rollbook.protocol import timing
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import scheduler
 from rollbook.protocol.workers.scheduler import Scheduler
+from tests.front.socket_pairs import until
 
 
 class Clock:
@@ -29,15 +33,76 @@ async def full(monkeypatch):
     return busy, clock
 
 
-@pytest.mark.parametrize("waited_s", [15, 25])
-async def test_a_reply_says_how_long_it_waited_or_is_refused(full, waited_s):
+class Call:
+    """One whose reply waits for its turn. Its retry asks for the reply once `retried` is set."""
+
+    def __init__(self, busy, waited_s=0.0):
+        self.errors, self.retried = [], asyncio.Event()
+        self.drawing = Drawing(waited_s=waited_s, give_up=self._give_up)
+        self.read = asyncio.create_task(busy.for_reply(0, self.drawing))
+
+    async def _give_up(self, error):
+        self.errors.append(error.code)
+        await self.retried.wait()
+
+
+@pytest.mark.parametrize(
+    ("before_s", "unread_s", "refused"), [(0, 15, False), (0, 25, True), (20, 5, False), (20, 10, True)]
+)
+async def test_a_reply_that_is_not_read_in_time_is_read_for_its_retry(full, before_s, unread_s, refused):
     busy, clock = full
     busy.hush(1)
-    reply = asyncio.create_task(busy.for_reply())
+    call = Call(busy, before_s)
     await asyncio.sleep(0)
-    clock.now = waited_s
-    (result,) = await asyncio.gather(reply, return_exceptions=True)
-    assert result == waited_s if waited_s < timing.OVERLOADED else isinstance(result, WorkerStarved)
+    clock.now = unread_s
+    busy.admissions.reach_early(now() + unread_s)
+    if refused:
+        await until(lambda: call.errors and not busy.longest_wait_s)
+        assert not call.read.done() and busy.time_left_s() >= STILL_S
+        call.retried.set()
+    await call.read
+    assert call.errors == refused * ["worker_starved"]
+    assert (call.drawing.unread_s, call.drawing.waited_s) == (unread_s, before_s + unread_s)
+
+
+async def test_a_reply_is_lost_if_its_retry_cannot_have_it_in_time_either(full):
+    busy, clock = full
+    busy.hush(1)
+    (call := Call(busy)).retried.set()
+    await asyncio.sleep(0)
+    busy.admissions.reach_early(math.inf)
+    await until(lambda: busy._orphans)
+    clock.now = timing.PROMISED
+    with pytest.raises(WorkerStarved):
+        await call.read
+
+
+async def answers_to_a_crowd_of_replies(count, read_s, refusal_s):
+    """When each client had its reply, and when the others had their 503s. The replies come together."""
+    busy, read, refused = Scheduler(clock := Clock()), [], []
+
+    async def call():
+        try:
+            await busy.for_reply()
+        except WorkerStarved:
+            clock.now += refusal_s
+            refused.append(clock.now)
+        else:
+            clock.now += read_s
+            read.append(clock.now)
+
+    await asyncio.gather(*(call() for _ in range(count)))
+    return read, refused
+
+
+async def test_a_crowd_of_replies_that_cannot_be_read_in_time_is_thinned_early():
+    """A worker that has 5% of a core. Refusing the rest at their deadline would take 13 s more."""
+    read, refused = await answers_to_a_crowd_of_replies(2000, read_s=0.025, refusal_s=0.012)
+    assert max(read + refused) < timing.ADMISSION and read
+
+
+async def test_a_crowd_of_replies_that_only_just_fits_is_read():
+    assert not (await answers_to_a_crowd_of_replies(800, read_s=0.025, refusal_s=0.012))[1]
 
 
 async def test_a_worker_has_no_time_left_before_a_reply_has_waited_30_s(full):

@@ -1,6 +1,7 @@
 """A crowd must not make one turn of a worker's loop long, and a checkpoint goes ahead of it."""
 
 import asyncio
+import time
 from functools import partial
 
 import pytest
@@ -11,6 +12,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.server.http.arrival import Arrival
+from tests.front.fleet import Fleet
 
 
 @pytest.fixture
@@ -78,7 +80,7 @@ async def test_a_request_that_waits_too_long_is_refused_before_a_reply_is(full, 
     monkeypatch.setattr(timing, "OVERLOADED", -1)
     waits = full.for_reply(), full.for_reply(), full.for_request(retry=False)
     _, reply, request = await asyncio.gather(*waits, return_exceptions=True)
-    assert isinstance(reply, float)
+    assert reply is None
     assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
 
 
@@ -122,7 +124,7 @@ async def overload(shared, clock):
     while True:
         shared._backlog.replied += 20
         for _ in range(200):
-            if shared.refusal_s(retry=False):
+            if shared.refusal("r", 0):
                 return waiting
             waiting.append(asyncio.create_task(shared.for_request(retry=False)))
         shared.reopen([asyncio.get_running_loop().create_future()], [])  # So that none is served.
@@ -143,9 +145,9 @@ async def test_a_standing_queue_counts_the_requests_whose_bodies_are_still_to_be
     clock = [0.0]
     shared = Scheduler(lambda: clock[0])
     await asyncio.gather(*await overload(shared, clock), return_exceptions=True)
-    assert sum(not shared.refusal_s(retry=False) for _ in range(5000)) == scheduler.MOST_PER_TURN
+    assert sum(not shared.refusal("r", 0) for _ in range(5000)) == scheduler.MOST_PER_TURN
     clock[0] += 1.1
-    assert not shared.refusal_s(retry=False), "Those that never came must be forgotten."
+    assert not shared.refusal("r", 0), "Those that never came must be forgotten."
 
 
 @pytest.mark.parametrize("plain", [True, False])
@@ -306,13 +308,13 @@ async def refusals_of_a_fleet(agents, request_s, reply_s=0):
         while clock[0] < min(until, 90):
             await asyncio.sleep(0)
 
-    async def agent():
+    async def agent(rollout):
         retry = False
         while clock[0] < 90:
             asked = clock[0]
-            if not (after_s := shared.refusal_s(retry=retry)):
+            if not (after_s := (shared.refusal(rollout, retry) or [0])[0]):
                 try:
-                    await shared.for_request(retry=retry)
+                    await shared.for_request(rollout, retry=retry)
                     clock[0] += request_s
                 except ApiError as error:
                     after_s = error.retry_after_s or 1
@@ -329,7 +331,7 @@ async def refusals_of_a_fleet(agents, request_s, reply_s=0):
             clock[0] += 0.001
             await asyncio.sleep(0)
 
-    await asyncio.gather(time_passes(), *(agent() for _ in range(agents)))
+    await asyncio.gather(time_passes(), *(agent(str(number)) for number in range(agents)))
     return refused_after_s
 
 
@@ -345,3 +347,61 @@ async def test_a_fleet_that_only_just_fits_its_worker_is_never_refused(costs_s):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No reply has yet shown what it will cost.")
 async def test_a_fleet_whose_replies_are_half_of_its_work_is_refused_at_once():
     assert max(await refusals_of_a_fleet(300, 0.05, 0.05)) < 2
+
+
+async def test_a_burst_that_is_a_little_too_large_is_refused_before_its_time_is_up():
+    tries = await Fleet(0.02, 0).play(*[(1, 2)] * 1250)
+    assert 0 < max(each.ended - each.sent for each in tries if not each.served) < 15
+
+
+@pytest.mark.parametrize("agents", [300, 1000])
+async def test_the_overload_of_a_fleet_that_is_too_large_ends_with_it(agents):
+    """The worker serves ten calls a second, and so about 30 agents with no queue."""
+    staying = [(number / 7, 130) for number in range(20)]
+    tries = await Fleet(0.05, 0.05).play(*staying, *[(10, 100)] * agents)
+    assert sum(each.served and 10 < each.ended < 100 for each in tries) > 0.9 * 10 * 90
+    after = [each for each in tries if each.sent > 110]
+    assert after and all(each.served and each.ended - each.sent < 1.5 for each in after)
+
+
+async def test_a_fleet_that_fits_again_is_no_longer_refused():
+    """Its queue is longer than one that refuses may be."""
+    tries = await Fleet(0.05, 0.05).play(*[(0, 150)] * 150, *[(10, 60)] * 500)
+    assert all(each.served for each in tries if each.sent > 90)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only refusals could keep its queue short.")
+async def test_the_queue_of_a_fleet_that_only_just_fits_ends_with_it():
+    staying = [(number / 7, 130) for number in range(20)]
+    tries = await Fleet(0.05, 0.05).play(*staying, *[(10, 100)] * 140)
+    assert all(each.ended - each.sent < 1.5 for each in tries if each.sent > 110)
+
+
+async def test_agents_that_retry_at_once_leave_a_worker_over_half_of_its_calls():
+    """It can serve ten a second, and a refusal costs a tenth of what a call does."""
+    staying = [(number / 7, 130) for number in range(20)]
+    tries = await Fleet(0.05, 0.05, 0.01, patience_s=0.5).play(*staying, *[(10, 100)] * 400)
+    assert sum(each.served and 10 < each.ended < 100 for each in tries) > 0.5 * 10 * 90
+    assert all(each.served for each in tries if each.sent > 110)
+
+
+@pytest.mark.parametrize("size", [1, 500_000])
+@pytest.mark.parametrize("chunked", [False, True], ids=["plain", "through aiohttp"])
+async def test_a_late_refusal_keeps_its_place_on_its_connection(front, monkeypatch, size, chunked):
+    refusals = iter([scheduler.Refusal(7, 0.05), scheduler.Refusal(8, 0), scheduler.Refusal(9, 0.05)])
+    monkeypatch.setattr(Scheduler, "refusal", lambda *_: next(refusals))
+    url, body = front.http._base_url, b"x" * size
+    head = f"POST /r/r/v1/messages HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {front.token}\r\n".encode()
+    if chunked:
+        request = head + b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%b\r\n0\r\n\r\n" % (size, body)
+    else:
+        request = head + b"Content-Length: %d\r\n\r\n%b" % (size, body)
+    reader, writer = await asyncio.open_connection(url.host, url.port)
+    began = time.monotonic()
+    writer.write(3 * request)
+    async with asyncio.timeout(60):
+        for after_s in b"789":
+            await reader.readuntil(b"Retry-After: ")
+            assert await reader.readexactly(1) == bytes([after_s])
+    assert time.monotonic() - began > 0.09, "It was not kept waiting."
+    writer.close()

@@ -17,6 +17,7 @@ from rollbook.protocol.messages import Append, Follow, Poll
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.lanes import Lane
 from rollbook.protocol.workers.orphans import Orphans
+from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.strained import REPEATING, UNBOUNDED, perform_strained
@@ -257,7 +258,7 @@ async def a_reply_waits_to_be_read_and_then_for_a_pause(stage, traffic):
     (call := stage.send(worker := stage.workers[0])).generate_s = 0.5
     await stage.until(lambda: call.exchange.admitted_at < NEVER)
     (attempt,) = stage.program(worker).session.attempts.values()
-    attempt._drawing.unread_s = 10
+    attempt._drawing.unread_s = attempt._drawing.waited_s = 10
     prepared = await stage.prepare(worker, "c")
     await asyncio.wait([call.over], timeout=21)
     assert call.exchange.error == "ledger_unavailable", "It waited for over 30 s."
@@ -295,3 +296,78 @@ def test_a_finished_replys_waits_share_one_deadline():
     assert not perform_strained(script)
     endless = Plant(Attempt.give_up_reply, "not self._met_hold", "False")
     assert "over 30 s" in str(perform_strained(script, plant=endless))
+
+
+async def sit_out_a_long_pause(stage, worker, generate_s):
+    """Returns a call that waited for 27 s, and is now at the model."""
+    prepared = await stage.prepare(worker, "first")
+    (call := stage.send(worker)).generate_s = generate_s
+    await asyncio.sleep(27)
+    assert (await stage.requests.commit("first", prepared.epoch)).state == "committed"
+    await stage.until(lambda: call.exchange.admitted_at < NEVER)
+    return call
+
+
+async def a_call_waits_for_a_pause_and_its_reply_for_the_ledger(stage, traffic):
+    call = await sit_out_a_long_pause(stage, worker := f"{stage.leader}/w0", generate_s=3)
+    thaw = stage.faults.freeze(*(keeper_name(host) for host in stage.cluster.hosts if host != stage.leader))
+    await call.over
+    assert stage.world.now - call.exchange.sent_at - call.generate_s < 30, "It waited for over 30 s."
+    assert call.exchange.error == "ledger_unavailable"
+    again = stage.fleet.send(call.exchange.prompt, 1, worker, marked=True, pinned=False)
+    thaw()
+    await again.over
+    assert again.exchange.read and not again.exchange.generated, "It was generated again."
+    await stage.health()
+
+
+def test_the_waits_before_and_after_the_model_share_one_deadline():
+    script = a_call_waits_for_a_pause_and_its_reply_for_the_ledger
+    assert not perform_strained(script, shards=1)
+    two = Plant(Attempt._generated, "self._drawing.waited_s", "0")
+    assert "over 30 s" in str(perform_strained(script, plant=two, shards=1))
+
+
+async def a_call_waits_for_one_pause_and_is_held_by_the_next(stage, traffic):
+    call = await sit_out_a_long_pause(stage, worker := stage.workers[0], generate_s=3)
+    prepared = await stage.prepare(worker, "second")
+    await asyncio.sleep(27)
+    committed = await stage.requests.commit("second", prepared.epoch)
+    await call.over
+    assert committed.counts.held == 1 and call.exchange.read, "The checkpoint lacks it."
+
+
+def test_a_held_reply_is_a_row_however_long_its_call_waited_for_the_model():
+    script = a_call_waits_for_one_pause_and_is_held_by_the_next
+    assert not perform_strained(script)
+    given_up = Plant(Attempt.reach_deadline, "self._is_held", "False")
+    assert "lacks it" in str(perform_strained(script, plant=given_up))
+
+
+async def a_worker_does_not_get_to_read_a_reply(stage, traffic):
+    """The simulator's model has no answers to parse, so this adds the turn that a real one's waits for."""
+    worker, other = stage.workers[:2]
+    scheduler, generate = stage.program(worker).scheduler, Connection.generate
+
+    async def generate_and_wait(self, call, basis, drawing):
+        draft = await generate(self, call, basis, drawing)
+        scheduler.hush(5)
+        await scheduler.for_reply(0, drawing)
+        return draft
+
+    with patch.object(Connection, "generate", generate_and_wait):
+        call = await sit_out_a_long_pause(stage, worker, generate_s=3)
+        await call.over
+    assert stage.world.now - call.exchange.sent_at - call.generate_s < 30, "It waited for over 30 s."
+    assert call.exchange.error == "worker_starved"
+    await asyncio.sleep(40)  # An overloaded worker may refuse two retries.
+    again = stage.fleet.send(call.exchange.prompt, 1, other, marked=True, pinned=False)
+    await again.over
+    assert again.exchange.read and not again.exchange.generated, "It was generated again."
+
+
+def test_a_reply_that_its_worker_did_not_read_in_time_is_kept_for_the_retry():
+    script = a_worker_does_not_get_to_read_a_reply
+    assert not perform_strained(script)
+    dropped = Plant(Orphans.interruption, "isinstance(error, WorkerStarved)", "False")
+    assert "generated again" in str(perform_strained(script, plant=dropped))

@@ -33,9 +33,10 @@ class WorkerBehind(ApiError):
 class WorkerStarved(ApiError):
     """Unlike a busy worker's refusal, this comes after the generation."""
 
-    def __init__(self) -> None:
-        message = "This worker was too short of CPU to read the model's reply in time. Try another."
+    def __init__(self, retry_after_s: int = 1) -> None:
+        message = "This worker was too short of CPU to read the model's reply in time. Try again."
         super().__init__(503, "worker_starved", message)
+        self.retry_after_s = retry_after_s
 
 
 class TurnedAway(ApiError):

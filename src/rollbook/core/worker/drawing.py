@@ -8,6 +8,7 @@ from typing import Protocol
 
 from msgspec import msgpack
 
+from rollbook.core.errors import ApiError
 from rollbook.core.models import Overrides
 from rollbook.core.weights import Weights
 
@@ -52,6 +53,10 @@ class Drawing:
     saved_draws: int = 0
     unread_s: float = 0.0
     """How long the engine's last answer waited for this worker to read it."""
+    waited_s: float = 0.0
+    """How long the call has waited in all: to reach the model, and for each of its answers to be read."""
+    give_up: Callable[[ApiError], Awaitable[None]] | None = None
+    """Answers the call's client with an error, and returns once the client's retry asks for the reply."""
     engine: str = ""
     usage: tuple[int, int] | None = None
     unrecorded: bool = False

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from rollbook.core import commands
 from rollbook.core.commands import Draft, Interruption
-from rollbook.core.errors import ApiError, Elsewhere
+from rollbook.core.errors import ApiError, Elsewhere, WorkerStarved
 from rollbook.core.shard.adoption import LEFT
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
@@ -78,7 +78,8 @@ class Orphans:
 
     def interruption(self, error: ApiError, arrived: float) -> Interruption | None:
         """What may have made a call end so, with nothing sent. Only the shard knows whom a roll holds."""
-        if error.code == "ledger_unavailable" and not isinstance(error, Elsewhere):
+        is_late = error.code == "ledger_unavailable" or isinstance(error, WorkerStarved)
+        if is_late and not isinstance(error, Elsewhere):
             return "delay"
         if error.code not in _CAUSES:
             return None
@@ -105,13 +106,18 @@ class Orphans:
         while orphans := self.unannounced.get(rollout):
             await next(iter(orphans.values())).changed.wait()
 
+    async def asked_for(self, call: str) -> None:
+        """For that call's own generation, which is cancelled if no adopter comes."""
+        if orphan := self._kept.get(call):
+            await orphan.changed.until(lambda: orphan.adopter)
+
     def _note_announced(self, call: str, orphan: _Orphan) -> None:
         if rollout := orphan.delayed_in:
             del self.unannounced[rollout][call]
             if not self.unannounced[rollout]:
                 del self.unannounced[rollout]
             orphan.delayed_in = None
-            orphan.expire_in(timing.PROMISED)  # An overloaded shard may refuse the first retries.
+            orphan.expire_in(2 * timing.PROMISED)  # An overload may refuse the first retries.
 
     def settled(self, outcome: commands.Settle, answer: commands.Answer, timeline: int) -> None:
         """Act on the shard's answer to the abandoned call's outcome."""

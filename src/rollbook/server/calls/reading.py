@@ -58,6 +58,7 @@ class Reader:
                         await self._models.scheduler.for_calling_off()
                     else:
                         await self._models.scheduler.for_request(
+                            rollout,
                             retry=seat.retry,
                             waited_s=now() - came.reached,
                             way_out=lambda: self._point_away(http.headers, http.raw_path, rollout),

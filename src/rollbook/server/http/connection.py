@@ -15,7 +15,7 @@ from aiohttp import web
 
 from rollbook.adapters.net.client_tls import ClientTls
 from rollbook.server.http import arrival
-from rollbook.server.http.plain import Head, PlainRequest, Refusal, read_head
+from rollbook.server.http.plain import Head, LateRefusal, PlainRequest, Refusal, read_head
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ _BUG = Refusal(
 
 Handler = Callable[[PlainRequest], Awaitable[Refusal | bool]]
 """Gives a refusal, or else has written the response and says whether the connection may be used again."""
-Route = Callable[[Head], Handler | Refusal | None]
+Route = Callable[[Head], Handler | Refusal | LateRefusal | None]
 """A refusal here needs no task, which counts when an overloaded worker refuses most of its requests."""
 ROUTE: web.AppKey[Route] = web.AppKey("plain_route")
 
@@ -63,7 +63,8 @@ class Connection(asyncio.Protocol):
         """Until it has been answered, and all of its body has come."""
         self._unencrypted: arrival.Timed | None = None
         self._arrival: arrival.Arrival | None = None
-        self._task: asyncio.Task[None] | None = None
+        self._task: asyncio.Task[None] | asyncio.TimerHandle | None = None
+        """What will answer the request: its handler, or the timer of a late refusal."""
         self._later = bytearray()
         """What the client has sent after that request."""
         self._reusable = True
@@ -90,12 +91,12 @@ class Connection(asyncio.Protocol):
         """A view is valid only until this returns."""
         if self._app:
             return self._app.data_received(bytes(data))
-        if not self._request and self._writable:
+        if not self._request and self._writable and not self._task:
             assert self._site.route
             if not (head := read_head(data)) or not (handler := self._site.route(head)):
                 return self._hand_over().data_received(bytes(data))
             data = memoryview(data)[head.size :]
-            if isinstance(handler, Refusal):
+            if isinstance(handler, (Refusal, LateRefusal)):
                 if not (data := self._refuse_head(head, handler, data)) and not self._request:
                     return None
             else:
@@ -117,12 +118,17 @@ class Connection(asyncio.Protocol):
             return None
         return self._go_on()
 
-    def _refuse_head(self, head: Head, refusal: Refusal, data: memoryview) -> memoryview:
+    def _refuse_head(self, head: Head, refusal: Refusal | LateRefusal, data: memoryview) -> memoryview:
         """Returns what is left of `data`. If all of the body has come, nothing is kept of the request."""
         self._site.wary_heads, missing = _WARY_HEADS, head.length
         timed = self._unencrypted or arrival.timed(self.transport)
-        with timed:  # Or it would seem long idle, and be closed while in use.
+        timed.idlers.begin_serving(timed)  # Or it would seem long idle, and be closed while in use.
+        if isinstance(refusal, LateRefusal):
+            late = refusal.refusal, timed, head.keep_alive
+            self._task = self._loop.call_later(refusal.delay_s, self._refuse_late, *late)
+        else:
             self._refuse(refusal, keep_alive=head.keep_alive)
+            timed.idlers.end_serving(timed)
         if self._unencrypted and missing > len(data):
             missing -= len(data) + self._unencrypted.drop(missing - len(data))
             data = data[:0]
@@ -135,6 +141,14 @@ class Connection(asyncio.Protocol):
         self._arrival = arrival.Arrival(timed, None)  # Or its wait would count for the next.
         self._linger(self._request)
         return data
+
+    def _refuse_late(self, refusal: Refusal, timed: arrival.Timed, keep_alive: bool) -> None:
+        self._task = None
+        self._refuse(refusal, keep_alive=keep_alive)
+        timed.idlers.end_serving(timed)
+        if self._request:
+            self._linger(self._request)
+        self._go_on()
 
     async def _serve(self, handler: Handler, request: PlainRequest) -> None:
         self._arrival = arrival.begin(self.transport, self._site.newcomers())
