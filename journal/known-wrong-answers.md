@@ -69,3 +69,4 @@ These have a cure in principle, or lie in a model server.
 | Over 32 restarts cut a lineage | [Fixed](bugs/many-restarts-cut-a-lineage.md), if the cluster has an archive or kept a checkpoint in every 32 |
 | A rollout that ends during a release loses its transcript | [Fixed](bugs/a-rollout-that-ends-in-a-release-loses-its-transcript.md) |
 | Epochs recur after a resume from an archive | They do, and no harm was found: a way's epochs belong to one line, and a request's to one timeline. `archives/test_lineage`, `test_an_epoch_that_recurs_after_a_resume_names_nothing_of_the_earlier_cluster` |
+| A retry or a fork cuts its siblings' wait for a receipt | [Fixed](bugs/a-retry-cuts-its-siblings-wait-for-a-receipt.md) |

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from rollbook.core.commands import Declare
+from rollbook.core.commands import Declare, FindHistory
 from rollbook.core.request import Receipt
 from rollbook.core.shard import receipts
 from rollbook.core.shard.fates import Ruling
@@ -15,6 +15,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.keepers import holds
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.receipt_wait import ReceiptWait
@@ -192,6 +193,43 @@ async def a_retry_in_a_pause_ends_the_wait_for_its_first_trys_receipt(stage):
     counts, took_s = await timed(stage, commit())
     assert counts == (0, 1) and took_s < 2, "The retry waited."
     assert await client.generations() == 1 and retry.exchange.call == first.exchange.call
+
+
+async def a_siblings_receipt_takes_seconds(stage, interruption):
+    """A commit waits for two replies of one rollout, and `interruption` is given the other one's client."""
+    connection, client = by_receipt(stage.send(stage.workers[0])), Client(stage)
+    client.prompt = stage.fleet.first_prompt(connection.exchange.prompt.rollout)
+    by_receipt(client.send()).leave("close")
+    await stage.until(
+        lambda: max(connection.exchange.settled_at, client.tries[0].exchange.settled_at) < NEVER
+    )
+    committing = asyncio.ensure_future((await prepare(stage))())
+    await asyncio.sleep(0.3)
+    await interruption(client)
+    await asyncio.sleep(2)
+    await give_receipt(stage, connection)
+    assert (await committing)[0] == 1, "It is no row."
+
+
+CUTS_EVERY_WAIT = Plant(holds._waits_for, "match command:", "match None:")
+
+
+@script(CUTS_EVERY_WAIT, "no row")
+async def a_retry_leaves_its_siblings_their_wait_for_a_receipt(stage):
+    async def retry(client):
+        client.send()
+
+    await a_siblings_receipt_takes_seconds(stage, retry)
+
+
+@script(CUTS_EVERY_WAIT, "no row")
+async def so_does_a_fork(stage):
+    async def fork(client):
+        sent, worker = client.tries[0].exchange, stage.workers[0]
+        shards, query = Shards(stage.program(worker).session), FindHistory(sent.prompt.rollout, sent.call)
+        await stage.start(worker, shards.ask_about(query.rollout, query))
+
+    await a_siblings_receipt_takes_seconds(stage, fork)
 
 
 async def replayed_in_a_commit(stage, **how):
