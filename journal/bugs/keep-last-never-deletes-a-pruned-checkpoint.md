@@ -9,7 +9,7 @@
 **Fix.** A stand-in whose reading has begun is tried first. That is enough if the prune keeps two, or comes after `keep_last`. Otherwise the one copy that has been read is gone by the
 next request. The answer then says `outrun`, and the client's `keep_last` asks again until the new reading has ended.
 
-**Cost.** In that order of steps, every other `keep_last` waits for one reading, as the prune before it does.
+**Cost.** In that order of steps, every other `keep_last` waits for one reading, as the prune before it does. Since [a reading counts only briefly](a-deletion-trusts-a-reading-of-yesterday.md), every one does.
 
 **What failed.** A prune's note named the checkpoint that it had just read, and that counted for an hour. It [lost a checkpoint](old-reading-overrules-damage.md), and was undone.
 

@@ -121,26 +121,27 @@ class Deletions(Readings):
     async def keep_last(
         self, count: int, *, prefix: str = "", force: bool = False, dry_run: bool = False
     ) -> list[Deletion]:
-        """Delete, once, the checkpoints before the last `count` that committed, of those with `prefix`."""
+        """Delete, once, the checkpoints before the last `count` that committed, of those with `prefix`.
+
+        It waits until their copies in the cluster's `archive` have been read back.
+        """
         body = await self._own({"keep_last": count, "prefix": prefix, "force": force, "dry_run": True})
         if dry_run:
             return await self._delete("checkpoints", [body])
-        # They are deleted by name, since a repeat after a lost answer would no longer find them.
-        epochs, planned = await self._epochs(), await self._plan_deletion(body)
-        spare = {each.name: each for each in planned if each.state == "deleted" and each.name in epochs}
-        done = await self._delete_checkpoints(list(spare), epochs, force, dry_run)
-        outcomes = spare | {each.name: each for each in (*planned, *done) if each.state == "kept"}
-        return [outcomes[each.name] for each in planned if each.name in outcomes]
-
-    async def _plan_deletion(self, body: dict[str, Any]) -> list[Deletion]:
-        """It waits for a reading of the archive only if a prune has already made one useless."""
-        for _ in range(_READ_BACK_TRIES):
-            _, answer = await self._transport.request(
-                "POST", "/v1/checkpoints/delete", body | {"request_id": new_id()}
-            )
-            if not answer.get("outrun"):
+        outcomes = dict[str, Deletion]()
+        for _ in range(_READ_BACK_TRIES):  # Each plans anew, since a pin or a restore may have come.
+            outcomes |= (latest := await self._delete_as_planned(body, force))
+            if all(each.reason != _UNREAD for each in latest.values()):
                 break
-        return [parse(Deletion, each) for each in answer["results"]]
+        return list(outcomes.values())
+
+    async def _delete_as_planned(self, body: dict[str, Any], force: bool) -> dict[str, Deletion]:
+        """They are deleted by name, since a repeat after a lost answer would no longer find them."""
+        epochs, planned = await self._epochs(), await self._delete("checkpoints", [body])
+        spare = {each.name: each for each in planned if each.state == "deleted" and each.name in epochs}
+        done = await self._delete_checkpoints(list(spare), epochs, force, dry_run=False)
+        outcomes = spare | {each.name: each for each in (*planned, *done) if each.state == "kept"}
+        return {each.name: outcomes[each.name] for each in planned if each.name in outcomes}
 
     async def _delete(
         self, kind: str, bodies: Iterable[dict[str, Any]], verb: str = "delete"
