@@ -131,7 +131,13 @@ def test_a_row_is_refused_if_its_call_was_never_given_those_tokens(shard):
         (False, None),
         (False, b"key"),
         (True, b"key"),
-        pytest.param(True, None, marks=pytest.mark.xfail(strict=True, reason="Adoption needs an equal link")),
+        pytest.param(
+            True,
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Adoption needs an equal link"
+            ),
+        ),
     ],
 )
 def test_a_retry_of_token_ids_adopts_though_another_branch_was_answered_meanwhile(shard, forked, key):

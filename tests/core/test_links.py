@@ -350,7 +350,13 @@ def test_ids_past_a_reply_that_others_went_on_from_are_verified_only_if_they_nam
 
 
 @pytest.mark.parametrize(
-    "had", ["x", pytest.param("a", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))]
+    "had",
+    [
+        "x",
+        pytest.param(
+            "a", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both send the same.")
+        ),
+    ],
 )
 def test_ids_beside_an_unconfirmed_call_are_verified_just_if_their_agent_lacks_it(run, had):
     """Its agent pruned a result and kept the reply 51, or never got that and its tool now prints 0, 51."""
@@ -417,7 +423,10 @@ def test_a_history_that_equals_one_draw_after_a_cut_is_verified_to_neither(run, 
         "read",
         "abandoned",
         pytest.param(
-            "lost", marks=pytest.mark.xfail(strict=True, reason="A cut of the longer one sends the same.")
+            "lost",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="A cut of the longer one sends the same."
+            ),
         ),
     ],
 )
@@ -569,7 +578,9 @@ def test_a_lookalike_that_no_snapshot_has_costs_no_reply_and_no_new_key_its_link
     assert run.trained() == {"a", "next"}
 
 
-@pytest.mark.xfail(strict=True, reason="An agent that used the other draw sends the same.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An agent that used the other draw sends the same."
+)
 def test_a_history_that_was_rewritten_to_equal_another_draw_is_not_verified_to_it():
     chat(run := Run("ledger"), "used", [user("q")], "I will look")
     chat(run, "other", [user("q")], "look")

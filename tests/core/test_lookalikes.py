@@ -12,7 +12,9 @@ from rollbook.core.shard.storage import branch_pool
 from tests.core import lives
 from tests.core.shard import LOADS, Run
 
-SAME = pytest.mark.xfail(strict=True, reason="The other run looks the same to the ledger.")
+SAME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The other run looks the same to the ledger."
+)
 
 
 def quote_one_of_two_equal_replies(run):

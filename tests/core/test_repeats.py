@@ -254,7 +254,9 @@ def test_a_retry_is_not_replayed_a_reply_that_its_client_is_known_to_have(shard,
     assert isinstance(shard.arrive("another client's", retry=1), commands.Generate)
 
 
-@pytest.mark.xfail(strict=True, reason="A client that gave up just as its reply came sends the same.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A client that gave up just as its reply came sends the same."
+)
 def test_a_retry_whose_first_try_was_lost_is_not_replayed_another_clients_reply(shard):
     answered(shard, "one client's", 0)
     assert isinstance(shard.arrive("another's retry", retry=1), commands.Generate)
@@ -324,7 +326,11 @@ def test_tries_that_were_seen_are_not_watched_for_though_one_with_no_count_came_
     assert isinstance(shard.arrive("next", retry=1), commands.Replay)
 
 
-@pytest.mark.xfail(strict=True, reason="If the client that left had retried, the requests would be the same.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="If the client that left had retried, the requests would be the same.",
+)
 def test_a_retry_ends_its_own_try_though_another_client_has_left_for_good(shard):
     shard.arrive("given up", retry=0)
     shard.arrive("another client's", retry=0)
@@ -333,7 +339,11 @@ def test_a_retry_ends_its_own_try_though_another_client_has_left_for_good(shard)
     assert open_calls(shard) == {"retry"}
 
 
-@pytest.mark.xfail(strict=True, reason="The retry of the sample that was turned away is the same request.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The retry of the sample that was turned away is the same request.",
+)
 def test_a_late_retry_makes_no_call_while_a_sample_that_was_turned_away_has_yet_to_come_back(shard):
     answered(shard, "last retry", 2)
     for n in range(limits.LATE_TRY_SAMPLES):
@@ -342,7 +352,9 @@ def test_a_late_retry_makes_no_call_while_a_sample_that_was_turned_away_has_yet_
     assert isinstance(shard.arrive("late", retry=1), commands.Refused)
 
 
-UNTOLD = pytest.mark.xfail(strict=True, reason="A client that gave up one of the open tries sends the same.")
+UNTOLD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A client that gave up one of the open tries sends the same."
+)
 
 
 @pytest.mark.parametrize("others_lose", [1, pytest.param(2, marks=UNTOLD)])
@@ -391,7 +403,9 @@ def test_streams_whose_keep_alives_a_proxy_kept_are_ended_by_their_retries(shard
 
 
 @pytest.mark.xfail(
-    strict=True, reason="Another client's retry, whose first try was lost, is the same request."
+    strict=True,
+    raises=AssertionError,
+    reason="Another client's retry, whose first try was lost, is the same request.",
 )
 def test_a_retry_ends_its_own_stream_that_has_begun_beside_a_later_one(shard):
     streaming(shard, "given up", "another client's")

@@ -98,7 +98,9 @@ def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(ru
     assert run.trained() == {last}
 
 
-@pytest.mark.xfail(strict=True, reason="A second sample with an equal reply sends the same.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A second sample with an equal reply sends the same."
+)
 def test_a_fresh_key_that_gets_the_unconfirmed_reply_again_is_the_next_calls_parent(run):
     run.call("same", "q", key=b"lost with the process", outcome=UNKNOWN)
     run.round_trip()

@@ -40,7 +40,9 @@ async def test_rollouts_that_are_all_in_their_tools_do_not_gather_on_one_server(
     assert max(await fleet.start(400, 10, brief=True)) <= 230
 
 
-_NO_LULL = pytest.param(Fleet.flow, 1, marks=pytest.mark.xfail(strict=True, reason="They may be in tools."))
+_NO_LULL = pytest.param(
+    Fleet.flow, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be in tools.")
+)
 
 
 @pytest.mark.parametrize(("run", "turns"), [(Fleet.steps, 1), (Fleet.steps, 6), (Fleet.flow, 6), _NO_LULL])

@@ -19,7 +19,7 @@ from rollbook.protocol.waiting import Crew
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.disk import Drive, Mount
 from rollbook.sim.plants import Plant
-from tests.sim.stage import Scripts, perform
+from tests.sim.stage import KnownBug, Scripts, perform
 from tests.sim.storage_steps import followers, log_on, some_calls
 from tests.sim.support import SEEDS, SEEDS_WITHOUT_FIX
 
@@ -238,7 +238,9 @@ def test_many_shards_are_noted_as_soon_as_one_and_in_few_writes(hosts):
     assert perform(call_and_look, 1, hosts=hosts, shards=130, churns=False, clock_skew=0) is None
 
 
-NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
+NO_WITNESS = pytest.mark.xfail(
+    strict=True, raises=KnownBug, reason="It looks like a power cut before that call."
+)
 
 
 @pytest.mark.parametrize("workers", ["live", "quarantined", pytest.param("die", marks=NO_WITNESS)])
@@ -272,7 +274,10 @@ def test_two_disks_that_lose_only_their_last_moment_stall(workers):
         stage.world.scheduler.stopped = True
         await asyncio.sleep(1)
 
-    assert perform(lose_the_last_call, 1, churns=False) is None
+    failure = perform(lose_the_last_call, 1, churns=False)
+    if failure and "did not stall" in failure.message:
+        raise KnownBug(failure.message)
+    assert failure is None
 
 
 @script.each()
