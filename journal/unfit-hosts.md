@@ -8,7 +8,7 @@ The worst was a [bad cable](bugs/a-bad-cable-refuses-every-checkpoint.md), which
 ## What was chosen
 
 No probe was added. The knocks already send a full packet each way, twice a second, and the kernel counts what it sends again.
-A process remembers its last 32 rounds with each witness. It stands aside if 7 with each lost a packet, for 24 rounds running, and each witness has a link that loses fewer than 2.
+A process remembers its last 32 rounds with each witness. It stands aside if 7 with each lost a packet, for 24 rounds running, and each witness has a link that loses fewer than 2. Once 7 have, [5 are enough](bugs/a-bad-cable-passes-by-luck.md) for the rest of that wait.
 It returns after 32 rounds with fewer than 2 losses. Standing aside needs no control store, and already moves a host's leads and its etcd member's.
 
 On three real hosts, one run each, the bad host stood aside after 12 s with 35% of its outgoing large packets lost, and 16 s with 25% of all incoming ones.

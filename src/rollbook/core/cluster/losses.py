@@ -10,7 +10,9 @@ from collections.abc import Sequence
 _ROUNDS = 32
 """How many are remembered for each witness."""
 _LOSSY, _UNFIT = 2, 7
-"""Of those, how many must have lost a packet for a closer look, and for the process to stand aside."""
+"""Of those, how many must have lost a packet for a link to be lossy, and for the process to stand aside."""
+_STILL_UNFIT = 5
+"""Once so many have, a few lucky rounds must not start the wait again."""
 _CONFIRMATIONS = 24
 """For how many rounds that must last, so that the witnesses have time to notice losses of their own."""
 
@@ -20,6 +22,8 @@ class Losses:
 
     def __init__(self) -> None:
         self._rounds: dict[str, deque[bool]] = {}
+        self._latest: deque[bool] = deque(maxlen=2 * _ROUNDS)
+        """With whichever witness. One witness's rounds alone are lucky too often to prove a cable sound."""
         self._lossy_witnesses: set[str] = set()
         """Those that last said that they lose packets with all of their own."""
         self._confirmations = 0
@@ -27,11 +31,13 @@ class Losses:
     def note(self, witness: str, witnesses: Sequence[str], *, lost: bool, witness_is_lossy: bool) -> None:
         """A round with one of the present `witnesses` has ended."""
         self._rounds.setdefault(witness, deque(maxlen=_ROUNDS)).append(lost)
+        self._latest.append(lost)
         if witness_is_lossy:
             self._lossy_witnesses.add(witness)
         else:
             self._lossy_witnesses.discard(witness)
-        own = self._lossy_witnesses.isdisjoint(witnesses) and min(self._counts(witnesses)) >= _UNFIT
+        least = _STILL_UNFIT if self._confirmations else _UNFIT
+        own = self._lossy_witnesses.isdisjoint(witnesses) and min(self._counts(witnesses)) >= least
         self._confirmations = self._confirmations + 1 if own else 0
 
     @property
@@ -40,15 +46,15 @@ class Losses:
         return self._confirmations >= _CONFIRMATIONS
 
     def with_any(self, witnesses: Sequence[str]) -> bool:
-        return max(self._counts(witnesses)) >= _LOSSY
+        """One lost packet is reason enough to knock more often."""
+        return any(self._counts(witnesses))
 
     def with_all(self, witnesses: Sequence[str]) -> bool:
         return min(self._counts(witnesses)) >= _LOSSY
 
     def is_cleared_by(self, witness: str) -> bool:
         """Whether a process that stands aside may return: the losses have ended, or are everybody's."""
-        rounds = self._rounds[witness]
-        return witness in self._lossy_witnesses or (len(rounds) == _ROUNDS and sum(rounds) < _LOSSY)
+        return witness in self._lossy_witnesses or sum(self._latest) < _LOSSY
 
     def _counts(self, witnesses: Sequence[str]) -> list[int]:
         return [sum(self._rounds.get(witness, ())) for witness in witnesses] or [0]
