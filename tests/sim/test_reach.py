@@ -11,6 +11,7 @@ from rollbook.core.cluster.placement import host_of, keeper_name, shard_of
 from rollbook.protocol import timing
 from rollbook.protocol.control.hosts import drain
 from rollbook.protocol.control.status import cluster_status, health_problem
+from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.keeper import Keeper
@@ -231,6 +232,30 @@ def test_a_cut_that_lets_some_rows_through_holds_up_no_call_for_long(fault, far,
     script = partial(cut_from_some, fault, far.split(), most_bytes=most_bytes)
     for seed in range(1, 4):
         assert perform(script, seed, hosts=5, **SHAPE) is None, f"seed {seed}"
+
+
+async def a_coordinator_that_has_a_detour_closes_the_gates(stage):
+    """Its pings are small, so they reach every worker directly. A close is not."""
+    worker, links = "h3/w0", frozenset(product(stage.cluster.on("h3"), stage.cluster.on("h0")))
+    stage.cluster.pick_worker = lambda: worker
+    await commit_one(stage, worker)
+    stage.cluster.network.bottlenecks.append(Bottleneck(links, NO_ROW_FITS))
+    await stage.send(worker, prompt_for(stage, "h0")).over
+    for number in range(10):
+        await asyncio.sleep(2)
+        prepared = await stage.prepare(worker, f"d{number}")
+        assert prepared.stall.prepare_s < timing.PING_REPLY / 2, "The close went the direct way."
+        await stage.requests.commit(prepared.name, prepared.epoch)
+    stage.cluster.network.bottlenecks.clear()
+    await stage.health()
+
+
+def test_dropped_large_packets_delay_no_close_once_there_is_a_detour():
+    run = partial(perform, a_coordinator_that_has_a_detour_closes_the_gates, hosts=5, **SHAPE)
+    for seed in range(1, 4):
+        assert run(seed) is None, f"seed {seed}"
+    undone = Plant(Fanout._gather, " and not self._routes.is_detoured(workers[0])", "")
+    assert "the direct way" in str(run(1, undone))
 
 
 async def a_request_takes_a_detour_before_it_is_checked(stage):

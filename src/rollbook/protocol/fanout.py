@@ -131,7 +131,7 @@ class Fanout:
         return self._late.pop(worker, None)
 
     async def _gather(self, host: str, workers: list[str]) -> dict[str, Reply]:
-        if self._direct:
+        if self._direct and not self._routes.is_detoured(workers[0]):
             reply = await _ask_all(self._process, workers, self._request, self._abridged, self._seconds)
             return dict(zip(workers, reply.replies, strict=True))
         if host in self._leads:
