@@ -29,8 +29,8 @@ _WEIGHT = 1 / 8
 """Of the latest ping, in a worker's smoothed delay."""
 _ROUNDS = 3
 """How many examinations in a row must agree, so that one stall or one burst decides nothing."""
-_MOST_ROUNDS = 6
-"""Their delays must add up to so many times `timing.LATE`, so a worker near that bar is watched for longer.
+_LEAST_TOTAL, _MOST_ROUNDS = 6, 8
+"""Their delays must add up to the first times `timing.LATE`, so a worker near that bar is watched for longer.
 One below it costs a checkpoint a few tenths of a second, which is less than its agents' retries would."""
 _AFFORDABLE, _OVERLOADED = 0.8, 0.95
 """Of a core: nobody is taken out if the rest would want more, and all come back if they want the second."""
@@ -101,7 +101,9 @@ class Warden:
         delays: dict[str, list[float]] = {worker: [] for worker in suspects}
 
         def is_costly(worker: str) -> bool:
-            return len(delays[worker]) >= _ROUNDS and sum(delays[worker]) > _MOST_ROUNDS * timing.LATE
+            """Each delay is a sample, so their sum must clear the bar by one more `timing.LATE`."""
+            rounds = len(delays[worker])
+            return rounds >= _ROUNDS and sum(delays[worker]) > max(_LEAST_TOTAL, rounds + 1) * timing.LATE
 
         for _ in range(_MOST_ROUNDS):
             if not all(map(is_costly, suspects)):
