@@ -76,6 +76,7 @@ async def one_held_reply_is_taken_before_another_is_written(stage):
     worker, ended = stage.workers[0], []
     held, scheduler = stage.send(worker), stage.program(worker).scheduler
     (slow := stage.send(worker)).stalls_s = 1
+    held.generate_s = slow.generate_s = 2  # A drawn time could be over before the prepare.
     await stage.until(lambda: held.exchange.call and slow.exchange.call)
     epoch = (await stage.requests.prepare("c", 0, 28, "refuse")).epoch
     await asyncio.sleep(10)
@@ -86,7 +87,7 @@ async def one_held_reply_is_taken_before_another_is_written(stage):
 
 def test_a_held_replys_request_is_ended_after_the_reopening():
     script = one_held_reply_is_taken_before_another_is_written
-    shape = {"generate_s": 2, "latency_s": 0.001, "sync_s": 0.001}  # A longer lull would end the reopening.
+    shape = {"latency_s": 0.001, "sync_s": 0.001}  # A longer lull would end the reopening.
     assert perform(script, 1, **shape) is None
     undone = Plant(Scheduler.when_free, "if self._reopening", "if False")
     assert "ended in the reopening" in str(perform(script, 1, undone, **shape))

@@ -350,7 +350,8 @@ async def its_worker_restarts_with_every_keeper(stage):
 
 @script(Plant(Replica.append, "log.end < request.goal", "False"), "started again")
 async def its_host_is_lost_once_a_copy_has_caught_up(stage):
-    successor = next(host for host in stage.cluster.store.placements[0].voters if host != stage.leader)
+    successor, other = (host for host in stage.cluster.store.placements[0].voters if host != stage.leader)
+    stage.program(keeper_name(other))._process.handed_over.add(0)  # It leaves the lead to the successor.
     stage.world.scheduler.after(12, stage.faults.crash(keeper_name(successor)))
     _, first = await with_a_held_reply(stage, stage.workers[0])
     await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)

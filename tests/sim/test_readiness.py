@@ -34,6 +34,11 @@ async def watching(stage, worker=None):
     return worker
 
 
+async def wait_by_every_clock(stage, seconds):
+    """The product counts its limits by its hosts' clocks, which may run slow."""
+    await asyncio.sleep(seconds / min(life.loop.rate for life in stage.cluster.lives.values()))
+
+
 async def rounds_of(stage, name, *, naming):
     worker = stage.program(on := stage.cluster.pick_worker())
     prepare = Coordinator(worker.process, worker.session).prepare(name, 0, 28, "refuse", naming=naming)
@@ -105,7 +110,7 @@ async def refused_with_no_pause(stage, *, naming):
 async def a_frozen_worker_closes_no_gate(stage):
     await watching(stage)
     thaw = stage.faults.freeze(stage.workers[1])
-    await asyncio.sleep(timing.READY + 0.2)
+    await wait_by_every_clock(stage, timing.READY + 0.2)
     assert await refused_with_no_pause(stage, naming=True) == "worker_unreachable"
     thaw()
     await stage.health()
@@ -125,7 +130,7 @@ async def a_worker_killed_just_now_closes_no_gate_after_a_checkpoint_that_failed
 async def a_stalled_shard(stage, *, naming):
     await watching(stage)
     thaws = [stage.faults.freeze(keeper_name(host)) for host in stage.cluster.hosts if host != stage.leader]
-    await asyncio.sleep(timing.PEER + timing.READY + 0.2)
+    await wait_by_every_clock(stage, timing.PEER + timing.READY + 0.2)
     assert await refused_with_no_pause(stage, naming=naming) == "ledger_unavailable"
     for thaw in thaws:
         thaw()
@@ -145,7 +150,8 @@ async def nor_does_it_for_a_prepare_that_names(stage):
 async def lose_a_sender(stage, name, witness):
     """It freezes as it writes a reply, which its kernel goes on sending. Returns how to thaw it."""
     connection = stage.send(name)
-    connection.lost_s = 0.95 * timing.SEND_LEASE
+    retransmit = connection._retransmit  # The reply gets through in the last moment of its lease.
+    connection._retransmit = lambda _, *rest: retransmit(connection._lease_ends - 0.05, *rest)
     await stage.until(lambda: connection.exchange.written_at < NEVER)
     thaw, lost = stage.faults.freeze(name), Incarnation(name, stage.cluster.store.run.roster[name])
     view = stage.program(witness).process.view
@@ -155,7 +161,7 @@ async def lose_a_sender(stage, name, witness):
 
 async def pause_through_its_lease(stage, thaw):
     prepared = await stage.requests.prepare("c", 0, 28, "keep", naming=True)
-    await asyncio.sleep(timing.SEND_LEASE)
+    await wait_by_every_clock(stage, timing.SEND_LEASE)
     await stage.requests.commit("c", prepared.epoch)
     thaw()
     await stage.health()

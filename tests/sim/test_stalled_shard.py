@@ -24,7 +24,7 @@ def followers(stage):
 
 
 def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
-    """The pause takes 25 s, and the stall 60. Returns the longest waits, and the leader's commands a call."""
+    """The pause takes 25 s, and the stall 60. Returns the longest waits, and how many commands came."""
     ended, asked, answer = [], [], Leader.answer
 
     async def script(stage):
@@ -59,7 +59,7 @@ def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
         assert perform_with_rows(script, 30_000, plant=plant, workers=4) is None
     before_s = max(min(each.admitted_at, at) - each.sent_at for each, at in ended)
     after_s = max(at - each.ready_at for each, at in ended if each.ready_at < NEVER)
-    return before_s, after_s, len(asked) / len(ended)
+    return before_s, after_s, len(asked)
 
 
 @pytest.mark.parametrize(("stalls_after_s", "step_s"), [(10, 0), (27, 0), (27, 0.003)])
@@ -67,7 +67,9 @@ def test_no_call_waits_30_s_before_the_model_or_after_it_and_few_tries_reach_the
     stalls_after_s, step_s
 ):
     before_s, after_s, tries = stall_beside_a_pause(stalls_after_s, step_s=step_s)
-    assert before_s < LONGEST_S > after_s and tries < 100
+    assert (
+        before_s < LONGEST_S > after_s and tries < 2300
+    )  # Most are the worker's own, however many calls wait.
 
 
 def test_rows_in_line_would_each_spend_their_patience_in_turn():
