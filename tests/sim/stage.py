@@ -3,6 +3,7 @@
 import asyncio
 import os
 from dataclasses import replace
+from random import Random
 
 import pytest
 
@@ -16,12 +17,14 @@ from rollbook.sim.faults import Faults
 from rollbook.sim.oracle.verdict import judge
 from rollbook.sim.requests import Requests
 from rollbook.sim.run import play
+from rollbook.sim.shape import Shape
 from rollbook.sim.world import World
 
 LONGEST_S = 300
 QUIET = {"weather": "faulty", "hosts": 3, "workers": 1, "shards": 1, "generate_s": 0.05, "hasty": False}
 QUIET |= {"changes_hosts": False, "spares": 0, "move_bytes_per_s": 1e9, "keepers": 1}
 QUIET |= {"racks": "", "long_turns": False, "quarantine_s": 0}
+CALM = replace(Shape.draw(Random(0)), **QUIET | {"weather": "calm", "clock_skew": 0, "pause_limit_s": 28})
 
 
 class KnownBug(AssertionError):

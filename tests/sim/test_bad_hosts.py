@@ -1,15 +1,19 @@
 """A slow or flapping host must cost no more than a dead one, and a sound one is never taken for either."""
 
 import asyncio
+from collections import defaultdict
 from functools import partial
-from itertools import count
+from itertools import count, cycle
 
 import pytest
 
 from rollbook.core.cluster import balance
 from rollbook.core.cluster.placement import host_of
+from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
+from rollbook.protocol.keepers import warden
 from rollbook.protocol.keepers.examination import Chart, Findings
+from rollbook.protocol.messages import Effort
 from tests.sim.stage import perform
 
 SHAPE = {"hosts": 5, "shards": 5, "quarantine_s": 30, "clock_skew": 0, "churns": False}
@@ -51,9 +55,10 @@ async def checkpoint(stage, hold_s=0):
     return stage.world.now - began - hold_s
 
 
-async def keep_calling(stage, worker):
+async def keep_calling(stage, worker, *, redirects=False):
     while True:
-        await stage.send(worker).over
+        (connection := stage.send(worker)).may_be_redirected = redirects
+        await connection.over
         await asyncio.sleep(0.5)
 
 
@@ -103,6 +108,29 @@ def test_a_host_that_answers_within_a_tenth_of_a_second_keeps_its_calls_and_cost
     assert play(script, seed, generate_s=0.5) is None
 
 
+@pytest.mark.parametrize(
+    ("delays_s", "out"), [([0.13, 0.08, 0.12, 0.09, 0.11, 0.09, 0.05, 0.06], False), ([0.12], True)]
+)
+def test_a_few_unlucky_examinations_quarantine_nobody_and_a_lasting_delay_does(delays_s, out, monkeypatch):
+    found = defaultdict(lambda: cycle(delays_s))
+
+    async def examine(process, suspects):
+        await asyncio.sleep(timing.EXAMINATION)
+        delay_s = next(found[process.name])
+        chart = Chart([0, delay_s, 2 * delay_s], [Effort(0, 0, 0)] * 3)
+        return Findings(dict.fromkeys(suspects, chart), usual_s=0.001, load=0)
+
+    async def script(stage):
+        end = stage.faults.slow_host("h1/k", 0.18)
+        await asyncio.sleep(28)
+        assert bool(run_of(stage).keeps_out("h1/w0")) == out
+        end()
+        await asyncio.sleep(5)
+
+    monkeypatch.setattr(warden, "examine", examine)
+    assert play(script) is None
+
+
 def test_a_slow_worker_is_quarantined_though_it_serves_a_listing():
     async def script(stage):
         with stage.program("h1/w0").being_read():
@@ -128,6 +156,25 @@ def test_calls_on_a_slow_worker_leave_no_doubt_as_it_goes(seed):
             each.cancel()
         end()
         await stage.health()
+
+    assert play(script, seed, generate_s=0.5) is None
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_slow_worker_whose_clients_follow_redirects_sheds_instead_and_refuses_no_checkpoint(seed):
+    async def script(stage):
+        calling = [stage.world.spawn(keep_calling(stage, "h1/w0", redirects=True)) for _ in range(6)]
+        end = stage.faults.slow_host("h1/k", 0.6)
+        for _ in range(3):
+            await asyncio.sleep(10)
+            await checkpoint(stage)
+        calls = stage.world.history.exchanges
+        assert not run_of(stage).conduct and not any(each.error for each in calls)
+        assert stage.world.counts["call.shed"] > len(calls) / 10
+        for each in calling:
+            each.cancel()
+        end()
+        await asyncio.sleep(5)
 
     assert play(script, seed, generate_s=0.5) is None
 

@@ -23,7 +23,7 @@ from rollbook.sim.plants import Plant
 from rollbook.sim.world import digest
 from tests.sim.retrying import Client
 from tests.sim.rolling_steps import committed, opened, state_of_hold, with_a_held_reply
-from tests.sim.stage import perform
+from tests.sim.stage import CALM, perform
 from tests.sim.storage_steps import checkpoint
 
 
@@ -195,7 +195,7 @@ def test_faults_from_before_a_hold_excuse_no_early_lapse():
 
 def test_a_calm_cluster_is_not_sure_of_an_unanswered_request_to_the_one_before_it():
     exchange = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", sent_at=1, admitted_at=1)
-    own, inherited = (Evidence(History([exchange], founded_at=at), 0, calm=True) for at in (0, 5))
+    own, inherited = (Evidence(History([exchange], founded_at=at), CALM) for at in (0, 5))
     assert own.surely_arrived(exchange, Moment(1, 2, 3, 4))
     assert not inherited.surely_arrived(exchange, Moment(1, 2, 3, 4))
 
@@ -210,7 +210,7 @@ def test_an_old_agents_quote_confirms_an_owed_reply_only_once_its_replay_has_beg
     replay.written_at, replay.seen = 4, "cut"
     quote = Exchange(2, Prompt("r", b"next", None, parent="owed"), 2, False, "w", 0, stale=True)
     quote.arrived_at, quote.admitted_at, quote.refusal = 2, NEVER if refusal else 2, refusal
-    evidence = Evidence(History([replay, quote]), 0, calm=True)
+    evidence = Evidence(History([replay, quote]), CALM)
     assert evidence.old_agent_may_confirm(2, SimpleNamespace(id="owed", rollout="r"), NEVER) == excused
 
 

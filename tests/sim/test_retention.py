@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.cluster.space import Room, Thresholds, publish
@@ -17,7 +18,9 @@ from rollbook.protocol.messages import Listen
 from rollbook.protocol.news import tell
 from rollbook.protocol.view import View
 from rollbook.sim.history import Exchange, History, Pause, Prompt, Rewind, Word
+from rollbook.sim.oracle.freeing import may_be_freed
 from rollbook.sim.plants import PLANTS, Plant
+from rollbook.sim.world import World
 from tests.sim.stage import perform
 from tests.sim.storage_steps import stale_after_two_restores
 
@@ -166,9 +169,18 @@ def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
 
 
 @pytest.mark.parametrize(
-    ("life", "state", "freed"), [(1, "rewound", True), (2, "rewound", False), (1, "no", False)]
+    ("life", "state", "lost", "freed"),
+    [
+        (1, "rewound", True, True),
+        (2, "rewound", True, False),
+        (1, "no", True, False),
+        (1, None, True, False),
+        (1, "rewound", False, False),
+    ],
 )
-def test_only_a_rewind_of_its_own_life_lets_a_row_go_before_a_frozen_worker_sends_it(life, state, freed):
+def test_only_a_rewind_of_its_own_life_lets_a_row_go_before_a_lost_worker_sends_it(life, state, lost, freed):
     rewind = Rewind("r", 1, life, Pause("base", 1, 28, 0, {}), "id", False, 3, 4, state, [(state, life, 4)])
-    sent = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", 2)
-    assert History(rewinds=[rewind]).may_be_freed(sent) == freed
+    sent = Exchange(1, Prompt("r", b"", None), 1, False, "h0/w0", 2, sender=Incarnation("h0/w0", 1))
+    world = World(1, tracing=False)
+    world.history = History(rewinds=[rewind], left_roster={sent.sender: 2.5} if lost else {})
+    assert may_be_freed(world, sent) == freed

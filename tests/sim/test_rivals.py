@@ -5,6 +5,7 @@ import pytest
 from rollbook.sim.history import Exchange, History, Prompt
 from rollbook.sim.oracle.adoption import _had_rivals
 from rollbook.sim.oracle.evidence import Evidence
+from tests.sim.stage import CALM
 
 
 @pytest.mark.parametrize(
@@ -17,7 +18,7 @@ def test_a_rival_is_a_try_that_the_retry_may_as_well_follow(other, source, retry
         Exchange(number, prompt, 1, bool(count), "w", 0, count, arrived_at=number, orphaned_at=3)
         for number, count in enumerate((other, source, retry))
     ]
-    evidence = Evidence(History(tries), 0, calm=True)
+    evidence = Evidence(History(tries), CALM)
     assert not _had_rivals(evidence, tries[1]), "No retry has replaced it."
     tries[1].refusal = "call_replaced"
     assert _had_rivals(evidence, tries[1]) == allowed

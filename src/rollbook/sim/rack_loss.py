@@ -6,6 +6,7 @@ from itertools import count, product
 from rollbook.core.cluster.placement import host_of, shard_of
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
+from rollbook.sim.connection import Connection
 from rollbook.sim.faults import Faults
 from rollbook.sim.history import NEVER
 from rollbook.sim.trainer import Trainer
@@ -58,6 +59,8 @@ class RackLoss:
         while world.now < until:
             connection = fleet.send(prompt, fleet.timeline, worker, marked=False, pinned=False)
             await asyncio.shield(connection.over)
+            if connection.exchange.worker != worker and not connection.exchange.read:
+                connection = await self._retry_if_shed_into_the_rack(connection, worker)
             call = connection.exchange
             if not call.read:
                 world.fail("racks", f"{call} failed outside the lost rack: {call.error}.")
@@ -67,3 +70,12 @@ class RackLoss:
                 world.fail("racks", f"{call} waited {waited_s:.2f} s outside the lost rack.")
             prompt = fleet.next_prompt(call)
             await asyncio.sleep(world.about(0.3))
+
+    async def _retry_if_shed_into_the_rack(self, first: Connection, worker: str) -> Connection:
+        """A late worker redirects first tries, and needs a moment to learn that their taker has gone."""
+        sent = first.exchange
+        if host_of(sent.worker) not in self._cluster.written_off:
+            return first
+        retry = self._fleet.send(sent.prompt, sent.timeline, worker, marked=True, pinned=False, count=1)
+        await asyncio.shield(retry.over)
+        return retry

@@ -4,16 +4,16 @@ from contextlib import suppress
 
 from rollbook.core.errors import ApiError
 from rollbook.core.request import Receipt
-from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.loop import Loop
+from rollbook.sim.oracle import limits
 from rollbook.sim.world import World
 
-_SURELY_IN_TIME_S = timing.RECEIPT / timing.CLOCK_RATIO
+_SURELY_IN_TIME_S = limits.RECEIPT_S / limits.CLOCK_RATIO
 """No worker that stays in the roster stops waiting for a receipt sooner."""
 
 
@@ -62,6 +62,8 @@ class Outbox:
                 await records.give_receipts(shards, word.rollout, (receipt,))
                 if shards.timeline == receipt.timeline:
                     word.answered_at = self._world.now
+                    if sent:
+                        sent.receipted_at = self._world.now
                     if sent and self._world.now < sent.written_at + _SURELY_IN_TIME_S:
                         sent.seen = "taken"
 

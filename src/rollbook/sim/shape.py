@@ -5,7 +5,12 @@ from functools import cached_property
 from random import Random
 from typing import Literal
 
+from rollbook.core.cluster.quarantine import USUAL_S
+
 Weather = Literal["calm", "faulty", "disaster"]
+
+USUAL_LIMIT_S = 28
+"""Of a pause and of a hold, unless a trainer sets another."""
 
 PROCESS_FAULTS = (
     *("crash", "freeze", "coma", "straggler", "stop"),
@@ -43,6 +48,8 @@ PROVING_HABITS = (
 REWINDING_HABITS = ("serves_old_keys", "late_rewinds", "relapses")
 ROLLING_HABITS = ("late_snapshots", "hasty_commits")
 HOLDING_HABITS = ("safe_points", "hold_limits")
+# How `Runner` checkpoints, and how the clients that it gives its agents behave.
+RUNNER_HABITS = ("by_receipt", "keys", "request_ids", "keep_doubts", "reopens", "goes_on")
 
 
 @dataclass(frozen=True)
@@ -89,7 +96,8 @@ class Shape:
     """If it churns, the trainer deletes everything at the end."""
     archive_s: float = 0.0
     """How long a request to an archive's storage takes."""
-    quarantine_s: float = 0.0
+    quarantine_s: float = USUAL_S
+    """At 0, no worker is quarantined or sheds calls, and no keeper hands a lead over."""
     racks: str = ""
     """A letter for each host. After healing, a rack is then lost for good, if there are three."""
     names_racks_late: bool = False
@@ -123,7 +131,7 @@ class Shape:
             faults=() if calm else faults,
             habits=some(HABITS, 0.55) + (() if calm else some(BAD_HABITS, 0.7 if long else 0.35)),
             fault_gap_s=random.choice([0.4, 1, 2.5]) * max(1, pace / 2),
-            pause_limit_s=28 if long or calm else random.choice([0.3, 1, 2, 5]),
+            pause_limit_s=USUAL_LIMIT_S if long or calm else random.choice([0.3, 1, 2, 5]),
             think_s=random.choice([0.1, 0.3, 0.6]) * pace,
             generate_s=random.choice([0.05, 0.2, 0.5]) * pace,
             latency_s=random.choice([0.0002, 0.002, 0.01]),
@@ -169,6 +177,7 @@ class Shape:
         if Random(duration_s + 53).random() < 0.2:
             shape = replace(shape, habits=(*shape.habits, "tree_search"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
+        shape = shape._with_defaults(Random(duration_s + 61))._with_a_crowd(Random(duration_s + 62))
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
 
@@ -190,12 +199,26 @@ class Shape:
         )
 
     def _with_bad_hosts(self, random: Random) -> "Shape":
+        """A short quarantine lets a worker come back, and go out again, while the faults last."""
         if self.weather == "calm":
-            return replace(self, quarantine_s=30)
-        if random.random() > 0.3:
             return self
+        if random.random() > 0.4:
+            return replace(self, quarantine_s=0) if random.random() < 0.15 else self
         faults = self.faults + tuple(name for name in BAD_HOST_FAULTS if random.random() < 0.6)
-        return replace(self, faults=faults, quarantine_s=random.choice([0.3, 1]))
+        return replace(self, faults=faults, quarantine_s=random.choice([0.3, 1, USUAL_S]))
+
+    def _with_defaults(self, random: Random) -> "Shape":
+        """A run as users have it: under `Runner`, with no timeout, pause limit or quarantine shortened."""
+        if random.random() > 0.4:
+            return self
+        habits = tuple(dict.fromkeys(self.habits + RUNNER_HABITS))
+        return replace(self, habits=habits, hasty=False, pause_limit_s=USUAL_LIMIT_S, quarantine_s=USUAL_S)
+
+    def _with_a_crowd(self, random: Random) -> "Shape":
+        """Enough agents that a slow worker has calls to shed. Each thinks for longer, to bound the cost."""
+        if random.random() > 0.05:
+            return self
+        return replace(self, agents=random.randint(12, 30), think_s=2 * self.think_s)
 
     def _with_rolls(self, random: Random) -> "Shape":
         habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))

@@ -25,6 +25,8 @@ from rollbook.sim.world import World
 
 _RECOVERY_S = 90.0
 """Room for a pause that a late request began, and for every timeout to run out in turn."""
+_LONGEST_REST = 4
+"""Times `quarantine_s`: how long the manual lets a starved keeper stay aside after its fault has ended."""
 _STALL_S = 8.0
 
 
@@ -41,6 +43,7 @@ class Story:
         self._goal = ""
         self._deadline: Timer | None = None
         self._due_at = NEVER
+        self._waited_for_rests = False
 
     async def run(self) -> None:
         world, shape = self._world, self._world.shape
@@ -127,6 +130,10 @@ class Story:
             self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:
+        if not self._waited_for_rests and self._cluster.has_resting_keeper():
+            self._waited_for_rests = True
+            self._give_up_in(_LONGEST_REST * self._world.shape.quarantine_s)
+            return
         if self._world.counts["fault.disaster"] and any(log.unmended for *_, log in copies(self._cluster)):
             self._accept_stall()  # Old damage shows only once it is read.
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
@@ -247,6 +254,9 @@ class Story:
 
     def _lagging_copy(self) -> str | None:
         cluster = self._cluster
+        for host, shard, log in copies(cluster):
+            if log.behind:  # Its book could not be compared.
+                return f"the copy of shard {shard} on {host} is still being folded"
         firsts = {(host, shard): log.first for host, shard, log in copies(cluster)}
         for shard, confirmed in cluster.confirmed.items():
             for host in cluster.store.placements[shard].voters:

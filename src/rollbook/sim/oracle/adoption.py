@@ -34,8 +34,8 @@ def _check_right_to(evidence: Evidence, adopter: Exchange, source: Exchange) -> 
     for word in evidence.words[source.timeline, source.prompt.rollout]:
         if word.kind != "ack" and source.admitted_at < word.asked_at and word.answered_at < adopter.sent_at:
             raise Violation("adoption", f"{what}, after the trainer's {word.kind}.")
-    if source.refusal == "ledger_unavailable":
-        return
+    if source.refusal == "ledger_unavailable" and source.generated_at <= source.orphaned_at:
+        return  # A finished reply that could not be stored in time is kept for its retry.
     late_s = _WINDOW_S + _SLACK_S if evidence.calm else NEVER
     if not _had_rivals(evidence, source) and not any(
         pause.began_at < source.orphaned_at <= pause.ended_at + late_s

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from rollbook.core.commands import Row
 from rollbook.core.lineage import Link
-from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Listing, Prompt
+from rollbook.sim.oracle import limits
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 from rollbook.sim.oracle.forks import has_prefix
 
@@ -82,7 +82,9 @@ def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:
 
 def _known_by(send: Exchange) -> float:
     """When its worker knew its outcome at the latest. A receipt comes after the socket has been let go."""
-    return send.settled_at + timing.RECEIPT * send.by_receipt
+    if not send.by_receipt:
+        return send.settled_at
+    return max(send.settled_at, min(send.receipted_at, send.settled_at + limits.RECEIPT_S))
 
 
 def _may_be_asked_again(evidence: Evidence, call: str | None, quote: Exchange) -> bool:
@@ -136,7 +138,8 @@ def _was_given_again(evidence: Evidence, quote: Exchange, links: dict[str, Link]
 
 def _may_be_sent(evidence: Evidence, send: Exchange, quote: Exchange) -> bool:
     """It was written, or its worker may not yet have told the ledger otherwise when `quote` came."""
-    untold = quote.arrived_at < send.served_until + timing.PEER or send.sender in evidence.history.left_roster
+    told_by = send.served_until + evidence.outcome_s
+    untold = quote.arrived_at < told_by or send.sender in evidence.history.left_roster
     return send.ready_at < quote.admitted_at and (send.written_at < NEVER or untold)
 
 

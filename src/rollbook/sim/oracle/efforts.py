@@ -17,7 +17,8 @@ def check_efforts(evidence: Evidence, counts: Counter[str]) -> None:
     rows += (row for pause in history.pauses.values() for row in (pause.rows or {}).values())
     for row in rows:
         if made := history.calls.get(row.id):
-            _check_date(row, row.arrived_ms or 0, made.exchange.arrived_at, made.exchange)
+            reached_at = made.exchange.arrived_at - made.exchange.waited_s
+            _check_date(row, row.arrived_ms or 0, reached_at, made.exchange)
             _check_failure(row, made.exchange)
             if row.data:
                 _check_reply(row, made)

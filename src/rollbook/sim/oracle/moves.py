@@ -6,6 +6,7 @@ from rollbook.core.cluster.placement import Placement, shard_of
 from rollbook.core.cluster.run import Run
 from rollbook.sim.disk import Drive
 from rollbook.sim.history import NEVER
+from rollbook.sim.oracle.freeing import may_be_freed
 from rollbook.sim.oracle.racks import misplaced
 from rollbook.sim.world import World
 
@@ -60,7 +61,7 @@ class Moves:
             for each in world.history.exchanges
             if world.history.founded_at < each.written_at < before
             and not each.replay
-            and not world.history.may_be_freed(each)
+            and not may_be_freed(world, each)
             and shard_of(each.prompt.rollout, world.shape.shards) == shard
         ]
         drives = [self._drives[host] for host in placement.voters]

@@ -1,7 +1,6 @@
 """Every check of a finished history."""
 
 from collections import Counter
-from functools import partial
 
 from rollbook.sim.oracle import (
     adoption,
@@ -29,15 +28,12 @@ def judge(world: World, *, count_known_bugs: bool = False) -> None:
     try:
         lives.place(history, world.logs)
         rewinds.check_rewinds(history)
-        weigh = partial(
-            Evidence, clock_skew=shape.clock_skew, calm=shape.weather == "calm", shards=shape.shards
-        )
         if history.families:
-            forks.check_answers(weigh(history))
+            forks.check_answers(Evidence(history, shape))
         for pause in history.pauses.values():
             checkpoints.check_totals(pause)
         for view in lives.views(history):
-            evidence = weigh(view)
+            evidence = Evidence(view, shape)
             _check(evidence, world.counts)
             known_bugs += evidence.known_bugs
         for bug in known_bugs:
