@@ -18,3 +18,17 @@ A client asks every 12 s, and gives a try up at the third denial in a row. The l
 No answer is no denial. The sandbox's own network may be frozen, and a balancer refuses probes while a lone host drains. Then the try stays, but nothing puts the agent's timeout off.
 
 A client whose address is one listed worker's asks nothing, so direct calls cost what they did. Each other call that waits costs a request and a read every 12 s. That was not measured under load.
+
+## A call that is cut
+
+To a worker, a balancer's cut looks like any client's leaving.
+
+| Keep the generation for 10 s if | Verdict |
+| --- | --- |
+| The request has a proxy's headers | A tunnel adds none |
+| It has been silent for about 60 s | Each balancer has its own limit |
+| **It has a key, and its `from` does not show a direct connection** | A cancel under a key, by a bare SDK or behind an address translator, now costs up to 10 s more of the model |
+
+At first any equal request could adopt such a generation, as after a pause. But the long draws are the ones that get cut, so that would have biased the samples beside it. Only a retry with the same key may, which took one more field in the ledger.
+
+Such a retry also asks the first try's worker for the generation if that has frozen, and so can wait up to 5 s before it draws afresh.

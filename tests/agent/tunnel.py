@@ -21,7 +21,7 @@ class Tunnel(ExitStack):
         """While it is clear, replies stay in the tunnel."""
         self.keeps_a_reply = threading.Event()
         self.swallows_receipts = False
-        self._clients, self._delay = [], None
+        self._clients, self._far_ends, self._delay = [], [], None
         self.passing.set()
         self.callback(self.passing.set)
         self.callback(_end, self._door)
@@ -35,14 +35,23 @@ class Tunnel(ExitStack):
 
     def drop_clients(self):
         """The workers hear nothing of it."""
-        while self._clients:
-            _end(self._clients.pop())
+        clients, self._clients = self._clients, []  # A client may be back before the last is dropped.
+        for sock in clients:
+            _end(sock)
+
+    def cut(self):
+        """Closes both ends of every connection, as a balancer does that allows only so much silence."""
+        far_ends, self._far_ends = self._far_ends, []
+        for sock in far_ends:
+            _end(sock)
+        self.drop_clients()
 
     def _accept(self):
         with suppress(OSError):
             while True:
                 client, worker = self._door.accept()[0], socket.create_connection(next(self._workers))
                 self._clients.append(client)
+                self._far_ends.append(worker)
                 for source, target in (client, worker), (worker, client):
                     self.callback(_end, source)
                     in_background(self._carry, source, target)

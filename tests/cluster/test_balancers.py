@@ -11,11 +11,6 @@ from tests.support.scene import RETRY
 from tests.support.waiting import PATIENCE_S, until
 
 
-class CutOff(AssertionError):
-    """The failure that a test here is expected to have."""
-
-
-@pytest.mark.xfail(strict=True, raises=CutOff, reason="A generation is kept only around a checkpoint.")
 def test_a_keyed_call_that_a_balancer_cuts_adopts_its_generation(own_scene):
     agent, key = own_scene.agent(), {"Idempotency-Key": "only"}
     agent.generating(key).close()
@@ -23,8 +18,7 @@ def test_a_keyed_call_that_a_balancer_cuts_adopts_its_generation(own_scene):
     retry = agent.send(key | RETRY)
     agent.let_generate()
     retry.answer().ok()
-    if agent.generated > 1:
-        raise CutOff
+    assert agent.generated == 1
 
 
 def test_a_lone_hosts_restart_ends_no_stream_that_no_sdk_would_retry(upstream, tmp_path):
@@ -48,5 +42,14 @@ def test_a_lone_hosts_restart_ends_no_stream_that_no_sdk_would_retry(upstream, t
             with suppress(subprocess.TimeoutExpired):
                 restart.wait(PATIENCE_S)  # It outlasts `drain_s`.
             upstream.stalled.discard("r")
-            if b"worker_stopping" in stream.answer().body:
-                raise CutOff
+            assert b"worker_stopping" not in stream.answer().body
+
+
+@pytest.mark.parametrize("other", [{}, {"Idempotency-Key": "other"}])
+def test_no_other_request_adopts_it_since_long_draws_are_the_ones_that_get_cut(scene, other):
+    agent = scene.agent()
+    agent.generating({"Idempotency-Key": "only"}).close()
+    agent.wait_for_fates("abandoned")
+    agent.let_generate()
+    agent.ask(other).ok()
+    assert agent.generated == 2

@@ -1,9 +1,9 @@
 """Which new call gets the generation of which abandoned one.
 
-A sandbox's snapshot may drop its connections, and a slow ledger may fail a finished reply. The abandoned
-call's worker then keeps the generation, as an *orphan*, and the shard names it to one equal request. The
-tokens go from worker to worker. The shard has no clock, so it may name an orphan that has expired, and the
-new call then generates afresh.
+A sandbox's snapshot may drop its connections, a balancer may cut a silent one, and a slow ledger may fail a
+finished reply. The abandoned call's worker then keeps the generation, as an *orphan*, and the shard names it
+to one equal request. The tokens go from worker to worker. The shard has no clock, so it may name an orphan
+that has expired, and the new call then generates afresh.
 """
 
 from collections.abc import Sequence
@@ -12,6 +12,7 @@ from rollbook.core import commands, facts
 from rollbook.core.call import DROPPED, OPEN, Call
 from rollbook.core.commands import Answer, Interruption, Orphan
 from rollbook.core.lineage import Link
+from rollbook.core.request import CallRequest
 from rollbook.core.shard.state.book import Book
 from rollbook.core.shard.state.entry import Entry
 
@@ -45,8 +46,15 @@ def was_held(book: Book, call: Call) -> bool:
     return cut or call.rollout in roll.holds or _is_marked(call)
 
 
+def may_be_cut(request: CallRequest) -> bool:
+    """Whether a balancer may have closed its connection, so that its client is back at once with its key."""
+    return bool(request.key) and not request.direct
+
+
 def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
-    """Whether a snapshot may be why this open call is retried, though its worker has yet to notice."""
+    """Whether a snapshot or a cut may be why this open call is retried before its worker has noticed."""
+    if may_be_cut(retry.request) and call.key == retry.request.key:
+        return True
     adopts = bool(call.adoption and call.adoption.source)
     met_pause = call.arrived_in < retry.epoch or _is_marked(call) or adopts
     return (retry.after_pause and met_pause) or (retry.in_roll and was_held(book, call))
@@ -57,7 +65,8 @@ def leave_orphan(entry: Entry, call: Call, cause: str, interruption: Interruptio
     left = call.state is DROPPED and (cause in LEFT or interruption == "delay")
     given_up = call.adoption and call.adoption.given_up
     if left and not given_up and (interruption != "roll" or was_held(entry.book, call)):
-        entry.add(facts.Orphaned(call.rollout, call.id))
+        only_cut = interruption == "cut" and not (entry.book.summary.roll and was_held(entry.book, call))
+        entry.add(facts.Orphaned(call.rollout, call.id, for_its_key=only_cut))
 
 
 def hand_back(entry: Entry, call: Call) -> None:
@@ -86,7 +95,9 @@ def verdict(book: Book, outcome: commands.Settle) -> Answer:
     return commands.Done()
 
 
-def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted: bool) -> Call | None:
+def choose(
+    equal: Sequence[Call], key: bytes | None, parent: Link, replaced: str | None, *, evicted: bool
+) -> Call | None:
     """For a new call: the orphan of the one that it replaced, or else the latest.
 
     `evicted` says that the replaced call was still open, and that a snapshot may have dropped its connection
@@ -97,6 +108,7 @@ def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted
         for call in reversed(equal)
         if ((call.adoption and call.adoption.orphaned) or (evicted and call.id == replaced))
         and call.parent.id == parent.id
+        and (call.key == key or not (call.adoption and call.adoption.for_its_key))
     ]
     return max(orphans, key=lambda call: call.id == replaced, default=None)
 

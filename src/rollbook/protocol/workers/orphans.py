@@ -1,4 +1,4 @@
-"""The generations that a worker keeps for calls which a snapshot, a retry or a slow ledger ended.
+"""The generations that a worker keeps for calls which a snapshot, a balancer, a retry or a slow ledger ended.
 
 Each goes to the first call that asks for it, and to no other. That call may itself be abandoned while it
 waits, and then its wait is an orphan too, so a generation lasts through any number of snapshots.
@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 from rollbook.core import commands
 from rollbook.core.commands import Draft, Interruption
 from rollbook.core.errors import ApiError, Elsewhere, WorkerStarved
-from rollbook.core.shard.adoption import LEFT
+from rollbook.core.request import CallRequest
+from rollbook.core.shard.adoption import LEFT, may_be_cut
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Adopt, Generated, Gone, Reply, Unfinished
@@ -76,7 +77,7 @@ class Orphans:
                     orphan.expire_in(timing.ADOPTION)
         self._checkpoint = gate.epoch if gate.closed or gate.rolling else math.inf
 
-    def interruption(self, error: ApiError, arrived: float) -> Interruption | None:
+    def interruption(self, error: ApiError, request: CallRequest, arrived: float) -> Interruption | None:
         """What may have made a call end so, with nothing sent. Only the shard knows whom a roll holds."""
         is_late = error.code == "ledger_unavailable" or isinstance(error, WorkerStarved)
         if is_late and not isinstance(error, Elsewhere):
@@ -85,12 +86,15 @@ class Orphans:
             return None
         if self._gate.closed or (self.after_pause and arrived <= self._reopened_at):
             return "pause"
+        if may_be_cut(request):
+            return "cut"
         # As in a roll, it is the shard that knows whether the retry may have been another client's.
         return "roll" if self._gate.rolling or error.code == commands.DISPLACED.code else None
 
-    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Caller, *, replaced: bool) -> None:
+    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Caller, *, from_now: bool) -> None:
+        """Unless `from_now`, a pause has ended the call, and the wait counts from the reopening."""
         since = (
-            math.inf if self._gate.closed else now() if self._gate.rolling or replaced else self._reopened_at
+            math.inf if self._gate.closed else now() if self._gate.rolling or from_now else self._reopened_at
         )
         orphan = self._kept[call] = _Orphan(draft, caller.outlast(), since + timing.ADOPTION)
         draft.add_done_callback(lambda _: orphan.changed.fire())

@@ -273,6 +273,8 @@ class Branch:
                 change(fact.call, interrupted=True)
             case facts.Orphaned():
                 change(fact.call, orphaned=fact.on, given_up=not fact.on)
+                if fact.for_its_key:
+                    change(fact.call, for_its_key=True)
             case facts.Adopted():
                 if (own := self.calls[fact.call].adoption) and own.source:
                     change(own.source, adopter=None)
