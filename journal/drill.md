@@ -175,7 +175,7 @@ requests in a timeline it does so for an even share of the rollouts, and past 4 
 Some cases cannot be judged from what the clients saw. The report counts them by reason, most of them on its `not judged` line.
 A promise is `untested`, and the run fails, if [under 90% of a rule's cases](checks-on-real-clusters.md#a-floor-under-what-is-judged) away from faults were judged.
 
-- **`rollouts whose samples cannot be foretold`.** One has a call that is still undecided or that no client's socket got,
+- **`rollouts whose samples cannot be foretold`.** One has a call that is still undecided or a sample with a call that no client's socket got,
   or its agent is not scripted.
 - **`unread replies that nothing yet speaks against`.** The rollout is still live, and its agent has been stopped or frozen
   since that reply.

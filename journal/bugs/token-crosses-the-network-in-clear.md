@@ -13,6 +13,6 @@ Any other file off loopback that does not choose is refused, with both lines in 
 
 **Rejected.** Turning TLS on for those: the hosts would start, and every agent would fail. Sparing hosts that have data: the refusal would come when a disk is replaced, and a deleted line would turn TLS off in silence.
 
-**Cost.** A cluster in clear needs one line at its upgrade. Agents of a new cluster need the CA, and workers spend CPU on TLS, which was not measured. The drill speaks only plain HTTP, so its cluster needs `--no-https`.
+**Cost.** A cluster in clear needs one line at its upgrade. Agents of a new cluster need the CA, and workers spend CPU on TLS, [which was measured only roughly](../checks-on-real-clusters.md#https).
 
 **Test.** `tests/security/test_init.py`, `test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so` and the two after it.

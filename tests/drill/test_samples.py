@@ -142,6 +142,15 @@ def test_a_cluster_that_keeps_a_reply_that_no_agent_read(real_run):
     assert "lacked reply trained on" in Report.of(record).verdicts[5].violations
 
 
+def test_a_reply_that_only_a_proxy_got_leaves_the_rollouts_samples_judged(real_run):
+    record = records.load(real_run)
+    history, [sample] = History(record), lone_sample(record)
+    audit = next(history.listings("audit"))
+    audit.rows.append(replace(history.audit(audit.timeline)[sample.calls[-1]], id="only a proxy got it"))
+    sample.tokens = records.digest([1, 2, 3])
+    assert "altered sample tokens" in Report.of(record).verdicts[1].violations
+
+
 def test_a_cluster_that_alters_a_checkpoints_sample(real_run):
     record = records.load(real_run)
     [reading] = [each for each in record.samples if each.checkpoint]

@@ -46,11 +46,17 @@ def check(history: History, verdict: Verdict) -> None:
         for listed, samples in found:
             delivered = {row.id for row in listed if row.fate == "delivered"}
             verdict.meet(_RULE)
-            if delivered - truth.keys() or any(row.fate in ("open", "in_doubt") for row in listed):
+            # A reply that only a proxy got cannot be played again, which matters only if a sample has it.
+            unknown = (
+                delivered.intersection(call for sample in samples for call in sample.calls) - truth.keys()
+            )
+            if unknown or any(row.fate in ("open", "in_doubt") for row in listed):
                 near = history.met_a_fault(rollout)
                 verdict.pass_over(_RULE, "rollouts whose samples cannot be foretold", near_a_fault=near)
             else:
-                _Rollout(rollout, listed, {call: truth[call] for call in delivered}, verdict).check(samples)
+                _Rollout(
+                    rollout, listed, {call: truth[call] for call in delivered & truth.keys()}, verdict
+                ).check(samples)
 
 
 def _check_ledger(history: History, reading: Samples, ledger: dict[str, Row], verdict: Verdict) -> None:
