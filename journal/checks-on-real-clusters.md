@@ -68,4 +68,4 @@ Three more changes had been read only by their authors.
 
 ## Expected failures
 
-Twenty-two cases outside the simulator's and the core's tests named no exception. Each was run without its mark, and failed where it was meant to.
+Twenty-two cases outside the simulator's and the core's tests named no exception. Each was run without its mark, and failed where it was meant to. `tests/test_harness.py` refuses any mark under `tests/` that is not strict or names none.

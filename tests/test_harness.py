@@ -1,5 +1,6 @@
 """The test run itself ends, however it was started and whatever a test waits for."""
 
+import ast
 import asyncio
 import os
 import re
@@ -87,3 +88,44 @@ async def test_the_steady_clock_counts_waits_and_no_work():
         async with aiohttp.request("GET", url) as response:
             assert response.status == 200
         assert time.monotonic() - began == pytest.approx(2, abs=0.05)
+
+
+def test_every_expected_failure_is_strict_and_names_its_exception():
+    """Otherwise a test that is merely broken, or that has come to pass, would go on as a known bug."""
+    loose = []
+    for folder, folders, files in os.walk(Path(__file__).parent):
+        folders[:] = [name for name in folders if name not in (".venv", "node_modules")]
+        for file in (Path(folder, name) for name in files if name.endswith(".py")):
+            loose += [f"{file}:{line}" for line in loose_marks(file.read_text())]
+    assert loose == []
+
+
+def loose_marks(source):
+    nodes = list(ast.walk(ast.parse(source))) if "xfail" in source else []
+    sound = set()
+    for call in (node for node in nodes if isinstance(node, ast.Call)):
+        given = {each.arg: ast.unparse(each.value) for each in call.keywords}
+        named = not {"None", "Exception", "BaseException"} & {
+            *re.findall(r"[\w.]+", given.get("raises", "None"))
+        }
+        if given.get("strict") == "True" and named and "run" not in given:
+            sound.add(call.func)
+    marks = (node for node in nodes if "xfail" in (getattr(node, "attr", None), getattr(node, "id", None)))
+    return [node.lineno for node in marks if node not in sound]
+
+
+@pytest.mark.parametrize(
+    ("mark", "loose"),
+    [
+        ("pytest.mark.xfail(strict=True, raises=(KeyError, AssertionError))", False),
+        ("pytest.mark.xfail", True),
+        ("pytest.xfail('why')", True),
+        ("xfail(strict=True)", True),
+        ("pytest.mark.xfail(raises=KeyError)", True),
+        ("pytest.mark.xfail(strict=False, raises=KeyError)", True),
+        ("pytest.mark.xfail(strict=True, raises=Exception)", True),
+        ("pytest.mark.xfail(strict=True, raises=KeyError, run=False)", True),
+    ],
+)
+def test_a_loose_mark_is_found_however_it_is_written(mark, loose):
+    assert loose_marks(mark) == [1] * loose
