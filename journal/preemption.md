@@ -71,6 +71,7 @@ With 4,000 agents in the trainer's process, whose snapshots take 1 s, 512 at onc
 
 A snapshot that has begun may take its whole limit. 
 SIGTERM to every node just after a plain trainer's checkpoint waits out the notice, since nothing says that no other is coming.
+Stopping at once if no call has come since would be a guess: the trainer may have trained a step meanwhile, and still commit it. SIGINT says so, and a `Runner` does.
 
 ## The last moments before a notice
 

@@ -70,3 +70,12 @@ def test_it_stops_with_no_checkpoint_at_the_notices_end_or_at_sigint(start, noti
     _, [node] = start(1, notice_s)
     node.send_signal(number)
     assert node.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="Nothing says that it was the last.")
+def test_it_stops_at_once_if_a_plain_trainer_has_just_taken_its_last_checkpoint(start):
+    book, [node] = start(1, notice_s=3600)
+    with book.checkpoint("last", wait_saved=True):
+        pass
+    node.terminate()
+    assert node.wait(15) == 0

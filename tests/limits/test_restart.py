@@ -4,7 +4,8 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
 from unittest.mock import AsyncMock, MagicMock, Mock
@@ -24,6 +25,7 @@ from rollbook.system.release import release
 from tests.host.support import make_config
 from tests.support.cluster import health
 from tests.support.http import bearer, fetch
+from tests.support.scene import RETRY
 from tests.support.sdk import HELLO, agents_calling
 from tests.support.waiting import PATIENCE_S, until
 
@@ -107,6 +109,69 @@ def test_a_restart_waits_for_an_open_call_that_outlasts_the_drain(scene):
         assert late.ask(at=worker).ok()
         early.let_generate()
         assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+
+
+@pytest.fixture
+def lone(start_scene):
+    """One host, with the `drain_s` that is given."""
+
+    @contextmanager
+    def start(drain_s):
+        with start_scene(hosts=1, workers=1) as scene:
+            config = scene.cluster.dir / "rollbook.toml"
+            config.write_text(f"drain_s = {drain_s}\n{config.read_text()}")
+            with restart(scene.cluster.hosts[0]) as command:
+                assert command.wait(4 * PATIENCE_S) == 0
+            yield scene
+
+    return start
+
+
+def test_a_lone_host_restarts_between_two_calls_of_an_agent_that_never_stops(lone):
+    with lone(drain_s=3600) as scene, restart(scene.cluster.hosts[0]) as command:
+        agent, deadline = scene.agent(), time.monotonic() + 2 * PATIENCE_S
+        while command.poll() is None and time.monotonic() < deadline:
+            with suppress(ConnectionError):
+                agent.ask(user=str(time.monotonic()))
+            time.sleep(0.1)
+        assert command.poll() == 0
+
+
+def test_a_lone_host_that_is_leaving_still_takes_a_pauses_commit(lone):
+    with lone(drain_s=0) as scene:
+        (checkpoint := scene.checkpoint()).prepare().ok()
+        log = scene.cluster.dir / "h0/node.log"
+        drains = log.read_text().count("Draining")
+        with restart(scene.cluster.hosts[0]) as command:
+            until(lambda: log.read_text().count("Draining") > drains, "the worker to leave")
+            assert checkpoint.commit().ok()["state"] == "committed" and command.wait(4 * PATIENCE_S) == 0
+
+
+class Cut(AssertionError):
+    """A call has had to spend a retry."""
+
+
+@pytest.mark.parametrize(
+    "may_retry",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=Cut, reason="No two workers overlap.")
+        ),
+    ],
+)
+def test_a_lone_hosts_restart_serves_a_call_that_outlasts_the_drain(lone, may_retry):
+    """A retry that comes at once waits for the next worker, and is not refused too."""
+    with lone(drain_s=0) as scene:
+        agent, [host] = scene.agent(), scene.cluster.hosts
+        call = agent.generating()
+        with restart(host) as command:
+            is_cut = call.has_bytes(PATIENCE_S) and call.answer().status == 503
+            retry = agent.send(RETRY)
+            agent.let_generate()
+            assert retry.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+    if is_cut and not may_retry:
+        raise Cut
 
 
 def test_a_stop_redirects_once_and_also_the_retries_of_the_calls_that_it_cut(scene):

@@ -45,7 +45,8 @@ class Succession:
         if not self._worker.has_successor:
             return False
         if (spent_s := now() - self._began) < self._drain_s:
-            return not self._worker.is_needed
+            # A lone host gets new calls all along, so one's outcome may always be on its way.
+            return not self._worker.is_needed if self._can_redirect() else self._worker.is_idle
         if spent_s > timing.RESTART:
             return True
         if any(stream.socket.begun for stream in self._streams):

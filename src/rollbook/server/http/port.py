@@ -85,9 +85,10 @@ class Door:
             self._listener.shutdown(socket.SHUT_RD)
             self._idlers.dismiss_all()
         self.close()
-        self._locked, self._reopening = True, self._loop.call_later(seconds, self._unlock)
+        self._locked, self._reopening = True, self._loop.call_later(seconds, self.reopen)
 
-    def _unlock(self) -> None:
+    def reopen(self) -> None:
+        """Undoes either of those."""
         self._listener.listen(BACKLOG)
         self._locked = self._idlers.unwelcome = False
         self.open()
