@@ -405,3 +405,10 @@ async def test_a_late_refusal_keeps_its_place_on_its_connection(front, monkeypat
             assert await reader.readexactly(1) == bytes([after_s])
     assert time.monotonic() - began > 0.09, "It was not kept waiting."
     writer.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shorter wait would spend an SDK's retries.")
+async def test_agents_that_were_turned_back_are_at_work_10_s_after_the_overload():
+    staying = [(number / 7, 130) for number in range(20)]
+    tries = await Fleet(0.05, 0.05).play(*staying, *[(10, 100)] * 1000)
+    assert not any(each.retries for each in tries if each.sent > 110)

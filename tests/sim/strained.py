@@ -3,9 +3,11 @@
 import asyncio
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol.workers.courier import Courier
 from rollbook.protocol.workers.lanes import Lane
@@ -22,6 +24,20 @@ REPEATING = Plant(Courier._keep_wanted, "not letter.is_wanted()", "True")
 """A message whose reply is late is taken for lost."""
 UNBOUNDED = Plant(Lane._most, "limit = self.limit", "return 1e9", REPEATING)
 """And every command leaves at once."""
+SUSTAINED = 100
+"""Calls a second that the `slow_keepers` serve with no refusal, which a test shows."""
+
+
+def slow_keepers(stage):
+    return [stage.faults.short_cpu(keeper_name(host), 0.002) for host in stage.cluster.hosts]
+
+
+def slow_syncs(stage, seconds=2):
+    about, drives = stage.world.about, stage.cluster.drives.values()
+    stage.world.about = lambda mean: mean if mean > seconds else about(mean)
+    for drive in drives:
+        drive.slowness_s = seconds
+    return [partial(setattr, drive, "slowness_s", 0) for drive in drives]
 
 
 class Call(NamedTuple):

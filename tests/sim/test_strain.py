@@ -17,25 +17,11 @@ from rollbook.protocol.messages import Append, Follow, Poll
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.lanes import Lane
 from rollbook.protocol.workers.orphans import Orphans
+from rollbook.protocol.workers.session import Session
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
-from tests.sim.strained import REPEATING, UNBOUNDED, perform_strained
-
-SUSTAINED = 100
-"""Calls a second that the `slow_keepers` serve with no refusal, which a test shows."""
-
-
-def slow_keepers(stage):
-    return [stage.faults.short_cpu(keeper_name(host), 0.002) for host in stage.cluster.hosts]
-
-
-def slow_syncs(stage, seconds=2):
-    about, drives = stage.world.about, stage.cluster.drives.values()
-    stage.world.about = lambda mean: mean if mean > seconds else about(mean)
-    for drive in drives:
-        drive.slowness_s = seconds
-    return [partial(setattr, drive, "slowness_s", 0) for drive in drives]
+from tests.sim.strained import REPEATING, SUSTAINED, UNBOUNDED, perform_strained, slow_keepers, slow_syncs
 
 
 async def ride_out(strain, per_s, least_per_s, stage, traffic):
@@ -371,3 +357,26 @@ def test_a_reply_that_its_worker_did_not_read_in_time_is_kept_for_the_retry():
     assert not perform_strained(script)
     dropped = Plant(Orphans.interruption, "isinstance(error, WorkerStarved)", "False")
     assert "generated again" in str(perform_strained(script, plant=dropped))
+
+
+async def a_retry_comes_while_its_worker_refuses_calls_for_the_shard(key, stage, traffic):
+    """Its first try is generating, on a connection that has been left open."""
+    worker, prompt = stage.workers[0], stage.fleet.first_prompt()._replace(key=key)
+    (first := stage.send(worker, prompt)).generate_s = 12
+    await stage.until(lambda: first.exchange.admitted_at < NEVER)
+    ledger = stage.program(worker).session.ledger
+    shard = ledger.shard_of(prompt.rollout)
+    with patch.object(ledger, "require_room", side_effect=ledger.windows[shard].turn_away(1)):
+        retry = stage.fleet.send(prompt, 1, worker, marked=True, pinned=False)
+        await stage.until(lambda: retry.over.done() or first.over.done())
+    await first.over
+    assert not first.exchange.read, "The try that was given up was served."
+    await retry.over
+
+
+@pytest.mark.parametrize("key", [None, b"key"])
+def test_an_overloaded_shard_hears_the_retry_of_an_open_try(key):
+    script = partial(a_retry_comes_while_its_worker_refuses_calls_for_the_shard, key)
+    assert not perform_strained(script)
+    refused = Plant(Session.start, "not self._may_replace_one(request)", "True")
+    assert "was served" in str(perform_strained(script, plant=refused))

@@ -3,6 +3,7 @@
 A shard knows only when it permitted a reply, and a request can come between that and the write.
 """
 
+from collections.abc import Iterable
 from itertools import islice
 
 MOST_NAMED = 8
@@ -19,6 +20,9 @@ class Unwritten:
         latest = tuple(islice(reversed(others), MOST_NAMED)) if others else ()
         others[attempt] = None
         return latest
+
+    def of(self, rollout: str) -> Iterable[str]:
+        return self._attempts.get(rollout, ())
 
     def remove(self, rollout: str, attempt: str) -> None:
         attempts = self._attempts[rollout]

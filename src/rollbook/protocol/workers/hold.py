@@ -9,7 +9,7 @@ from rollbook.core import commands
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
-from rollbook.protocol.waiting import Signal, now
+from rollbook.protocol.waiting import Signal, beside, now
 from rollbook.protocol.workers.shard_client import LedgerUnavailable, ShardClient
 
 _LOOK_GAP_S = 0.2
@@ -118,11 +118,18 @@ class Hold:
             timer.cancel()
 
     async def lifted(self) -> None:
-        """Returns once it is worth asking for permission again. A wake-up may be lost, so it also asks."""
+        """Returns once it is worth asking for permission again. A wake-up may be lost, so it also asks.
+
+        A slow shard's answer holds up neither a wake-up nor the lapse.
+        """
         while not await self._wakes.until(lambda: self._woken, min(timing.HOLD_POLL, self._left_s)):
             self._allow_for_crowd()
-            if not await self.is_on(lapse=self._left_s < _TIMER_ERROR_S):
-                break
+            lapse = self._left_s < _TIMER_ERROR_S
+            with beside(self.is_on(lapse=lapse)) as asking:
+                asking.add_done_callback(lambda _: self._wakes.fire())
+                await self._wakes.until(lambda: self._woken or asking.done(), None if lapse else self._left_s)
+                if asking.done() and not asking.result():
+                    break
         self._woken = False
 
     def _allow_for_crowd(self) -> None:
