@@ -76,6 +76,8 @@ In the same model refusals then came after 8 to 18 s, and there were up to a thi
 
 - A fleet of 10 to 18 s of work is never refused, and its queue takes that long to drain. Refusing it would spend retries that it does not need, and [did harm at 100,000 rollouts](overload.md#a-wave-is-no-overload).
 - 8,000 agents that retry at once, at a worker that can serve 150 calls a second, left it almost none. That is forty times its load, and more connections than it keeps. We did not repeat that run with the timer.
+- At 4% of a core, in slices of 6 ms, a worker that owed a minute's replies served 5 to 17 a second. That is under half of what it could.
+- A source that sends whatever the answers first fills the queue with up to 15 s of work, which is served though that source may stop at once.
 - A client that moves between workers counts as turned back at each, so a fleet of 10 to 18 s may go on being refused once it has been. We did not measure that.
 - An agent that was told to come back in 18 s does so, though the overload may have ended. With 9 s, two retries would outlast only half as large a fleet.
 - The time that a model server takes to be reached, once a call has passed the gate, counts toward its wait for the model but not toward the sum.
