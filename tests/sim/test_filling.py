@@ -9,9 +9,12 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol.keepers import log, membership, quorum, reading
 from rollbook.protocol.keepers.feed import Feed
 from rollbook.protocol.keepers.read_ahead import ReadAhead
+from rollbook.protocol.pace import Pacer
+from rollbook.protocol.waiting import now
 from rollbook.sim.disk import OpenFile
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
+from tests.sim.lookouts import in_virtual_time
 
 PIECE = 20_000
 IN_TURN = Plant(ReadAhead.read, "if log.needs_disk", "if False and log.needs_disk")
@@ -105,3 +108,18 @@ def test_a_slow_voter_that_is_fed_from_the_disk_keeps_up_with_a_cold_start(monke
     assert perform_with_rows(script, 5000) is None
     one_piece = Plant(Feed._read, "int(self._times * logs.SENT_BYTES / 2)", "0", EACH_SYNCED)
     assert "dropped" in str(perform_with_rows(script, 5000, plant=one_piece))
+
+
+@pytest.mark.parametrize("burst", [0, 70_000])
+@in_virtual_time
+async def test_a_copy_closes_its_gap_at_its_pace_however_long_it_spends_on_what_the_log_gains(burst):
+    """The log gains a burst twice a second, and sending that takes half of the time."""
+    began, sent, pace = now(), 0, 5000
+    pacer = Pacer(pace, 0)
+    while (took_s := now() - began) < 100:
+        gained = burst * int(2 * took_s)
+        if await pacer.allows(gained):
+            pacer.sent(700)
+            sent += 700
+            await asyncio.sleep(0.0025)
+    assert 0.95 * pace < (sent - gained) / took_s < 1.05 * pace

@@ -573,7 +573,7 @@ async def a_copy_moves_no_faster_than_its_limit(stage):
     await drain_slowly_under_load(stage)
 
 
-@script(Plant(Pacer._credit_now, " + end - self._end", ""), "outrun", **SLOW_MOVES)
+@script(Plant(Pacer._credit_now, "self._free += end - self._end", "pass"), "outrun", **SLOW_MOVES)
 async def a_limited_copy_catches_up_with_a_log_that_grows_faster(stage):
     await drain_slowly_under_load(stage)
 

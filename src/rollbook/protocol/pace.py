@@ -21,6 +21,8 @@ class Pacer:
     def __init__(self, bytes_per_s: float, end: int) -> None:
         self._rate = bytes_per_s
         self._credit, self._end, self._at = 0.0, end, now()
+        self._free = 0
+        """What the log has gained, and is not yet sent. `_credit` is what time has earned."""
         self._least_gap, self._rests_until = math.inf, -math.inf
 
     async def allows(self, end: int) -> bool:
@@ -31,7 +33,10 @@ class Pacer:
         return True
 
     def sent(self, size: int) -> None:
-        self._credit -= size
+        """Time's credit is spent first, since only that is lost if it piles up."""
+        free = min(self._free, max(0, int(size - max(0, self._credit))))
+        self._free -= free
+        self._credit -= size - free
 
     def closed(self, size: int, gap: int) -> int:
         """How much of a piece was more than keeping up with the log. `gap` is what is left after it."""
@@ -46,6 +51,7 @@ class Pacer:
         earned = (now() - self._at) * self._rate
         # Time that was not used is not saved up for a burst.
         room = max(0.0, self._rate * timing.HEARTBEAT - self._credit)
-        self._credit += min(earned, room) + end - self._end
+        self._credit += min(earned, room)
+        self._free += end - self._end
         self._end, self._at = end, now()
-        return self._credit
+        return self._credit + self._free
