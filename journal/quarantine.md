@@ -120,7 +120,7 @@ The worker decides that by itself, since only it sees its load. Judging it under
 
 ## The thresholds as built
 
-A worker is slow if for 18 s its answers take over 0.1 s on average, or for 9 s over 0.2, that is five times the others' delay, and it runs for under 30% of the time. Chance still takes a mean of 80 ms over that bar, [in about one simulated minute of eight](tests-that-fail-by-chance.md#left-open).
+A worker is slow if for 24 s its answers take over 0.113 s on average, or for 15 s over 0.12, or for 9 s over 0.2, that is five times the others' delay, and it runs for under 30% of the time. At a plain 0.1 s, [chance took a mean of 80 ms over the bar](bugs/a-worker-below-the-bar-is-quarantined.md).
 Answers that mostly take 15 ms more than its quickest [no longer begin a quarantine](bugs/a-quarantine-costs-more-than-it-saves.md), but they keep one from ending.
 A flapping worker also waits 1.5 times as long as it last stayed up, but at most 90 s the first time. An SDK that has only a quarantined worker's URL is told to wait for up to 59 s before each retry.
 

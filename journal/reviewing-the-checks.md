@@ -123,3 +123,59 @@ An exchange is now dropped if another gives a closer bound, allowing a drift of 
 
 Two of that run's six waits of over 30 s were retries whose replies had been begun for an earlier try. Each was sent as a pause began, and got its reply 40 s later. The drill splits a long wait at the generation, but cannot if that began before the request.
 I first gave them only the part after the model, which would have passed both. A reviewer refused that, since no time shows that they were not queued at the gate. Now one that met two pauses is counted as not judged. The other met one pause, and stays a violation. That run failed the rule that it was run under.
+
+## The simulator with the settings that users get
+
+An outside reviewer, a model, found that none of 2,883 seeds with faults had the default quarantine, and none checkpointed as `Runner` does. No simulated worker shed calls, and every request claimed not to have waited.
+
+Now over 70% of them have the default. Two in five have receipts, `each`, `wait=False` and the real limits together, and one in twenty has 12 to 30 agents. Workers shed, and a call's wait counts from when it reached its host. A test keeps the first two shares.
+
+| What that showed | Outcome |
+| --- | --- |
+| 3,150 ordinary seeds, and 1,117 that go back | No lost data and no wrong answer |
+| Seed 1928: a call was shed to a rack that had been lost 0.7 s before | A redirect cannot know that. The story now retries such a call once, as an SDK would, and the retry must succeed in time |
+| A story that goes back, seed 716: leads were uneven after 90 s | The manual lets a starved keeper rest for 120 s. The story waits that much longer, once, if a keeper is resting |
+| A host that runs 8% of the time is not quarantined if its clients follow redirects | As the manual says: it sheds half of its calls instead. But the other half still wait for its stops, and so does each checkpoint. Both kinds of client now have a script. **Not changed,** since a bound on that excuse needs measuring on real hosts |
+
+**Scripts still have no quarantine unless they ask for one.** Run once with the default, 824 passed, and 15 failed for that reason or by their new draws. None broke a promise. Five release a host by a worker's name, and one more lost a plant. Nine missed a limit on time or throughput, mostly on keepers that take 2 to 4 ms for each callback. One such keeper served 11 to 18 calls a second, against 42. The likely cause is the callbacks of the timers and examinations that the default adds, which cost a real keeper far less. **That was not traced.**
+
+## The simulator's loosened checks
+
+| Check | Now |
+| --- | --- |
+| The oracle imported seven of the protocol's constants | It has its own, in `oracle/limits.py`, and a contract forbids the import. A hold's default limit is no longer patched to the value that is expected of it |
+| Three kinds of known bug were only counted | None came up in those 4,267 seeds. Each still has a row in the known issues, for bare SDKs, and two were already counted only with a shared key or none. A link to an equal call is now judged too, unless its agent outlived a restore or a rewind, or the trainer abandoned a call |
+| A row that a rewind may have freed | Any rewind that had no answer yet excused it. Now its shard must have confirmed that rewind, and a worker that writes the reply afterwards must have left the roster |
+| An adoption after `ledger_unavailable` skipped the rule on interruptions | Only if the generation had finished before that error, which is the case that the manual promises |
+| 0.5 s for a receipt, in one excuse of an ambiguous link | Sound, since a worker waits longer than that for one. But it now ends as soon as the ledger has answered the receipt |
+| A copy that is being folded again was skipped (`9d1afc0f`) | The audit waits for the fold, and then compares it |
+| No late agent before a second cluster's restore (`25967ec7`) | Put back. The oracle gives that cluster's first timeline a number of its own. Of 112 second clusters, 10 served such a call, and none kept one |
+| A starved keeper's plant, on any of four seeds (`a93c15f3`, `98dda059`) | Both of seeds 1 and 2 must show it. Five of six seeds lose their goodput, and the sixth its checkpoint |
+| `test_a_standing_jam`'s plant, on any of four | Seed 1 must show it. The bar was too low to tell: 16 runs served 122 to 130 calls with the fix and 75 to 113 without, and it was 97. It is now 115 |
+| Levelling waited longer (`a538c85d`) | Three late seconds are the rule, so the old 6 s cannot come back. The hand-overs themselves are now timed: the first within 5 s, and the third within 7. The two other scripts must have moved leads after 6 s, where they had 7 and 12 |
+| A free save's 50 steps, once 90 (`400836e5`) | 400. It takes about 500 |
+| A paused sandbox's commit may take 3 s, once 2 (`a5bd05ec`) | The proof is a probe after 1.5 s, and probes come every second, so 2 s cannot come back. The commit must now also end within 0.45 s of that probe |
+| A seed may move 20% of calls (`998dee16`) | Each must move under 12% over its four pauses. Eight seeds moved 6.8 to 11.7% |
+| A CPU quota left the list of bad hosts (`69f3de80`) | Left as it is. Such a host must keep its calls, and its checkpoints took up to 0.63 s of the 1 s allowed |
+| Small sweeps accepted rarer events | Stories that go back and those of ranks need each event in 8 seeds of 900 and of 300, which is about the old rate. One event of ranks still needs only 3, since just 5 seeds of 190 reach it, and the old rate would be a coin's toss |
+| A killed worker may close the gates for 1 s | Left as it is, as the price of [a prepare of one round](standing-watch.md) |
+| Two plants that removed a second guard too | Each first guard now has a script that fails without it alone. So has the shard's guard behind the second |
+| `core/test_verdicts.py` cancelled where it had finished | It does both |
+| `core/test_resume_choice.py` had no case of an earlier release | Sixteen, in which no date may decide |
+
+### Scripts that passed by luck
+
+| Script | Cause | Outcome |
+| --- | --- | --- |
+| A worker that answers in 80 ms | The product's | [Fixed](bugs/a-worker-below-the-bar-is-quarantined.md) |
+| Large packets that are dropped one way | The product's | [Fixed](bugs/a-close-ignores-the-detour.md) |
+| A bad cable | The product's. I first took it for the dice's, and tried two evener ways of dropping packets, which did not help | [Fixed](bugs/a-bad-cable-passes-by-luck.md) |
+| A copy that fills below its pace | The product's | [Fixed](bugs/a-copy-fills-below-its-pace.md) |
+| Four in `test_readiness` | They slept by true time for limits that clocks count which run 15% slow or fast | They go by those clocks, and the lost worker's reply comes at the very end of its lease |
+| `test_batches` | A drawn generation ended before the prepare | Its length is set |
+| `test_held_replies` | The plant shows only if one of two copies takes over | That one does |
+| `test_stalled_shard` | It divided about 2,000 commands, most of them the worker's own, by a drawn number of calls, 13 to 24 | It bounds their total, at what the old limit came to |
+| Three in `test_space_scripts`, at seed 40 | A compaction that had begun before the script stopped it. And with quick disks, offloading all that was stored passed for a log that runs away | The first waits for it, and storing lets offloading keep up. Seeds 33 to 44 pass |
+| A new copy yields to a late learner | How much there was to copy was drawn | It is 120 rows, which take 13 to 16 s against a bar of 10, and 2 to 3 s with the plant |
+| Stolen time counts as load | Its timers were 10.5 ms late on average, against a bar of 10 | They are 14 ms late |
+| A slow keeper hands leads over | The product's, and **open.** A keeper that is just short of CPU is late only in spells, and gives nothing away until one lasts 3 s. At four times as slow, p99 then stays near 0.27 s in about one run of eight. Two late seconds in three might cure it, but three in a row is what stopped leads from going back and forth at 100,000 rollouts, which no test here can show | That case is replaced by an expected failure with set spells. At five times as slow, p99 is taken over 9 s in which no lead moves |

@@ -18,14 +18,7 @@ More than half of what the second four found was new, so a fix of this size that
 
 ## Checks that the testers found looser
 
-Each is still so, and should be made strict again or replaced. [Others have been](checks-on-real-clusters.md#loosened-checks).
-
-| Check | How |
-| --- | --- |
-| The simulator's oracle | It excuses a row that a rewind may have freed, and skips the rule on interruptions for an adoption after `ledger_unavailable`. Nobody else has read its new allowance of 0.5 s for a receipt |
-| `no_second_permission`, and a plant in `sim/test_receipts.py` | Each now removes a second guard too, so the first alone is not shown to be caught |
-| `test_a_standing_jam` | Its plant need show in one of four seeds |
-| `core/test_verdicts.py` | One case cancels where it finished |
+Each has been made strict again or replaced, [on real clusters](checks-on-real-clusters.md#loosened-checks) and [in the simulator](reviewing-the-checks.md#the-simulators-loosened-checks).
 
 `test_a_pause_commits_through_a_starved_keepers_hand_over` got a fixed time of generation, and a tester judged it as strict.
 
@@ -34,4 +27,4 @@ Each is still so, and should be made strict again or replaced. [Others have been
 - A relay outside a container is killed within 0.2 s of an unread reply, and `"latest"` is believed. An `exec` agent that is given workers' URLs can go past its relay.
 - A bad cable among two hosts, one bad link, or a loss of under a tenth of the packets is not blamed. Pauses have no named phases.
 - After an overload of eight times the agents, calls stayed slow for 17 s, where the aim is 10.
-- A script in `sim/test_space_scripts.py` fails at seed 40, which CI does not run. A retry among equal requests in `cluster/test_overtaking.py` failed once on shared cores, and then passed 240 times.
+- A retry among equal requests in `cluster/test_overtaking.py` failed once on shared cores, and then passed 240 times.

@@ -118,13 +118,10 @@ I guessed that they had used up their 20 tries. They had waited the probe's 90 s
 
 ## Left open
 
-The first two and the last have failed CI once each. None has an expected-to-fail test.
+The simulator's three, and its scripts that passed by luck, have [since been traced](reviewing-the-checks.md#scripts-that-passed-by-luck).
 
 | What | What is known |
 | --- | --- |
-| A worker that answers in 80 ms is quarantined | One deal in eight. Asking a suspect three times as often was meant to cure it, and was reverted: calls beside a slow keeper then waited 0.93 s |
-| `test_reach`, with large packets dropped one way | At `5beff884`, seed 1, a close took 1.15 s, so a call waited 1.75 s. The likely cause is that small pings pass, so the coordinator sends the close directly |
-| A copy fills below its pace | Reported at `b5c543c8`, seed 700243, and not rerun: it closed its gap at 2 KB/s of a pace of 5, while the log grew 28 times as fast as the pace |
 | `test_where_it_stays_behind_its_signals_and_its_death_are_the_agents` hangs | The parent and the agent were both stopped, and the relay had a SIGCONT pending that the parent had never passed on. By reading: the group's SIGCONT discards the relay's pending SIGTSTP, so the relay takes that for the parent's alone, and stops the agent again. The parent follows it. **Since fixed:** the relay passes no stop on once the parent has said that the agent stopped. On busy cores it hung in 1 of 240 runs before, and in none of 240 after, so the proof is `agent/test_outlasting.py` |
 
 Two more failed once each, in a later run.

@@ -267,8 +267,9 @@ def test_an_ack_of_one_keys_reply_brings_none_of_its_later_threads_to_another(ru
         run.round_trip()
 
 
+@pytest.mark.parametrize("ending", ["finished", "cancelled"])
 @pytest.mark.parametrize("asks_again", [True, False])
-def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run, asks_again):
+def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run, asks_again, ending):
     run.call("before")
     run.round_trip()
     run.call("a", sender=key(run, "a"))
@@ -276,7 +277,12 @@ def test_a_key_that_fell_silent_before_an_acked_call_is_no_copy_of_its_agent(run
     if asks_again:
         run.arrive("again", sender=key(run, "a"))
     thread(run, "b", sender=key(run, "b"))
-    run.declare(ending="cancelled", used=("acked",))
+    answer = run.declare(ending=ending, used=("acked",))
+    if asks_again and ending == "finished":  # Either key's agent may have earned the reward.
+        assert answer.code == "agent_unknown" and run.declare(ending=ending, ack="acked").state == ending
+        assert run.trained() == {"acked", "b1"}
+        return
+    assert answer.state == ending
     for _ in range(2):
         assert run.trained() == ({"acked"} if asks_again else {"acked", "b1"})
         run.round_trip()

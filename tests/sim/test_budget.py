@@ -14,6 +14,8 @@ from tests.sim.loaded import offer, p99_s, perform_with_rows
 from tests.sim.lookouts import in_virtual_time
 
 MIB = 2**20
+FREE_STEPS = 400
+"""A save that no call holds up takes about 500 in 3 s."""
 UNDONE = Plant(Budget.book, "strain * size", "0 * size")
 
 
@@ -76,14 +78,15 @@ def saves_and_calls(with_calls, *, paused=False):
 def test_saves_yield_to_a_late_leaders_calls_only(with_calls, plant, yields):
     script, steps = saves_and_calls(with_calls)
     assert perform_with_rows(script, 0, plant=plant) is None
-    assert 10 < steps[0] < 25 if yields else steps[0] > 50
+    # With no budget, the calls' round trips still slow a save.
+    assert 10 < steps[0] < 25 if yields else steps[0] > (50 if plant else FREE_STEPS)
 
 
 @pytest.mark.parametrize("with_calls", [True, False])
 def test_saves_yield_to_the_calls_that_a_pause_has_let_go_on(with_calls):
     script, steps = saves_and_calls(with_calls, paused=True)
     assert perform_with_rows(script, 0) is None
-    assert 10 < steps[0] < 25 if with_calls else steps[0] > 50
+    assert 10 < steps[0] < 25 if with_calls else steps[0] > FREE_STEPS
 
 
 @pytest.mark.parametrize(
@@ -96,7 +99,7 @@ def test_a_new_copy_yields_at_either_end_and_is_not_outrun(late, plant, yields, 
 
     async def script(stage):
         placements, worker = stage.cluster.store.placements, f"{stage.leader}/w0"
-        await p99_s(await offer(stage, 100, 1, lambda: worker))
+        await p99_s([stage.send(worker) for _ in range(120)])  # Their number is what there is to copy.
         leaving, (spare,) = placements[0].voters[-1], set(stage.cluster.hosts) - set(placements[0].voters)
         host = {"leader": stage.leader, "learner": spare}.get(late)
         mend = stage.faults.short_cpu(f"{host}/k", 0.004) or bool

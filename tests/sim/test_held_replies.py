@@ -11,12 +11,13 @@ from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.keepers.hold_clock import HoldClock
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.messages import Evict
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
-from rollbook.sim.plants import Plant
+from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.rolling_steps import committed, opened, state_of_hold, with_a_held_reply
 from tests.sim.stage import Scripts, perform
 from tests.sim.support import generating_until
@@ -368,6 +369,25 @@ async def a_reply_is_recorded_in_a_pause_and_then_held(stage):
     first.presence = presence
     await stage.until(lambda: stage.program(first.exchange.worker).session.gate.withheld)
     await retried_after_a_crash(stage, first, keeper_name(stage.leader), restart=False)
+
+
+@script(PLANTS["no_second_permission"]._replace(backstop=None), "waited for the reopening")
+async def it_is_cancelled_and_the_shards_notice_to_its_worker_is_lost(stage):
+    """It has no permission to send before the reopening, so the shard alone can call it off."""
+    connection, commit = await held_in_a_pause(stage)
+    await asyncio.sleep(0.5)
+    endpoint = stage.cluster.lives[connection.exchange.worker].endpoint
+
+    async def lose_notices(request, handle=endpoint.handle):
+        return await (asyncio.Event().wait() if isinstance(request, Evict) else handle(request))
+
+    endpoint.handle = lose_notices
+    cancelling = stage.world.spawn(stage.requests.declare("cancel", connection.exchange.prompt.rollout))
+    await asyncio.sleep(1)
+    assert cancelling.done(), "The cancel waited for the reopening."
+    await commit()
+    await connection.over
+    assert connection.exchange.written_at == NEVER
 
 
 async def a_hold_lasts_its_time(connection, stage, kept_since):

@@ -14,7 +14,7 @@ from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.pace import Pace
 from rollbook.sim.plants import Plant
 from tests.sim.loaded import offer, p99_s, perform_with_rows
-from tests.sim.stage import Scripts
+from tests.sim.stage import KnownBug, Scripts
 
 SHAPE = {"shards": 12, "quarantine_s": 5}
 STEP_S = 0.00015
@@ -40,27 +40,61 @@ def calls_for(stage, seconds):
     return offer(stage, 100, seconds, lambda: stage.world.random.choice(stage.workers[:2]))
 
 
-async def a_slow_keeper_is_one_of_two(stage, times=5):
+def hand_overs(stage, host):
+    """Returns a list that gets the seconds from now to each time that this host loses a lead."""
+    store, began, moves = stage.cluster.store, stage.world.now, []
+
+    def on_placement(shard, old, new, witness=store.on_placement):
+        if old.leader == host != new.leader:
+            moves.append(stage.world.now - began)
+        witness(shard, old, new)
+
+    store.on_placement = on_placement
+    return moves
+
+
+async def a_slow_keeper_is_one_of_two(stage):
     await asyncio.sleep(8)
-    slow_down(stage, h1=times)
-    mend = stage.faults.crash("h2/k")
+    slow_down(stage, h1=5)
+    mend, moves = stage.faults.crash("h2/k"), hand_overs(stage, "h1")
     await p99_s(await calls_for(stage, 8))
-    assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
+    moved = -1
+    while moved < len(moves):  # With a lead or two left it may be late once more, and must then give again.
+        moved, wait_s = len(moves), await p99_s(await calls_for(stage, 9))
+    assert wait_s < 0.25, "Calls wait."
+    assert moves[0] < 5 and moves[2] < 7, "The leads moved slowly."
     mend()
     slow_down(stage)
     await stage.until(lambda: set(leads(stage).values()) == {4})
     await stage.health()
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("times", [4, 5])
-def test_a_slow_keeper_hands_leads_over_even_with_two_copies_and_later_takes_them_back(times, seed):
-    assert perform_with_rows(partial(a_slow_keeper_is_one_of_two, times=times), 0, seed, **SHAPE) is None
+@pytest.mark.parametrize("seed", range(3))
+def test_a_slow_keeper_hands_leads_over_even_with_two_copies_and_later_takes_them_back(seed):
+    assert perform_with_rows(a_slow_keeper_is_one_of_two, 0, seed, **SHAPE | {"quarantine_s": 30}) is None
 
 
 def test_calls_wait_without_that():
     undone = Plant(Levelling.run, "await self._give_one()", "pass")
     assert "Calls wait" in perform_with_rows(a_slow_keeper_is_one_of_two, 0, 1, undone, **SHAPE).message
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug, reason="It must be late for three seconds in a row.")
+def test_a_keeper_that_is_late_only_in_spells_hands_leads_over_too():
+    """So is one that is just short of CPU, as at four times as slow, but its spells come by chance."""
+    waits_s = []
+
+    async def script(stage):
+        await asyncio.sleep(8)
+        slow_down(stage)
+        end = stage.faults._pulse(partial(stage.faults.short_cpu, "h1/k", 10 * STEP_S), 0.7, 2.3)
+        await p99_s(await calls_for(stage, 8))
+        waits_s.append(await p99_s(await calls_for(stage, 6)))
+        end()
+
+    assert perform_with_rows(script, 0, **SHAPE) is None
+    if waits_s[0] >= 0.25:
+        raise KnownBug(waits_s)
 
 
 def test_no_lead_moves_if_all_keepers_are_as_loaded():
@@ -79,7 +113,9 @@ def test_two_slow_keepers_do_not_swamp_the_third():
     async def script(stage):
         await asyncio.sleep(8)
         slow_down(stage, h0=2, h1=7, h2=7)
-        await p99_s(await calls_for(stage, 12))
+        await p99_s(await calls_for(stage, 6))
+        assert leads(stage)["h0"] > 4
+        await p99_s(await calls_for(stage, 6))
         assert leads(stage)["h0"] > 4 and max(terms(stage)) == 2  # None has moved twice.
         assert stage.program("h0/k")._levelling.late_s < LATE_S
         slow_down(stage)
@@ -88,13 +124,13 @@ def test_two_slow_keepers_do_not_swamp_the_third():
 
 
 def test_time_that_the_kernel_does_not_see_counts_as_load():
-    """A virtual machine loses half of its time, in slices too short for its keeper to count as starved."""
+    """A virtual machine loses most of its time, in slices too short for its keeper to count as starved."""
 
     async def script(stage):
         await asyncio.sleep(8)
         slow_down(stage, h1=3)
-        end = stage.faults._pulse(partial(stage.faults.freeze, "h1/k"), 0.033, 0.019)
-        await p99_s(await calls_for(stage, 7))
+        end = stage.faults._pulse(partial(stage.faults.freeze, "h1/k"), 0.045, 0.025)
+        await p99_s(await calls_for(stage, 6))
         assert leads(stage)["h1"] < 3
         end()
 

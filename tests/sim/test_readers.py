@@ -25,8 +25,9 @@ def test_each_ending_goes_to_exactly_one_rank(first, sweeps):
 
 
 def test_the_ranks_go_on_in_every_way(sweeps):
-    reached = "left_a_backlog", "went_on_after_a_restore", "went_on_after_a_load", "went_past_a_shard"
-    assert sweeps.unreached(STORIES, [f"readers.{name}" for name in reached], times=3) == {}
+    reached = "left_a_backlog", "went_on_after_a_restore", "went_on_after_a_load"
+    assert sweeps.unreached(STORIES, [f"readers.{name}" for name in reached], times=8) == {}
+    assert sweeps.unreached(STORIES, ["readers.went_past_a_shard"], times=3) == {}  # One seed in forty does.
 
 
 PLANTS = {

@@ -1,10 +1,12 @@
 """Sends that wait for a receipt. Each script fails without the rule that it is about."""
 
 import asyncio
+import math
 from unittest.mock import patch
 
 import pytest
 
+from rollbook.core.call import PAUSED
 from rollbook.core.commands import Declare, FindHistory
 from rollbook.core.request import Receipt
 from rollbook.core.shard import receipts
@@ -21,7 +23,7 @@ from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.receipt_wait import ReceiptWait
 from rollbook.protocol.workers.sending import Send
 from rollbook.sim.history import NEVER
-from rollbook.sim.plants import PLANTS, Plant
+from rollbook.sim.plants import PLANTS, Plant, planted
 from rollbook.sim.requests import collect
 from rollbook.sim.rewinds import rewind
 from tests.sim.retrying import Client
@@ -31,6 +33,7 @@ from tests.sim.support import generating_until
 
 script = Scripts()
 SHARD_TRUSTS_THE_WORKER = Plant(Ruling.end_claim, "cause == PAUSED", "False")
+WORKER_FORGETS_THE_UNREAD = Plant(ReceiptWait.look, "self._maybe_unread or ", "")
 
 
 def by_receipt(connection, *, tunnelled=True, prompt=True):
@@ -133,9 +136,13 @@ async def nor_does_it_ask_the_shards_again_for_one(stage):
 
 @script(Plant(ReceiptWait.look, "and may_be_stopped", "and False"), "no row")
 async def a_sandbox_with_no_proxy_stays_paused_through_the_commit(stage):
-    _, commit = await held(stage, tunnelled=False)
+    """Only a probe that its kernel answers after a receipt was due proves that. Probes come every second."""
+    connection, commit = await held(stage, tunnelled=False)
     counts, took_s = await timed(stage, commit())
     assert counts == (1, 0) and took_s < 3, "It is no row."
+    sent, pause = connection.exchange, stage.world.history.pauses[1]
+    proven_at = sent.sent_at + math.ceil(sent.taken_at + 1.55 - sent.sent_at)
+    assert pause.ended_at < proven_at + 0.45, "The commit waited for more than that probe."
 
 
 @script(Plant(ReceiptWait.look, "if heard_at == -math.inf", "if False"), "waited")
@@ -252,10 +259,21 @@ async def a_first_trys_late_receipt_does_not_end_the_wait_for_its_replays(stage)
     assert await committing == (1, 0), "It is no row."
 
 
-@script(Plant(ReceiptWait.look, "self._maybe_unread or ", "", SHARD_TRUSTS_THE_WORKER), "is a row")
+@script(WORKER_FORGETS_THE_UNREAD, "Its worker says")
 async def a_replay_that_may_have_been_left_unread_does_not_pass_for_paused(stage):
-    _, committing = await replayed_in_a_commit(stage, tunnelled=False)
-    assert await committing == (0, 1), "It is a row."
+    causes, end_claim = [], Ruling.end_claim
+    with patch.object(Ruling, "end_claim", lambda *given: causes.append(given[3]) or end_claim(*given)):
+        _, committing = await replayed_in_a_commit(stage, tunnelled=False)
+        assert await committing == (0, 1), "It is a row."
+    assert PAUSED not in causes, "Its worker says that it is paused."
+
+
+@script(SHARD_TRUSTS_THE_WORKER, "is a row")
+async def nor_does_its_shard_believe_a_worker_that_says_so(stage):
+    with planted(WORKER_FORGETS_THE_UNREAD):
+        _, committing = await replayed_in_a_commit(stage, tunnelled=False)
+        counts = await committing
+    assert counts == (0, 1), "It is a row."
 
 
 @script(Plant(ReceiptWait.look, "held or send", "send"), "no row")

@@ -32,12 +32,12 @@ async def test_only_the_excess_moves_and_no_call_waits_long(load, uneven, speeds
 @in_virtual_time
 async def test_pauses_do_not_wear_the_shares_down():
     """A share that fell quickly and grew slowly came to move half of these calls."""
-    assert await moved_after_pauses(Fleet(6, 0.75)) < 0.02
+    assert (await moved_after_pauses(Fleet(6, 0.75)))[-1] < 0.02
 
 
 @in_virtual_time
 async def test_nor_do_pauses_with_slow_spells():
-    """How many spells fall in the last 12 s is chance, so the closer limit is for the mean of five fleets."""
+    """How many spells fall in the last 12 s is chance, so there the closer limit is for five fleets' mean."""
 
     async def suffer(fleet):
         spells = asyncio.create_task(fleet.slow_in_turn(0.4, 0.8))
@@ -46,14 +46,17 @@ async def test_nor_do_pauses_with_slow_spells():
         return moved
 
     moved = await asyncio.gather(*(suffer(Fleet(6, 0.8, seed=seed)) for seed in range(5)))
-    assert fmean(moved) < 0.12 and max(moved) < 0.2
+    last = [each[-1] for each in moved]
+    assert max(map(fmean, moved)) < 0.12 and fmean(last) < 0.12 and max(last) < 0.2
 
 
 async def moved_after_pauses(fleet):
+    """The share of the calls that moved, after each of four."""
+    moved = []
     for _ in range(4):
         await fleet.pause(10)
-        seen = await fleet.watch(12)
-    return seen.moved
+        moved.append((await fleet.watch(12)).moved)
+    return moved
 
 
 @in_virtual_time

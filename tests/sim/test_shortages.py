@@ -1,6 +1,7 @@
 """Three times as many calls as narrow links, or the keepers' CPU, can store. Sizes are as in life."""
 
 import asyncio
+import re
 from functools import partial
 
 import pytest
@@ -152,4 +153,5 @@ def test_keepers_that_are_short_of_cpu(rows_of):
     script, shape = partial(three_times_capacity, starve, 300), SHAPE | {"shards": 1}
     assert not perform(script, 1, **shape)
     undone = Plant(Throttle.refused, "self._share * _FALL", "1")
-    assert any("lost its goodput" in str(perform(script, seed, undone, **shape)) for seed in (2, 1, 3, 4))
+    for seed in 1, 2:  # If the jam leaves some goodput, it refuses the checkpoint.
+        assert re.search("lost its goodput|'refused' == ", perform(script, seed, undone, **shape).message)

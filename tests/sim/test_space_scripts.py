@@ -92,6 +92,7 @@ async def store(stage, size):
     for at, name in enumerate(names):
         await ask(stage, Declare(name, 1, ending="finished", metadata=bytes(RECORD)))
         if at % 20 == 19:  # A log that grows so much with no call counts as running away.
+            await asyncio.sleep(0.3)  # So does offloading all of them at once.
             await stage.call(stage.workers[0])
     return names
 
@@ -123,6 +124,7 @@ async def compaction_takes_turns_on_a_small_disk_and_waits_on_a_smaller(stage):
     janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.
     with ExitStack() as stack:
         with patch.object(janitor.Janitor, "_compact", lambda _: asyncio.sleep(0)):
+            await asyncio.sleep(1)  # A compaction that has begun goes on for as long as it finds work.
             names = await store(stage, 600_000)
             await asyncio.sleep(2)
             await delete(stage, names[::3])

@@ -55,11 +55,8 @@ class Fleet(Prompter):
         self._boot(self._with_new_key(Image(task, (task,), alone=True), 1), 1)
 
     def _start_late(self) -> None:
-        """A sandbox that was ordered before the restore comes up during it.
-
-        Not before a second cluster's first restore: the oracle would take its timeline 1 for the first's.
-        """
-        if self._restoring and not (self._world.resumed_from and self.timeline == 1):
+        """A sandbox that was ordered before the restore comes up during it."""
+        if self._restoring:
             self._world.counts["call.started_in_a_restore"] += 1
             self._start_task()
 

@@ -59,9 +59,16 @@ def _check_parent(
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
         if right and link.id != prompt.parent:
             right = bool(link.id and prompt.parent and _stands_in(evidence, link.id, prompt.parent, exchange))
+            right = right and _has_lost_its_parent(evidence, exchange)
             evidence.known_bugs.append(Violation("equal_parent", message))
     if not right:
         raise Violation("parent", message)
+
+
+def _has_lost_its_parent(evidence: Evidence, quote: Exchange) -> bool:
+    """Its agent has outlived a restore or a rewind, or a trainer has abandoned what the agent had."""
+    words = (each for each in evidence.history.words if each.rollout == quote.prompt.rollout)
+    return quote.stale or not quote.home or any(each.kind == "abandon" for each in words)
 
 
 def _may_be_a_window(evidence: Evidence, quote: Exchange, link: Link) -> bool:

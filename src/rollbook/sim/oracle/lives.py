@@ -25,9 +25,15 @@ from rollbook.sim.history import (
     Word,
 )
 
+_STRAY = 2**62
+"""Stands for a second cluster's own timeline 1, which is not the first cluster's and leads nowhere."""
+
 
 def place(history: History, logs: dict[int, bytearray]) -> None:
     """Note the epoch of each of this cluster's rewinds, and the life of each of its requests."""
+    for each in history.exchanges if history.founded_at else ():
+        if each.sent_at >= history.founded_at and each.timeline == 1:
+            each.timeline = _STRAY
     asked = {(e.request_id, e.rollout): e for e in history.rewinds if e.asked_at >= history.founded_at}
     landed: dict[str, int] = {}
     for log in logs.values() if asked else ():
