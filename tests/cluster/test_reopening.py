@@ -156,6 +156,15 @@ def test_a_reopening_counts_only_for_its_own_attempt(scene):
     assert reopen(old + 1).json["state"] == "committed"
 
 
+def test_one_reopening_takes_the_most_rollouts_with_the_longest_ids(scene):
+    checkpoint = scene.checkpoint()
+    epoch, rollouts = checkpoint.prepare().ok()["epoch"], [f"{number:0200}" for number in range(10_000)]
+    assert scene.cluster.post(f"{checkpoint.path}/reopen", epoch=epoch, rollouts=rollouts).ok() == {
+        "sending": []
+    }
+    checkpoint.commit().ok()
+
+
 def test_the_command_takes_a_whole_checkpoint(scene, book):
     (good, bad), name = (agent.rollout for agent in scene.agents(2) if agent.turn()), scene.checkpoint().name
     command = [ROLLBOOK, "checkpoint", "take", name, "-", "--dir", scene.cluster.dir, "--json"]

@@ -8,7 +8,11 @@ BODY_BYTES = 64 * MIB
 PIECES = 2**16
 """Of a body that is sent in pieces."""
 CONTROL_BODY_BYTES = MIB
-"""Except for a commit's, which may have `BODY_BYTES`, and a repartition's."""
+"""Except for a commit's, which may have `BODY_BYTES`, a repartition's and a reopening's."""
+REOPENINGS = 10_000
+"""Of the rollouts that one `reopen` names."""
+REOPENING_BYTES = 4 * MIB
+"""It is room for so many of the longest ids."""
 METADATA_BYTES = 40 * MIB
 """Of a checkpoint's. It is room for `WITHOUT` ids of 64 bytes, each with a snapshot id as long."""
 WITHOUT = 300_000
