@@ -42,9 +42,7 @@ async def holds_lapse_on_slow_keepers(per_s, stage, traffic):
 def test_a_hold_lapses_in_time_on_keepers_that_have_no_cpu_to_spare():
     script = partial(holds_lapse_on_slow_keepers, SUSTAINED)
     assert not perform_strained(script)
-    in_turn = Plant(
-        Hold.lifted, "self._woken or asking.done(), None if lapse else self._left_s", "asking.done()"
-    )
+    in_turn = Plant(Hold.lifted, "self._woken or asking.done(), patience_s", "asking.done()")
     assert "let go late" in str(perform_strained(script, plant=in_turn))
 
 

@@ -124,10 +124,10 @@ class Hold:
         """
         while not await self._wakes.until(lambda: self._woken, min(timing.HOLD_POLL, self._left_s)):
             self._allow_for_crowd()
-            lapse = self._left_s < _TIMER_ERROR_S
-            with beside(self.is_on(lapse=lapse)) as asking:
+            patience_s = self._left_s if self._left_s >= _TIMER_ERROR_S else None
+            with beside(self.is_on(lapse=self._left_s < _TIMER_ERROR_S)) as asking:
                 asking.add_done_callback(lambda _: self._wakes.fire())
-                await self._wakes.until(lambda: self._woken or asking.done(), None if lapse else self._left_s)
+                await self._wakes.until(lambda: self._woken or asking.done(), patience_s)
                 if asking.done() and not asking.result():
                     break
         self._woken = False
