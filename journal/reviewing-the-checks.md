@@ -157,7 +157,7 @@ Now over 70% of them have the default. Two in five have receipts, `each`, `wait=
 | A paused sandbox's commit may take 3 s, once 2 (`a5bd05ec`) | The proof is a probe after 1.5 s, and probes come every second, so 2 s cannot come back. The commit must now also end within 0.45 s of that probe |
 | A seed may move 20% of calls (`998dee16`) | Each must move under 12% over its four pauses. Eight seeds moved 6.8 to 11.7% |
 | A CPU quota left the list of bad hosts (`69f3de80`) | Left as it is. Such a host must keep its calls, and its checkpoints took up to 0.63 s of the 1 s allowed |
-| Small sweeps accepted rarer events | Stories that go back and those of ranks need each event in 8 seeds of 900 and of 300, which is about the old rate. One event of ranks still needs only 3, since just 5 seeds of 190 reach it, and the old rate would be a coin's toss |
+| Small sweeps accepted rarer events | Stories that go back and those of ranks need each event in 8 seeds of 900 and of 300, which is about the old rate. One event of each still needs only 3. Just 4 seeds of 300 and 5 of 190 reach them, so the old rate would fail by chance |
 | A killed worker may close the gates for 1 s | Left as it is, as the price of [a prepare of one round](standing-watch.md) |
 | Two plants that removed a second guard too | Each first guard now has a script that fails without it alone. So has the shard's guard behind the second |
 | `core/test_verdicts.py` cancelled where it had finished | It does both |
