@@ -44,18 +44,28 @@ The old rule stays only to read old files, in `archive/earlier.py`. The first ma
 
 ## Who owns a checkpoint
 
-A job's id is a digest of a random file in its directory, that file's inode, and the path.
+A job's id is a digest of a random file in its directory, that file's inode and time of birth, and the path.
 
 | Option | Against |
 | --- | --- |
 | The random file alone | `cp -a` makes a second job with the same id |
 | The file and the path | The same, once a container mounts the copy at that path |
+| The file, the path and the inode | Each new ext4 gives its first file inode 12 |
+| The file's time of change too | A `chown` at each mount, as Kubernetes does for `fsGroup`, would make each start another job |
 | A list of the job's own checkpoints in the directory | A copy has the list too, and releases what the original's folders name |
 | Keep the old id for a directory of 0.4.0 | A branch that copies one old folder would take its parent's id |
 
 A copy at the same path cannot be told from a job whose directory was staged anew, so both count as another job. A clone of the whole block device keeps the inode, and passes for the same. So [a job releases only its present cluster's checkpoints](bugs/a-cloned-volume-deletes-its-parents-checkpoints.md), and leaves the earlier ones to a count.
 
 Each pin now lets a checkpoint go by itself, and the checkpoint stays until all that cover it have. A job's names need no pin, so a cluster's list of pins has room for any number of directories.
+
+## What a pin names
+
+A pin's names used to travel in its request, straight to each archive. So an archive that was away never heard them, and a late copy could undo a later pin.
+Now the run's record has the latest names of each prefix, and orders the pins of one prefix as it does other requests. Every report to an archive puts back in force what the record names. Only a pin's own request lets anything go, and it reports again if it has been overtaken.
+A load takes its archive's pins before it records the checkpoint, so nothing depends on reading that archive later.
+
+The record grows by 13 bytes for each name, up to 16,384 names, and keeps those of only the last four jobs. A cluster that merely loads from another run's archive has that run's pins for good.
 
 ## An archive that is a mount point
 
@@ -75,3 +85,4 @@ Every new archive then lies under its mount point, and is missing while nothing 
 
 `tests/archives/test_model.py` runs the product's own handlers for several jobs, evaluations, branches, copies, pins, prunes, outages and lost clusters in any order, against a model that has parents and no dates.
 400 stories of 40 steps agreed with the first version, and it caught each of four bugs that were planted by hand. A tester then found six more, which the model does not look for.
+It now also has names without their pin's prefix, late copies of pins, pins that an outage has cut off, and moves to a new archive.

@@ -20,6 +20,7 @@ from rollbook.archive.loader import Loader
 from rollbook.archive.newest import ArchiveSaves
 from rollbook.core.cluster import retention
 from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.run import Checkpoint, Run, digest_of
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import restoring
@@ -156,6 +157,13 @@ class Cluster:
     async def pin(self, prefix, names=None):
         await setting.pin(self, prefix, names, self.view.run.epoch, self.view.run.timeline)
 
+    def late_pin(self, prefix, names):
+        """Gives the function that delivers a copy of a request which is sent now."""
+        run = self.view.run
+        return partial(
+            setting.pin, self, prefix, names, run.epoch, run.timeline, Guard("pin", None, run.serial)
+        )
+
     async def delete(self, name):
         await self.view.update(lambda run, _: retention.delete(run, name), name)
 
@@ -196,6 +204,7 @@ def on_paper(monkeypatch):
 
     async def load(loader, name, location, *_, **__):
         manifest, view = await Archive(location).manifest(name), loader._view
+        await loader.take_pins(Archive(location))
         if name not in view.kept:
             await view.update(lambda run, _: retention.begin_load(run, manifest.loaded))
             begun = retention.load_under_way(view.run, manifest.loaded)

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rollbook.archive import markers, setting, standing, upkeep
+from rollbook.archive import markers, pins, setting, standing, upkeep
 from rollbook.archive.files import Archive, Damaged
 from rollbook.archive.standing import Reporter
 from rollbook.core.cluster import retention
@@ -303,6 +303,59 @@ async def test_pins_and_the_names_that_they_list_follow_the_run(world, how):
     assert (await markers.read(Archive(job.archive))).pins.held
     await job.pin("step-", [])
     assert not retention.is_pinned(job.view.run, "best")
+
+
+async def test_a_load_takes_the_pins_of_an_archive_that_is_away_by_the_restore(world):
+    await (await job_with(world, "best-1", "step-2")).pin("best-")
+    await (job := await world.job(world.new_archive())).load("best-1", world.location)
+    await job.load("step-2", world.location)
+    Path(world.location).rename(world.folder / "away")
+    await job.restore("step-2")
+    assert retention.is_pinned(job.view.run, "best-1")
+    assert (await markers.read(Archive(job.archive))).pins.prefixes == ("best-",)
+
+
+async def test_a_late_copy_of_a_pin_is_outdated_only_by_a_pin_of_its_prefix(world):
+    job = await job_with(world, "step-1", "best", "step-2")
+    copy, other = job.late_pin("step-", []), job.late_pin("debug-", [])
+    await job.pin("step-", ["best", "step-1"])
+    with pytest.raises(ApiError, match="answered since"):
+        await copy()
+    await other()
+    assert await prune(world) == []
+
+
+async def test_a_pin_that_is_overtaken_in_the_archive_puts_back_what_it_has_let_go(world, monkeypatch):
+    job, let_go = await job_with(world, "step-1", "best", "step-2"), pins.let_go
+
+    async def frozen(*arguments, **options):
+        monkeypatch.setattr(pins, "let_go", let_go)
+        await job.pin("step-", ["best", "step-1"])
+        await let_go(*arguments, **options)
+
+    monkeypatch.setattr(pins, "let_go", frozen)
+    await job.pin("step-", [])
+    assert await prune(world) == []
+
+
+@pytest.mark.parametrize(("prefix", "name"), [("step-", "step-1"), ("job-bbbbbbbb.", "job-aaaaaaaa.1")])
+async def test_an_archive_that_has_missed_a_pin_hears_its_names_with_the_next_save(world, prefix, name):
+    await (job := world.outsider()).take(name, world.location)
+    await job.pin(name[:-1], [])
+    away = Path(world.location).rename(world.folder / "away")
+    await job.pin(prefix, [name])
+    away.rename(world.location)
+    await job.take("last", world.location)
+    assert await prune(world) == []
+
+
+async def test_the_names_that_pins_leave_in_the_run_s_record_are_bounded(world):
+    job = world.outsider()
+    for number in range(50):
+        await job.pin(id := f"job-{number:08x}.", [f"{id}1"])
+    assert len(job.view.run.needs) == 4
+    with pytest.raises(ApiError, match="may name 16384"):
+        await job.pin("step-", [f"step-{number}" for number in range(retention.MOST_NEEDED)])
 
 
 async def cloned_job_has_let_go(world):

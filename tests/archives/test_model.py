@@ -1,4 +1,4 @@
-"""Jobs, branches, copies, pins, prunes, outages and lost clusters in any order, against a model.
+"""Jobs, branches, copies, moves, pins, late copies, prunes, outages and lost clusters, against a model.
 
 The model gives each checkpoint its parent. A resume must take the nearest ancestor of where the run stands
 that has its prefix and is still there. A save is confirmed only if that could be its checkpoint. A count
@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import pytest
 
 from rollbook.archive import upkeep
+from rollbook.core.cluster import retention
 from rollbook.core.errors import ApiError
 from tests.archives.paper import Cluster, World
 
@@ -29,6 +30,10 @@ class Job:
     moved: bool = False
     unsaved: list = field(default_factory=list)
     pins: set = field(default_factory=set)
+    needs: dict = field(default_factory=dict)
+    """By prefix, what its last pin named, whether or not the archive has heard."""
+    copies: list = field(default_factory=list)
+    """Of the pins that it has sent."""
 
 
 class Story(World):
@@ -37,7 +42,7 @@ class Story(World):
         self.parents, self.told, self.jobs = {}, [], []
         self.head, self.turn, self.marker = None, 0, None
         """Where the archive's run stands, and the turn and the job that brought it there."""
-        self.pins, self.let_go = set(), set()
+        self.pins, self.let_go, self.held = set(), set(), set()
 
     def ancestors(self, name):
         while name:
@@ -54,6 +59,8 @@ class Story(World):
         return name
 
     def is_pinned(self, name):
+        if any(name == held for _, held in self.held):
+            return True
         return any(name.startswith(pin) and (pin, name) not in self.let_go for pin in self.pins)
 
     def holds(self, job):
@@ -62,6 +69,9 @@ class Story(World):
     def heard(self, job):
         """The archive has been told what the job's cluster knows."""
         self.pins |= job.pins
+        named = {(prefix, name) for prefix, names in job.needs.items() for name in names}
+        self.let_go -= named
+        self.held |= {(prefix, name) for prefix, name in named if not name.startswith(prefix)}
         if self.holds(job):
             self.head, self.turn, self.marker = job.at, job.turn, job
 
@@ -128,16 +138,23 @@ class Story(World):
     async def pin(self, job):
         prefix, saved = self.random.choice(PINS), sorted(await self.names())
         needed = self.random.choice((None, {each for each in saved if self.random.random() < 0.4}))
-        needed = needed and {each for each in needed if each.startswith(prefix)}
         job.pins.add(prefix)
+        if needed is not None:
+            job.needs[prefix] = needed
+            job.copies.append(job.cluster.late_pin(prefix, needed))
         if job.cluster.is_cut_off:
             await self.refused(job, job.cluster.pin(prefix, needed))
             return
         await job.cluster.pin(prefix, needed)
         self.heard(job)
-        if needed is not None:
-            self.let_go -= {(prefix, name) for name in needed}
-            self.let_go |= {(prefix, name) for name in set(saved) - needed if self.marker is job}
+        if needed is not None and self.marker is job:
+            self.let_go |= {(prefix, name) for name in set(saved) - needed if name.startswith(prefix)}
+            self.held -= {(pin, name) for pin, name in self.held if pin == prefix and name not in needed}
+
+    async def late_copy(self, job):
+        if job.copies:
+            with pytest.raises(ApiError, match=r"answered since|ended timeline"):
+                await self.random.choice(job.copies)()
 
     async def delete(self, job):
         if saved := sorted(job.cluster.view.kept.keys() - set(job.unsaved)):
@@ -183,6 +200,17 @@ class Story(World):
             assert await other.save(name, self.location) == has_setting
             await other.restore(base)
 
+    async def move(self, _):
+        """To a new cluster and archive, by loads. The old archive is away by the time of the restore."""
+        if names := sorted(await self.names()):
+            other = await self.job(self.new_archive())
+            (mount := self.folder / "old").symlink_to(self.location)
+            for name in names:
+                await other.load(name, str(mount))
+            mount.unlink()
+            await other.restore(self.random.choice(names))
+            assert all(retention.is_pinned(other.view.run, name) for name in names if self.is_pinned(name))
+
     async def prune(self, _):
         await self.counting(upkeep.prune(self.archive, self.random.randint(1, 3), ()))
 
@@ -200,6 +228,7 @@ class Story(World):
         acts = [self.commit] * 8 + [self.restore, self.pin, self.next_job] * 3
         acts += [self.outage, self.prune, self.resume, self.save, self.restart, self.thin] * 2
         acts += [self.copy_in, self.branch, self.delete, self.drop, self.start_afresh]
+        acts += [self.late_copy, self.move]
         self.jobs.append(first := Job(await self.job(), next(self.numbers)))
         await first.cluster.resume(prefix="step-")
         await self.commit(first)

@@ -170,8 +170,50 @@ def test_a_moment_has_led_here_if_the_restores_since_have_kept_it(timeline, epoc
 def test_a_moment_still_leads_here_after_a_day_of_restores():
     run = Run("c", ("h0",), 1, with_transcripts=("h0",))
     for number in range(144):
-        run = barrier.restore(run, Checkpoint(f"step-{number}", "committed", run.epoch, run.timeline)).run
+        step = Checkpoint(f"step-{number}", "committed", run.epoch, run.timeline)
+        run = barrier.restore(replace(run, epoch=run.epoch + 1), step).run
     assert releasing.has_led_here(run, 1, 1) and not releasing.has_led_here(run, 1, 2)
+
+
+def test_restores_with_no_commit_between_push_no_moment_out():
+    run = Run("c", ("h0",), 1, with_transcripts=("h0",))
+    run = barrier.restore(run, Checkpoint("first", "committed", 1, 1)).run
+    last, run = Checkpoint("last", "committed", run.epoch, run.timeline), replace(run, epoch=run.epoch + 1)
+    for _ in range(2 * barrier.BASES_KEPT):
+        run = barrier.restore(run, last).run
+    assert releasing.has_led_here(run, 1, 1) and releasing.has_led_here(run, 1, 2) is False
+    assert len(run.earlier_bases) == 1
+
+
+async def test_a_listing_says_so_if_the_run_has_forgotten_whether_an_ending_stands(monkeypatch):
+    async def read_afresh():
+        return view
+
+    async def files_of(*_):
+        yield STORED.name, STORED.read_bytes()
+
+    run = Run("c", ("h0",), 1, timeline=9, with_transcripts=("h0",))
+    for _ in range(barrier.BASES_KEPT + 20):
+        last = Checkpoint("last", "committed", run.epoch, run.timeline)
+        run = barrier.restore(replace(run, epoch=run.epoch + 1), last).run
+    view = Mock(run=run, read=read_afresh)
+    monkeypatch.setattr(releasing.Released, "_files_of", files_of)
+    with pytest.raises(ApiError, match="no longer knows"):
+        await anext(releasing.Released(Mock(process=Mock(view=view))).each())
+
+
+def test_a_second_release_after_a_restore_leaves_the_first_one_s_transcript(new_scene):
+    book = client(scene := new_scene())
+    rollouts = finished(scene, 2)
+    checkpoint(book, "ended")
+    book.release_rollouts(rollouts)
+    checkpoint(book, "released")
+    book.restore("ended")
+    book.release_rollouts(rollouts[:1])
+    assert len(list(book.all_samples(released=True))) == 2
+    book.restore("released")
+    assert {row.rollout for row in book.calls(released=True)} == set(rollouts)
+    assert len(book.transcript(rollouts[0]).turns) == 2
 
 
 def test_a_release_outlasts_the_death_of_a_worker_that_was_to_keep_some(new_scene):

@@ -7,6 +7,7 @@ from contextlib import suppress
 import pytest
 
 from rollbook import RequestRejected, Runner
+from rollbook.system import paths
 from rollbook.trainers.folders import Directory
 from rollbook.trainers.saved import read
 from tests.support.waiting import PATIENCE_S, until
@@ -122,3 +123,14 @@ def test_a_job_keeps_its_id_on_a_file_system_that_numbers_its_files_anew(tmp_pat
     (renumbered := tmp_path / "new").touch()
     renumbered.replace(file)
     assert Directory(tmp_path).prefix == before
+
+
+def test_a_copy_whose_id_file_has_the_same_inode_number_is_another_job(tmp_path, monkeypatch):
+    """So it is on two new volumes, each of which has that file as its first."""
+    before, [file] = Directory(tmp_path).prefix, tmp_path.iterdir()
+    status, born = file.stat(), paths.birth_ns(file)
+    file.chmod(0o660)
+    assert Directory(tmp_path).prefix == before
+    until(lambda: file.unlink() or file.touch() or paths.birth_ns(file) > born, "a later time of birth")
+    monkeypatch.setattr(paths, "status", lambda _: status)
+    assert Directory(tmp_path).prefix != before

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollbook.archive import files, fitting
+from rollbook.archive import files, fitting, markers, standing
 from rollbook.archive.dispatch import Dispatcher
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import Load, LoadPart, Moved
@@ -87,6 +87,7 @@ class Loader:
             await self._require_room(
                 archive, manifest, retention.load_under_way(reading.run, manifest.loaded)
             )
+        await self.take_pins(archive)
         reading = await self._view.update(begin, name, timeline=timeline)
         if (found := _present(manifest, reading.run, reading.stored)) and found != lost:
             return Moved(loaded=found)
@@ -103,6 +104,14 @@ class Loader:
         if lost:
             await self._write_off(begun)
         return Moved(loaded=await self._seal(manifest, begun, location, lost))
+
+    async def take_pins(self, archive: Archive) -> None:
+        """Before the checkpoint is recorded, since another run's archive may never be read again."""
+        if not standing.is_own(archive.location, self._worker.archive):
+            pins = (await markers.read(archive)).pins
+            await self._view.update(
+                lambda run, _: retention.take_pins(run, pins.prefixes, pins.held.values())
+            )
 
     async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
         rows_in = 0

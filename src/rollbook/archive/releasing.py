@@ -27,7 +27,7 @@ from rollbook.archive.transcripts import Transcript, Transcripts
 from rollbook.core import commands
 from rollbook.core.cluster.hosts import note_transcripts
 from rollbook.core.cluster.placement import host_of
-from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.run import BASES_KEPT, Run
 from rollbook.core.commands import Outline, Row, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -113,11 +113,13 @@ def _workers_by_host(workers: Iterable[str], hosts: Container[str]) -> dict[str,
     return found
 
 
-def has_led_here(run: Run, timeline: int, epoch: int) -> bool:
-    """Whether the restores that the run remembers show that its present timeline goes on from that moment."""
+def has_led_here(run: Run, timeline: int, epoch: int) -> bool | None:
+    """Whether the run's present timeline goes on from that moment. None if the run has forgotten."""
     bases = run.earlier_bases | {each.timeline: each.own_base for each in run.origins}
     present, until = run.timeline, math.inf
     while present > timeline:
+        if present not in bases and len(run.earlier_bases) >= BASES_KEPT:
+            return None
         present, until = bases.get(present, (0, 0))
     return present == timeline and epoch <= until
 
@@ -130,6 +132,8 @@ class Released:
         self.timeline = self._view.run.timeline
         self.restored_rolls: tuple[str, ...] = ()
         self._rows: dict[str, bytes | None] = {}
+        self._unsure = set[str]()
+        """The rollouts that have a transcript whose ending may or may not stand."""
 
     async def find(self, rollout: str) -> Transcript | None:
         """None only if every host has said that it has no such transcript."""
@@ -148,6 +152,7 @@ class Released:
                     if found := await self._standing(name, data):
                         return found
         _require_heard(silent)
+        _require_sure(self._unsure)
         return None
 
     async def each(self) -> AsyncIterator[Transcript]:
@@ -165,14 +170,16 @@ class Released:
             except _Silent:
                 silent.append(host)
         _require_heard(silent)
+        _require_sure(self._unsure - seen)
 
     async def _standing(self, name: str, data: bytes) -> Transcript | None:
         """That file's transcript, unless a restore has undone its rollout's ending."""
         found = await _decoded(name, data)
-        ended = found and found.outline.ended
-        return (
-            found if found and ended and has_led_here(self._view.run, found.timeline, ended.epoch) else None
-        )
+        if not found or not found.outline.ended:
+            return None
+        if (stands := has_led_here(self._view.run, found.timeline, found.outline.ended.epoch)) is None:
+            self._unsure.add(found.outline.rollout)
+        return found if stands else None
 
     async def _hosts(self) -> AsyncIterator[list[str]]:
         """The draining hosts, and then the others, so that no file can move to a host that has been read."""
@@ -229,6 +236,12 @@ def _require_heard(silent: list[str]) -> None:
     if silent:
         what = f"The released rollouts on {', '.join(sorted(silent))} cannot be read."
         raise ApiError(424, "host_unavailable", f"{what} Bring that host back, or remove it.")
+
+
+def _require_sure(unsure: set[str]) -> None:
+    if unsure:
+        what = f"{len(unsure)} released rollouts, such as {min(unsure)}, are over {BASES_KEPT} restores old."
+        raise ApiError(424, "transcript_unsure", f"{what} The run no longer knows if their endings stand.")
 
 
 async def _decoded(name: str, data: bytes) -> Transcript | None:

@@ -1,6 +1,8 @@
 """The transcripts of released rollouts, which a host keeps for a while beside its ledger.
 
-    released/HOUR/ID.rollout   one rollout as the ledger last showed it, sealed as an archive's files are
+    released/HOUR.TIMELINE/ID.rollout   one rollout as the ledger last showed it, sealed as an archive's files
+
+Each timeline's releases have folders of their own, since a restore can bring back any timeline's ending.
 
 They are outside the ledger, so no checkpoint, save, load or listing grows with them, and removing one frees
 its disk at once. The trainer is done with them, so there is one copy, and it is not synced.
@@ -8,6 +10,7 @@ See journal/a-week-with-no-operator.md.
 """
 
 import os
+import re
 import time
 import uuid
 from collections.abc import Iterable
@@ -22,6 +25,8 @@ from rollbook.system import paths
 
 FOLDER = "released"
 _HOUR_S, _SUFFIX = 3600, ".rollout"
+_HOUR = re.compile(r"[0-9]+(\.[0-9]+)?")
+"""Release 0.4.0 named no timeline."""
 
 
 class Transcript(Struct):
@@ -50,20 +55,21 @@ class Transcripts:
 
     def _hours(self) -> list[Path]:
         """The oldest first."""
-        return sorted((each for each in paths.inside(self._root) if each.name.isdigit()), key=_number)
+        hours = (each for each in paths.inside(self._root) if _HOUR.fullmatch(each.name))
+        return sorted(hours, key=lambda each: (_number(each), _timeline(each)))
 
     def write(self, transcript: Transcript) -> None:
-        """It takes the place of one from before a restore."""
-        hour = self._root / str(int(time.time() // _HOUR_S))
+        """It takes the place of one from the same timeline."""
+        hour = self._root / f"{int(time.time() // _HOUR_S)}.{transcript.timeline}"
         self._write(hour, name := transcript.outline.rollout + _SUFFIX, files.encode(transcript))
         for other in self._hours():
-            if other != hour:
+            if other != hour and _timeline(other) == transcript.timeline:
                 (other / name).unlink(missing_ok=True)
 
     def take_over(self, name: str, data: bytes, age_s: float) -> None:
         """Keeps another host's file for the rest of its time, unless a later one of that name is here."""
         written = time.time() - age_s
-        file = self._root / str(int(written // _HOUR_S)) / Path(name).name
+        file = self._root / f"{int(written // _HOUR_S)}{Path(name).parent.suffix}" / Path(name).name
         if not ((own := paths.status(file)) and own.st_mtime > written):
             self._write(file.parent, file.name, data)
             os.utime(file, (written, written))
@@ -88,12 +94,14 @@ class Transcripts:
             unfinished.unlink(missing_ok=True)
 
     def find(self, rollout: str) -> dict[str, bytes]:
-        return self.read([f"{hour.name}/{rollout}{_SUFFIX}" for hour in self._hours()])
+        return self.read([f"{hour.name}/{rollout}{_SUFFIX}" for hour in sorted(self._hours(), key=_rank)])
 
     def names(self, after: str, most: int) -> list[str]:
         """The next, which are all of one hour."""
         last_hour, _, last = after.partition("/")
-        for hour in (each for each in self._hours() if _number(each) >= int(last_hour or 0)):
+        for hour in sorted(self._hours(), key=_rank):
+            if after and _rank(hour) < _rank(Path(last_hour)):
+                continue
             since = last if hour.name == last_hour else ""
             found = sorted(each.name for each in paths.inside(hour, f"*{_SUFFIX}") if each.name > since)
             if found:
@@ -139,7 +147,16 @@ class Transcripts:
 
 
 def _number(hour: Path) -> int:
-    return int(hour.name)
+    return int(hour.stem)
+
+
+def _timeline(hour: Path) -> int:
+    return int(hour.suffix[1:] or 0)
+
+
+def _rank(hour: Path) -> tuple[int, int]:
+    """The order of reading: of two transcripts of a rollout that both stand, the later timeline's counts."""
+    return -_timeline(hour), _number(hour)
 
 
 def _files(hour: Path) -> list[tuple[float, int, Path]]:

@@ -4,11 +4,15 @@ The standard library's own questions do not tell the two apart. `os.path.exists`
 error, as `Path.glob` does from Python 3.13 and `Path.exists` from 3.14.
 """
 
+import ctypes
 import os
 import re
 import stat
+import struct
 from fnmatch import fnmatchcase
 from pathlib import Path
+
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
 
 
 def status(path: Path) -> os.stat_result | None:
@@ -16,6 +20,15 @@ def status(path: Path) -> os.stat_result | None:
         return path.stat()
     except (FileNotFoundError, NotADirectoryError):
         return None
+
+
+def birth_ns(path: Path) -> int:
+    """When the file was made, which no copy can take over. 0 if its file system does not record that."""
+    found = ctypes.create_string_buffer(256)
+    if ctypes.CDLL(None, use_errno=True).statx(_AT_FDCWD, bytes(path), 0, _STATX_BTIME, found):
+        raise OSError(number := ctypes.get_errno(), os.strerror(number), str(path))
+    mask, seconds, nanoseconds = struct.unpack_from("=I76xqI", found)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
 
 
 def exists(path: Path) -> bool:

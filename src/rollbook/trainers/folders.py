@@ -41,8 +41,9 @@ class Directory:
         """It gives `path` an id if that has none, and is not read-only."""
         self.path, self._id = path, _id_file(path)
         # A copy of the directory must not pass for it, even where a container mounts both at one path.
-        inode = status.st_ino if (status := paths.status(self._id)) else 0
-        self.prefix = f"job-{saved.digest(os.fsencode(f'{self._id} {inode}'))[:8]}."
+        # New volumes give their first files the same inode numbers, so the time of birth counts too.
+        made = (status.st_ino, paths.birth_ns(self._id)) if (status := paths.status(self._id)) else None
+        self.prefix = f"job-{saved.digest(os.fsencode(f'{self._id} {made}'))[:8]}."
         """The job's id. It opens the name of each of its rollouts, checkpoints, sandboxes and snapshots."""
         self.place = f"job-{saved.digest(os.fsencode(path))[:8]}"
         """What all jobs at this path have in common. Up to release 0.4.0 it was their id."""

@@ -28,6 +28,7 @@ Kind = Literal[
     "delete_checkpoint",
     "delete_rollout",
     "claim",
+    "pin",
     "attempt",
 ]
 """`attempt` is no request's kind. It names the ended attempts, for which a commit may be on its way."""
