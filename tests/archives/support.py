@@ -59,9 +59,9 @@ def listing(cluster, path):
 
 
 def files(location, pattern="*/*"):
-    """Without the journal and the marks, which are empty and belong to no checkpoint."""
+    """Without the journal, the marks and the reserve, which belong to no checkpoint."""
     found = (file for file in Path(location).glob(pattern) if file.suffix not in (".stands", ".line"))
-    return {file for file in found if file.parent.name != "journal"}
+    return {file for file in found if file.parent.name not in ("journal", "reserve")}
 
 
 def rot(file):

@@ -1,5 +1,6 @@
 """Real clusters whose way to the bucket misbehaves."""
 
+import asyncio
 import json
 import re
 import threading
@@ -8,11 +9,16 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from rollbook.archive import upkeep
+from rollbook.archive.files import Archive
 from rollbook.archive.stores import announced_deletion, open_store
+from rollbook.core.errors import ApiError
 from rollbook.doctor.archive import usable
 from tests.archives.support import loaded, rollbook, save
 from tests.support.scene import Checkpoint
 from tests.support.waiting import until
+
+QUOTA = 403, b"<Error><Code>QuotaExceeded</Code></Error>"
 
 
 @pytest.fixture
@@ -22,7 +28,9 @@ def gateway(aws):
     class Handler(BaseHTTPRequestHandler):
         def answer(self):
             sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if own := server.instead(self.command, self.path):
+            if own := (server.at_quota and self.command == "PUT" and sent and QUOTA) or server.instead(
+                self.command, self.path
+            ):
                 status, body, headers = *own, {"ETag": '"page"', "Content-Length": len(own[1])}
             else:
                 passed_on = {k: v for k, v in self.headers.items() if k.lower() not in server.drops}
@@ -41,7 +49,7 @@ def gateway(aws):
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.instead, server.url = lambda *_: None, f"http://127.0.0.1:{server.server_port}"
-        server.drops = ()
+        server.drops, server.at_quota = (), False
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
         server.shutdown()
@@ -119,6 +127,25 @@ async def test_a_deletion_is_announced_unless_the_bucket_heeds_if_match(gateway,
         assert bool(await announced_deletion(store, name)) == (server != "heeds it")
         assert await delete()
     assert not await store.entries("checkpoints") and not await store.entries("busy")
+
+
+def test_a_bucket_at_its_quota_can_be_pruned(gateway, behind, new_scene):
+    scene = new_scene()
+    for _ in range(2):
+        scene.agent().turn()
+        save(last := scene.checkpoint().take(), behind).ok()
+    gateway.at_quota = True
+    rollbook("archive", "prune", behind, "--keep", 1)
+    rollbook("archive", "verify", behind)
+    rollbook("archive", "prune", behind, "--drop", last.name)
+    assert not asyncio.run(open_store(behind).entries("data"))
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="A prune's markers are what fences it from saves.")
+async def test_a_store_that_takes_not_even_an_empty_file_can_be_pruned(gateway, behind):
+    await open_store(behind).write(f"data/{0:032}.pack", b"of an unfinished save")
+    gateway.instead = lambda method, _: method == "PUT" and QUOTA
+    assert (await upkeep.prune(Archive(behind), 1, ())).files
 
 
 DENIED = 403, b"<Error><Code>AccessDenied</Code></Error>"

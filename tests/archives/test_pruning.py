@@ -5,7 +5,9 @@ import errno
 import os
 import shutil
 from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 from itertools import count, permutations
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -212,6 +214,38 @@ def test_a_prune_frees_a_full_disk(new_scene, tmp_path):
     notes = [f"pruned/{checkpoint.name}.note" for checkpoint in dropped]
     assert files(location) == {location / file for file in (*needed, *notes, manifest_file(kept.name))}
     verify(location, kept.name)
+
+
+async def test_a_disk_with_no_room_for_a_name_can_be_resumed_and_pruned(world, monkeypatch):
+    """So it is on a full XFS, and with no inodes left."""
+    await (job := await world.job()).resume()
+    for name in "first", "second", "third":
+        await job.take(name)
+    root, real = Path(world.location), {"open": os.open, "mkdir": os.mkdir}
+    (root / "data").mkdir(exist_ok=True)
+    for number in range(80):
+        (root / f"data/{number:032}.pack").write_bytes(b"of an unfinished save")
+    most = len(list(root.rglob("*")))
+
+    def making(kind, path, *arguments, **options):
+        if (
+            not os.path.exists(path)
+            and root in Path(path).resolve().parents
+            and len(list(root.rglob("*"))) >= most
+        ):
+            raise OSError(errno.ENOSPC, "No space left")
+        return real[kind](path, *arguments, **options)
+
+    for kind in real:
+        monkeypatch.setattr(os, kind, partial(making, kind))
+    job = await world.job()
+    assert await job.resume() == "third"
+    with pytest.raises(stores.NoRoom):
+        for _ in range(100):
+            await job.resume()
+    await upkeep.prune(world.archive, 1, ())
+    assert await world.names() == {"third"} and not files(root, "data/*")
+    assert await job.take("fourth") and len(list(root.glob("reserve/*"))) == 48
 
 
 def test_a_prune_of_a_full_disk_deletes_nothing_that_was_saved_meanwhile(new_scene, tmp_path):

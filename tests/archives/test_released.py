@@ -16,9 +16,11 @@ from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
+from rollbook.client.records import Status
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Answers
 from rollbook.core.cluster.hosts import holds
+from rollbook.core.cluster.obstacles import drain_obstacle
 from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
@@ -319,6 +321,46 @@ def test_a_drained_host_has_handed_its_transcripts_to_the_others(new_scene, quar
     assert sorted(row.rollout for row in book.calls(released=True)) == sorted(before + after)
     moved = {file.stem: file.stat().st_mtime for file in kept(scene) if file.stem in written}
     assert moved == pytest.approx(written, abs=1)  # Each is kept only for the rest of its time.
+
+
+def test_a_quarantined_host_s_transcripts_can_be_read(new_scene):
+    client(scene := new_scene(hosts=4, workers=1)).release_rollouts(rollouts := finished(scene, 24, turns=1))
+    host, rollout = (file := kept(scene)[-1]).parts[-4], file.stem
+    scene.cluster.post(f"/v1/hosts/{host}/quarantine").ok()
+    book = Rollbook(scene.cluster.hosts[0].workers[0], scene.cluster.token)
+    until(lambda: not book.hosts().find(host).running, "it to leave")
+    assert len(book.transcript(rollout).turns) == 1
+    assert sorted(row.rollout for row in book.calls(released=True)) == sorted(rollouts)
+
+
+def test_a_drain_that_cannot_hand_its_transcripts_over_says_why():
+    run = Run(
+        "c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2}, draining=("h1",), with_transcripts=("h1",)
+    )
+    assert not drain_obstacle(run, "h1")
+    assert "has room" in (why := drain_obstacle(replace(run, crowded={"h0": "low"}), "h1"))
+    assert Status("c", 1, 1, "ok", stalled_drains={"h1": why}).problems() == [
+        f"the drain of host h1 waits, as {why}"
+    ]
+
+
+def test_inodes_count_as_space():
+    def level(free, inodes=1024):
+        return Thresholds().level([Room(900 << 20, 1 << 30, free_inodes=free, inodes=inodes)], None)
+
+    assert [level(free) for free in (900, 200, 0)] == [None, "low", "full"]
+    assert level(0, inodes=0) is level(-1) is level(2**64 - 1) is None
+
+
+def test_they_leave_the_disk_its_inodes(tmp_path):
+    (hour := tmp_path / f"released/{int(time.time() // 3600)}.1").mkdir(parents=True)
+    for number in range(1000):
+        (hour / f"r{number}.rollout").touch()
+    (folder := Transcripts(tmp_path, 3600)).size()
+    disk = Room(900 << 20, 1 << 30, free_inodes=0, inodes=1024)
+    folder.thin(0, folder.count() - Thresholds().files_for_released(disk, folder.count()))
+    left = len(list(hour.iterdir()))
+    assert left and Thresholds().level([disk._replace(free_inodes=1000 - left)], "full") is None
 
 
 def test_one_whose_id_has_left_no_tombstone_can_still_be_read(new_scene):

@@ -12,18 +12,22 @@ from rollbook.archive import parts, readback
 from rollbook.archive.files import Archive, manifest_file
 from rollbook.archive.parts import (
     CheckPart,
+    FindReleased,
     Job,
     ListDamage,
+    ListReleased,
     LoadPart,
     Look,
     Moved,
     NoteDamage,
+    ReadReleased,
     SavePart,
     SaveTombstones,
     Whole,
 )
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of, worker_name
+from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import ArchiveJob, Ran, Reply
@@ -39,11 +43,17 @@ _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
 _TELL_S = 3
 _OUTSIDER_S = 10
-"""How long a quarantined worker gets for a look."""
+"""How long a quarantined worker gets for one of the `_READINGS`. It gets no other job."""
+_READINGS = Look, FindReleased, ListReleased, ReadReleased
 
 
 def result_of(reply: Reply | None) -> Moved | None:
     return msgpack.decode(reply.result, type=Moved) if isinstance(reply, Ran) else None
+
+
+def kept_out(run: Run) -> list[str]:
+    """The quarantined workers. The first of a quarantined host's stands for all."""
+    return [each if "/" in each else worker_name(each, 0) for each in run.quarantined]
 
 
 class Dispatcher:
@@ -167,9 +177,8 @@ class Dispatcher:
         if len((run := self._view.run).hosts) == 1:
             return
         look = Look(location, witness)
-        kept_out = (each if "/" in each else worker_name(each, 0) for each in run.quarantined)
         for each_reply in (
-            await self.ask_others(look) or await self.ask_others(look, among=kept_out)
+            await self.ask_others(look) or await self.ask_others(look, among=kept_out(run))
         ).values():
             if isinstance(each_reply, Ran):
                 return
@@ -230,7 +239,7 @@ class Dispatcher:
             ask(self._worker.process.network, worker, ArchiveJob(run, msgpack.encode(job)), _PART_S)
         )
         try:
-            while worker in self._view.run.roster or (type(job) is Look and now() < outside_until):
+            while worker in self._view.run.roster or (isinstance(job, _READINGS) and now() < outside_until):
                 if (await asyncio.wait([asking], timeout=timing.PING))[0]:
                     reply: Reply | None = asking.result()
                     return reply

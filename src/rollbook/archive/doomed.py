@@ -11,7 +11,7 @@ A prune that has died looks like one that will wake, so its list stays, and save
 So it is with a file whose deletion took several tries, since the first may still be on its way.
 A damaged list may have named any file. So a stand-in lists all that are there, and new ones get salted names.
 
-A full disk has no room for a list. Then an empty file beside the manifests stands for each of a few files.
+A full store has no room for a list. Then an empty file beside the manifests stands for each of a few files.
 """
 
 import logging
@@ -21,7 +21,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
 from rollbook.archive.files import DAMAGE, DATA, DOOMED, MANIFESTS, Archive, digest_of, encode
-from rollbook.archive.stores import NoRoom
+from rollbook.core.errors import ApiError
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +44,7 @@ async def dooming(archive: Archive, sizes: dict[str, int]) -> AsyncIterator[Doom
     """
     try:
         doomed, records = Doomed(list(sizes), []), [await _doom(archive, sizes)]
-    except NoRoom:
+    except ApiError:  # Servers have no common word for a quota. In an outage the empty files fail too.
         doomed = Doomed(sorted(sizes, key=sizes.__getitem__)[-_MARKED_AT_ONCE:], [])
         own = uuid.uuid4().hex
         records = [f"{MANIFESTS}/{own}.{file.partition('/')[2]}{_SUFFIX}" for file in doomed.files]

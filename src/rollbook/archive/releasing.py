@@ -11,7 +11,7 @@ from hashlib import blake2b
 from msgspec.structs import replace
 
 from rollbook.archive import transcripts
-from rollbook.archive.dispatch import Dispatcher, result_of
+from rollbook.archive.dispatch import Dispatcher, kept_out, result_of
 from rollbook.archive.files import Damaged
 from rollbook.archive.parts import (
     FindReleased,
@@ -26,6 +26,7 @@ from rollbook.archive.parts import (
 from rollbook.archive.transcripts import Transcript, Transcripts
 from rollbook.core import commands
 from rollbook.core.cluster.hosts import note_transcripts
+from rollbook.core.cluster.obstacles import with_room
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import BASES_KEPT, Run
 from rollbook.core.commands import Outline, Row, Scope, Step
@@ -76,7 +77,7 @@ async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> tuple[
         async with asyncio.timeout(KEEP_S):
             while left:
                 run = view.run
-                hosts = _hosts_with_room(run) - unusable
+                hosts = with_room(run) - unusable
                 if by_host := _workers_by_host(run.roster.keys() - failed, hosts):
                     await every(send(name, own) for name, own in _shares(left, by_host).items())
                 elif _workers_by_host(failed, hosts):
@@ -86,10 +87,6 @@ async def keep(worker: Worker, rollouts: Sequence[str], timeline: int) -> tuple[
                     logger.warning("No host has the room to keep up to %d released rollouts.", len(left))
                     left.clear()
     return left, live
-
-
-def _hosts_with_room(run: Run) -> set[str]:
-    return set(run.hosts) - run.crowded.keys() - set(run.draining)
 
 
 def _shares(rollouts: Iterable[str], by_host: dict[str, list[str]]) -> dict[str, list[str]]:
@@ -202,7 +199,8 @@ class Released:
                     yield file
 
     async def _ask(self, host: str, job: Job) -> Moved:
-        for name in _workers_by_host(self._view.run.roster, [host])[host]:
+        run = self._view.run
+        for name in (each for each in (*sorted(run.roster), *kept_out(run)) if host_of(each) == host):
             if done := result_of(await self._dispatcher.send(name, job)):
                 return done
         raise _Silent
@@ -315,7 +313,7 @@ async def hand_over(worker: Worker, folder: Transcripts) -> None:
     while names := await asyncio.to_thread(folder.names, "", _NAMES):
         await _note(worker, kept=True)
         while names:
-            by_host = _workers_by_host(view.run.roster, _hosts_with_room(view.run))
+            by_host = _workers_by_host(view.run.roster, with_room(view.run))
             if not (is_draining() and by_host):
                 return
             files = await asyncio.to_thread(folder.read, names[:_READ_AT_ONCE], _READ_BYTES)

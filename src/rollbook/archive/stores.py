@@ -19,6 +19,7 @@ from urllib.parse import unquote
 from obstore import exceptions
 from obstore.store import S3Store
 
+from rollbook.archive import reserve
 from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
 from rollbook.system import paths
@@ -119,6 +120,12 @@ async def create_directory(store: Store) -> None:
         await store.create()
 
 
+async def keep_reserve(store: Store) -> None:
+    """Before a save writes anything that takes room."""
+    if isinstance(store, Directory):
+        await store.keep_reserve()
+
+
 async def require_exclusive_writes(store: Store) -> None:
     """Two saves of one name must not both succeed. A directory's hard links see to that."""
     if isinstance(store, Bucket):
@@ -163,7 +170,7 @@ class NoRoom(ApiError):
     """The directory's disk or quota is full."""
 
 
-_KINDS = dict.fromkeys(BAD_BLOCK, BadBlock) | {errno.ENOSPC: NoRoom, errno.EDQUOT: NoRoom}
+_KINDS = dict.fromkeys(BAD_BLOCK, BadBlock) | dict.fromkeys(reserve.NO_ROOM, NoRoom)
 
 
 def unusable(where: object, why: object, kind: type[ApiError] = ApiError) -> ApiError:
@@ -223,6 +230,9 @@ class Directory:
     async def create(self) -> None:
         await self._do("", make_directory)
 
+    async def keep_reserve(self) -> None:
+        await self._do("", reserve.fill)
+
     async def _glance(self, name: str, look: Callable[[Path], T]) -> T:
         """Every job begins with this, so a mount that hangs shows here."""
         try:
@@ -253,7 +263,7 @@ class Directory:
                 unfinished.unlink(missing_ok=True)
                 sync_directory(path.parent)
 
-        return await self._do(name, write)
+        return await self._do(name, write if data else partial(reserve.drawing_on, self._root, write))
 
     async def entries(self, folder: str) -> dict[str, Entry]:
         def scan(path: Path) -> dict[str, Entry]:
@@ -520,8 +530,8 @@ class Bucket:
 
     @asynccontextmanager
     async def _probe(self) -> AsyncIterator[str]:
-        """A file to try a condition on. One that is left behind lapses with the other files of its folder."""
-        await self.write(name := f"busy/{uuid.uuid4().hex}.probe", b"probe")
+        """An empty file, which fits any quota, to try a condition on. One that is left behind lapses."""
+        await self.write(name := f"busy/{uuid.uuid4().hex}.probe", b"")
         try:
             yield name
         finally:

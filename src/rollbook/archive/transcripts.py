@@ -50,8 +50,8 @@ class Transcripts:
 
     def __init__(self, host_dir: Path, keep_s: float) -> None:
         self._root, self.keep_s = host_dir / FOLDER, keep_s
-        self._sizes: dict[Path, tuple[int, int]] = {}
-        """For each hour, its folder's time of change, and the bytes that it had then."""
+        self._sizes: dict[Path, tuple[int, int, int]] = {}
+        """For each hour, its folder's time of change, and the bytes and files that it had then."""
 
     def _hours(self) -> list[Path]:
         """The oldest first."""
@@ -125,21 +125,31 @@ class Transcripts:
         for hour in self._hours():
             known, changed = self._sizes.get(hour), hour.stat().st_mtime_ns
             settled = known and known[0] == changed and time.time_ns() - changed > 10**10
-            sizes[hour] = known if known and settled else (changed, sum(size for _, size, _ in _files(hour)))
+            if not (known and settled):
+                found = _files(hour)
+                known = changed, sum(size for _, size, _ in found), len(found)
+            sizes[hour] = known
         self._sizes = sizes
-        return sum(size for _, size in sizes.values())
+        return sum(size for _, size, _ in sizes.values())
 
-    def thin(self, excess: int) -> int:
-        """Removes those whose time is up, and at least so many bytes. Returns how many went early."""
+    def count(self) -> int:
+        """The files that `size` last found."""
+        return sum(count for _, _, count in self._sizes.values())
+
+    def thin(self, excess: int, surplus: int = 0) -> int:
+        """Removes those whose time is up, and at least `excess` bytes and `surplus` files.
+
+        Returns how many went early.
+        """
         until, early = time.time() - self.keep_s, 0
         for hour in self._hours():
-            if excess <= 0 and _number(hour) * _HOUR_S > until:
+            if max(excess, surplus) <= 0 and _number(hour) * _HOUR_S > until:
                 break
             for written, size, file in sorted(_files(hour)):
-                if excess <= 0 and written > until:
+                if max(excess, surplus) <= 0 and written > until:
                     return early
                 file.unlink(missing_ok=True)
-                excess, early = excess - size, early + (written > until)
+                excess, surplus, early = excess - size, surplus - 1, early + (written > until)
             if (_number(hour) + 2) * _HOUR_S < time.time():  # No writer is about to use it.
                 with suppress(OSError):
                     hour.rmdir()

@@ -23,6 +23,8 @@ class Host(Struct):
     """By worker, or for an operator's under the host's name."""
     unfit: str | None = None
     """Why copies that are due to move there do not."""
+    stalled: str | None = None
+    """Why its drain cannot hand over its released transcripts."""
 
 
 class Move(Struct):
@@ -59,6 +61,8 @@ class Hosts(Record):
         """What is left to happen before this host holds nothing and the others are balanced."""
         host, moving = self.find(name), self._moving()
         if host and host.state != "drained" and not moving:
+            if host.stalled and not host.copies:
+                return f"the drain of {name} waits, as {host.stalled}"
             if host.etcd and not host.copies:
                 return f"waiting for a host with `etcd` on its PATH to take over the member on {name}"
             if not host.copies:

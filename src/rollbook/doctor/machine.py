@@ -83,6 +83,7 @@ def judge_syncs(check: Check, times: list[float]) -> Finding:
 def _space(check: Check, config: Config, folder: Path) -> Finding:
     kind, usage = _file_system(folder), os.statvfs(folder)
     room = Room(usage.f_bavail * usage.f_frsize, usage.f_blocks * usage.f_frsize)
+    room = room._replace(free_inodes=usage.f_favail, inodes=usage.f_files)
     found = f"It is on {kind}, with {room.free / 1e9:,.1f} GB free."
     low, full = (mib and mib * MIB for mib in (config.disk.low_mib, config.disk.full_mib))
     level = Thresholds(low, full).level([room], None)

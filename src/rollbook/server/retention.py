@@ -43,8 +43,10 @@ async def _keep_thinning(worker: Worker, folder: Transcripts, config: Config, le
         with trouble.catching(OSError):
             if size := await asyncio.to_thread(folder.size):
                 space, thresholds = await asyncio.to_thread(space_of, config, ledger)
-                excess = size - thresholds.for_released(await space.measure(), size)
-                if await asyncio.to_thread(folder.thin, excess) and not told:
+                rooms, files = await space.measure(), folder.count()
+                excess = size - thresholds.for_released(rooms, size)
+                surplus = files - thresholds.files_for_released(rooms[0], files)
+                if await asyncio.to_thread(folder.thin, excess, surplus) and not told:
                     logger.info("Released rollouts now go before their time, to leave the disk room.")
                     told = True
             await releasing.hand_over(worker, folder)

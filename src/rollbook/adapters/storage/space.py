@@ -37,7 +37,8 @@ class LedgerSpace:
     def _measure(self) -> list[Room]:
         usage, reserved = shutil.disk_usage(self._ledger), self._reserved()
         sharers = max(1, sum(self._is_here(each / self._ledger.name) for each in self._host_dirs))
-        rooms = [Room(usage.free + reserved, usage.total, reserved, sharers)]
+        disk = os.statvfs(self._ledger)
+        rooms = [Room(usage.free + reserved, usage.total, reserved, sharers, disk.f_favail, disk.f_files)]
         if self._quota:
             rooms.append(Room(max(0, self._quota - bytes_under(self._ledger)), self._quota))
         return rooms

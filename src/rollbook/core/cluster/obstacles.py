@@ -1,4 +1,4 @@
-"""Why a shard that needs a new copy gets none, in words for the operator."""
+"""Why a shard that needs a new copy gets none, or a drain waits, in words for the operator."""
 
 from collections.abc import Sequence
 
@@ -12,6 +12,22 @@ _UNFIT: dict[Unfitness, str] = {
     "dying": "the keeper keeps stopping",
 }
 _NAMED = 4
+
+
+def with_room(run: Run) -> set[str]:
+    """The hosts that may be given released transcripts."""
+    return set(run.hosts) - run.crowded.keys() - set(run.draining)
+
+
+def drain_obstacle(run: Run, host: str) -> str | None:
+    """Why this host cannot hand over its released transcripts, if it has to."""
+    waits = host in run.draining and host in run.with_transcripts and host in hosts.may_run(run)
+    if not waits or with_room(run) & hosts.running(run):
+        return None
+    return (
+        "no other host that runs has room for its released transcripts. Free some space or add a host. "
+        "Or wait until their time is up, or give them up by deleting its folder `released`"
+    )
 
 
 def unfitness(placements: Sequence[Placement], host: str) -> str | None:

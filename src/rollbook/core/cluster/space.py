@@ -28,6 +28,18 @@ class Room(NamedTuple):
     """The part of `free` that is held back until nothing else is left."""
     sharers: int = 1
     """How many hosts' ledgers it has."""
+    free_inodes: int = 0
+    inodes: int = 0
+    """0 if there is no limit to them. Some file systems say that by a number of free ones that cannot be."""
+
+    @property
+    def inode_bytes(self) -> int:
+        """Each inode's share of the size. Thresholds hold for inodes at that rate."""
+        return self.size // self.inodes if self.inodes and 0 <= self.free_inodes <= self.inodes else 0
+
+    def in_inodes(self) -> "Room":
+        """Its inodes, as the bytes that they stand for."""
+        return self._replace(free=self.free_inodes * self.inode_bytes) if self.inode_bytes else self
 
 
 class Headroom(NamedTuple):
@@ -53,7 +65,7 @@ class Thresholds(NamedTuple):
     full: int | None = None
 
     def level(self, rooms: list[Room], before: Level | None) -> Level | None:
-        levels = {self._level(room, before) for room in rooms}
+        levels = {self._level(room, before) for room in (*rooms, rooms[0].in_inodes())}
         return "full" if "full" in levels else "low" if "low" in levels else None
 
     def headroom(self, rooms: list[Room]) -> Headroom:
@@ -76,6 +88,11 @@ class Thresholds(NamedTuple):
             (has - _RECOVERY * self._low(room)) / room.sharers for has, room in zip(free, rooms, strict=True)
         )
         return max(0, int(min(above) / 2))
+
+    def files_for_released(self, disk: Room, files: int) -> int:
+        """As `for_released`, for the number of their files."""
+        each = disk.inode_bytes
+        return self.for_released([disk.in_inodes()], files * each) // each if each else files
 
     def _low(self, room: Room) -> float:
         usual = max(min(_LOW_BYTES, _LOW_SHARE * room.size), 2 * self._full(room))
@@ -102,7 +119,7 @@ def advice(host: str, level: Level) -> str:
     state = "is full, so new calls that need it are refused" if level == "full" else "is nearly full"
     return (
         f"The ledger's disk on host {host} {state}. Delete ended rollouts and old checkpoints "
-        "(`rollbook rollout delete`, `rollbook checkpoint delete`), or give that host more space."
+        "(`rollbook rollout delete`, `rollbook checkpoint delete`), or give that host more space or inodes."
     )
 
 
