@@ -34,6 +34,6 @@ The reply is then a continuation from no tokens, so aborts, saves and parsers wo
 What it costs, and leaves:
 
 - A call takes three more requests of one token, and a rollout's second call a fourth. One of them encodes the new images a second time. We have not timed that on a GPU.
-- A worker that lacks the parent in its cache goes on from the server's own rendering, which may split the sample once.
+- A worker that lacks the parent in its cache has the server render the history in both forms. Each turn that differs between them is then swapped in the parent's tokens. If one is not found there, as in a format with no end token after a user's turn, the sample may split once.
 - A template that numbers its images would begin at 1 again in each turn.
 - On SGLang, whose continuations with an image go as text, such calls stay at the chat endpoint. So do those with a presence penalty.

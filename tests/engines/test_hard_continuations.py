@@ -164,7 +164,7 @@ async def test_a_prompt_of_token_in_mode_is_sent_beside_an_image_unless_it_is_re
     async with asking(engine.serve()) as upstreams:
         whole = await ask(upstreams, "chat", {"messages": IMAGE})
         for engine.aborts in [[]] if refused else ([], [0], [3], [0, 2, 3]):
-            with drawing_for(drawing := Drawing(unexpanded=(b"}", own))):
+            with drawing_for(drawing := Drawing(unexpanded=own)):
                 assert seen(await ask(upstreams, "chat", {"messages": IMAGE})) == seen(whole)
             assert (drawing.unexpanded is None) == refused
     assert own != UNEXPANDED and prompts and all(each[: len(own)] == own for each in prompts)

@@ -418,9 +418,29 @@ async def test_beside_an_image_a_token_that_a_user_quotes_stays_text(tokenizer):
 
 async def test_a_user_may_say_where_an_image_goes(tokenizer):
     engine = Chat("vllm", tokenizer)
-    await engine.prompt([*IMAGE, user("See <|image_pad|>."), *with_result("<|image_pad|>")])
-    *_, placed, _, _, output = engine.requests[-1]["messages"]
-    assert (placed["content"], output["content"]) == ("See <|image_pad|>.", f"<|image_pad{MARK}|>")
+    placing = user([*IMAGE[0]["content"], {"type": "text", "text": "See <|image_pad|>."}])
+    await engine.prompt([placing, user("<|image_pad|>"), *with_result("<|image_pad|>")])
+    placed, quoted, *_, output = engine.requests[-1]["messages"]
+    assert placed == placing and quoted["content"] == output["content"] == f"<|image_pad{MARK}|>"
+
+
+@pytest.mark.parametrize("always", [False, True], ids=["only if the text has none", "for each image"])
+async def test_an_image_has_one_placeholder_whether_or_not_the_server_writes_its_own(tokenizer, always):
+    def as_text(message):
+        if isinstance(parts := message["content"], str):
+            return message
+        text = "".join(part.get("text", "") for part in parts)
+        return message | {"content": "<|image_pad|>" * (always or "<|image_pad|>" not in text) + text}
+
+    engine = Chat("vllm", tokenizer)
+    engine.render = lambda body: Chat.render(
+        engine, body | {"messages": [*map(as_text, body.get("messages", []))]}
+    )
+    prompt = await engine.prompt(
+        [user([*IMAGE[0]["content"], {"type": "text", "text": "See <|image_pad|>."}])]
+    )
+    assert prompt.count(tokenizer.convert_tokens_to_ids("<|image_pad|>")) == 1
+    assert ("See <|image_pad|>." in tokenizer.decode(prompt)) != always
 
 
 @pytest.mark.xfail(

@@ -3,7 +3,7 @@
 import asyncio
 import gc
 from bisect import bisect
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -31,12 +31,12 @@ from rollbook.engines.forms.pins import noting
 from rollbook.engines.rendering.control_tokens import ControlTokens
 from rollbook.engines.rendering.fragments import sglangs_bytes
 from rollbook.engines.rendering.loading import generation_config, load_format
-from rollbook.engines.rendering.text import after_stand_in, closed_by, shown
+from rollbook.engines.rendering.text import after_stand_in, closed_by, shortened, shown
 from rollbook.engines.resume import split_chat
 from rollbook.engines.servers.questions import Server
 from rollbook.engines.upstream import Upstreams, too_long
 from rollbook.wire import rows
-from rollbook.wire.engine_answer import ASK_FOR, SETTINGS_END, Generation, matched_stop
+from rollbook.wire.engine_answer import ASK_FOR, Generation, matched_stop
 from rollbook.wire.hashed import Hashed
 from rollbook.wire.origins import has_media
 from rollbook.wire.parsing.bounds import load_stored
@@ -158,8 +158,11 @@ class TokenIn(Upstreams):
         extends = basis and (conversation.needs_only_media or not conversation.needs_engine)
         before = await self._parent(rollout, call, basis, parent) if basis and extends else None
         if conversation.needs_engine:
-            chat = partial(super()._chat, rollout, body, tools=tools)
-            return await (self._with_media(rollout, body, conversation, before, chat) if before else chat())
+            if not before:
+                return await super()._chat(rollout, body, tools=tools)
+            return await self._at_chat_endpoint(
+                rollout, body, tools, partial(self._with_media, rollout, before)
+            )
         prompt, inherited = await self._prompt(rollout, conversation, before)
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(
             self._format.stop_ids
@@ -182,20 +185,16 @@ class TokenIn(Upstreams):
         self._recent[rows.tokens_digest(served)] = sequence._replace(reply=served.token_ids)
         return served
 
-    async def _with_media(
-        self,
-        rollout: str,
-        body: bytes,
-        conversation: Conversation,
-        parent: _Sequence,
-        chat: Callable[[], Awaitable[Generation]],
-    ) -> Generation:
+    async def _with_media(self, rollout: str, parent: _Sequence, body: bytes) -> Generation:
         """Only the engine can count an image's tokens, so it gets placeholders. See journal/images.md."""
+        with _rendering():
+            conversation = Conversation(body, self._seen.get(rollout))
+        chat = partial(self._generate, rollout, body, chat=True)
         ask = partial(self._unexpanded, conversation=conversation, parent=parent)
         if not (ids := await self._question(rollout, ask)):
             return await chat()
         drawing = present_drawing()
-        drawing.unexpanded = body[max(0, body.find(SETTINGS_END)) :], ids
+        drawing.unexpanded = ids
         try:
             made = await chat()
         finally:
@@ -210,22 +209,20 @@ class TokenIn(Upstreams):
         self, server: Server, conversation: Conversation, parent: _Sequence
     ) -> list[int] | None:
         """The parent's tokens and the new turns, with a placeholder for each medium. Only vLLM takes that."""
-
-        async def rendered(part: Conversation) -> list[int] | None:
-            return await split_chat.unexpanded(server, part.to_render() | ASK_FOR)
-
         # With a presence penalty, a continuation takes a request for each token.
         if parent.framing != conversation.framing or parent.framing is None or conversation.penalises:
             return None
         if not await split_chat.settled(server, {"model": conversation.model, "max_tokens": 1}, [0]):
             return None
-        earlier = conversation.before_reply()
-        if parent.unexpanded or not any(map(has_media, earlier.to_render()["messages"])):
-            start: list[int] | None = rows.prompt_ids(parent.unexpanded or parent.prompt.text)
-        else:
-            start = await rendered(earlier)
-        turns = after_stand_in(self._format, await rendered(conversation.stand_in()) or [])
-        return start + closed_by(parent.reply, turns) if start and turns else None
+        earlier = conversation.before_reply().to_render()
+        start = rows.prompt_ids(parent.unexpanded or parent.prompt.text)
+        if not parent.unexpanded and any(map(has_media, earlier["messages"])):
+            if not (forms := await split_chat.both_forms(server, earlier | ASK_FOR)):
+                return None
+            start = shortened(self._format, start, forms[0], rows.prompt_ids(forms[1])) or forms[0]
+        rendered = await split_chat.unexpanded(server, conversation.stand_in().to_render() | ASK_FOR)
+        turns = after_stand_in(self._format, rendered or [])
+        return start + closed_by(parent.reply, turns) if turns else None
 
     async def _parent(self, rollout: str, call: str, basis: bytes, parent: str) -> _Sequence:
         if known := self._recent.get(digest := rows.tokens_digest_of(basis)):

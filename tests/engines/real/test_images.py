@@ -15,7 +15,7 @@ from tests.engines.real.kept import VLLMS_MASKS
 from tests.engines.real.servers import running
 from tests.engines.real.support import MARKS
 from tests.support.cluster import running_cluster
-from tests.support.http import fetch
+from tests.support.http import bearer, fetch
 from tests.trainers.jobs import PROGRAMS, Job
 
 pytestmark = [*MARKS, pytest.mark.xdist_group("images")]
@@ -126,3 +126,30 @@ def test_only_token_in_mode_keeps_a_rollout_with_images_in_one_sample(server, to
         assert len(last.images) == images and (last.token_ids == image).sum() == 64 * images
         assert bool(last.sampling_mask) == bool(top_k)
         assert [span.restarts for span in last.spans] == [0] * len(last.spans)
+
+
+@pytest.mark.parametrize("spelled", ["a word", "<end_of_utterance>", "<image>"])
+def test_token_in_mode_keeps_one_sample_on_any_worker_whatever_the_text_spells(server, tmp_path, spelled):
+    root, model = server
+    more, quoting = (
+        {"role": "user", "content": text} for text in ("Go on.", f"The file has {spelled} in it.")
+    )
+    (beside := showing(0, 0, 255))["content"].append({"type": "text", "text": quoting["content"]})
+    options = ["--tokenizer", model, "--renderer", "template"]
+    with running_cluster(
+        tmp_path / "run", hosts=1, workers=2, upstreams=[f"{root}/v1"], options=options
+    ) as cluster:
+        book, messages = Rollbook.from_dir(cluster.dir), []
+        book.start("r", max_length=2000)
+        for at, turn in enumerate([showing(255, 0, 0), quoting, more, beside, more]):
+            messages.append(turn)
+            body = {"model": "m", "messages": messages, "max_tokens": 5, "temperature": 1, "top_k": 1}
+            url = f"{book.urls[at % 2]}/r/r/v1/chat/completions"
+            reply = fetch("POST", url, body, bearer(book.key("r"))).ok()
+            messages.append({"role": "assistant", "content": reply["choices"][0]["message"]["content"]})
+        book.finish("r", last_call=reply["id"])
+        (sample,) = book.samples("r")
+    (image,) = fetch("POST", f"{root}/tokenize", {"prompt": "<image>", "add_special_tokens": False}).ok()[
+        "tokens"
+    ]
+    assert (sample.token_ids == image).sum() == 2 * 64

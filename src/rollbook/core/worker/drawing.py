@@ -40,8 +40,8 @@ class Drawing:
     """The one that its last tokens were asked for under, if that has replaced it since."""
     strict: bool = False
     """One of its tools is."""
-    unexpanded: tuple[bytes, list[int]] | None = None
-    """A history with media, and the ids to send for it, with one placeholder for each medium. It is cleared
+    unexpanded: list[int] | None = None
+    """The ids to send for a history with media, with one placeholder for each medium. They are cleared
     if the engine's own rendering has to be used after all."""
     hold_bytes: Callable[[int], object] = bool
     """Told the size of a body that it keeps besides its request, or the negative once that is freed."""

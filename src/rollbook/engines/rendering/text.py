@@ -2,6 +2,7 @@
 
 import json
 from bisect import bisect_right
+from collections import deque
 from itertools import pairwise
 from typing import Any
 
@@ -41,6 +42,26 @@ def after_stand_in(format: Format, ids: list[int]) -> list[int] | None:
     ends = [at for at, token in enumerate(ids) if token in format.stop_ids]
     turns = reversed(list(pairwise([0, *ends])))
     return next((ids[end:] for start, end in turns if MARKER in format.decode(ids[start:end])), None)
+
+
+def shortened(format: Format, prompt: list[int], short: list[int], long: list[int]) -> list[int] | None:
+    """`prompt` with one placeholder for each medium. None unless each turn with a medium is found in it.
+
+    `short` and `long` are a server's renderings of the same history, before and after it expands those.
+    Their replies may have other tokens than those of `prompt`.
+    """
+
+    def turns(ids: list[int]) -> list[list[int]]:
+        ends = [at + 1 for at, token in enumerate(ids) if token in format.stop_ids]
+        return [ids[start:end] for start, end in pairwise([0, *ends, len(ids)])]
+
+    shorts, longs, found = turns(short), turns(long), list[int]()
+    if len(shorts) != len(longs):
+        return None
+    with_media = deque(pair for pair in zip(shorts, longs, strict=True) if pair[0] != pair[1])
+    for turn in turns(prompt):
+        found += with_media.popleft()[0] if with_media and turn == with_media[0][1] else turn
+    return None if with_media else found
 
 
 def json_call(text: str) -> ToolCall | None:

@@ -87,7 +87,13 @@ async def with_media(server: Server, request: Json, ids: list[int]) -> Json | No
 
 
 async def unexpanded(server: Server, request: Json) -> list[int] | None:
-    """The prompt with one placeholder for each medium, which `GENERATE` expands.
+    """The prompt with one placeholder for each medium, which `GENERATE` expands."""
+    forms = await both_forms(server, request)
+    return forms[0] if forms else None
+
+
+async def both_forms(server: Server, request: Json) -> tuple[list[int], bytes] | None:
+    """The `unexpanded` prompt, and the expanded one as in a `Generation`.
 
     Rendering it in full would bring every image's tensors through this worker.
     """
@@ -98,5 +104,5 @@ async def unexpanded(server: Server, request: Json) -> list[int] | None:
     body["add_special_tokens"] = bool(request.get("add_special_tokens"))
     match await questions.look_up(server, b"/tokenize", body, root=True):
         case {"tokens": list(ids)}:
-            return ids
+            return ids, made.prompt
     return None
