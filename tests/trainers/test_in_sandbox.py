@@ -15,7 +15,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import ClientResponseError
+from aiohttp import ClientResponseError, request
 
 from rollbook import InSandbox, Outcome, RollbookError, Runner
 from rollbook.client import AsyncRollbook
@@ -394,6 +394,75 @@ def test_a_fork_of_an_agent_with_no_sandbox_may_name_the_replies_that_it_inherit
     get_stuck(runner := launch(agent := Naming(), tries=1), agent, "a")
     (fork,) = runner.fork("a", ["b"])
     assert calls_of(fork.result(PATIENCE_S)) == agent.calls["a"][1:]
+
+
+@pytest.mark.parametrize("then", ["forked", "saved"])
+def test_a_task_with_no_settings_has_a_snapshot_before_its_first_call(launch, tmp_path, then):
+    built = threading.Event()
+
+    async def agent(episode):
+        episode.snapshot = lambda _: "built"
+        if not episode.restored:
+            built.set()
+            await asyncio.Event().wait()
+        return Outcome(1, (await ask(episode, [{"role": "user", "content": "Hi"}]))[0])
+
+    (runner := launch(agent, snapshots_at_once=2)).start("a", {})
+    assert built.wait(PATIENCE_S)
+    if then == "forked":
+        (started,) = runner.fork("a", ["b"])
+    else:
+        runner.save(tmp_path / "1", 1)
+        runner.close()
+        runner = launch(agent)
+        assert runner.restore(tmp_path / "1", 1) == {"a"}
+        started = runner.start("a", {})
+    assert len(calls_of(started.result(PATIENCE_S))) == 1
+
+
+def test_a_late_fork_is_not_failed_for_side_calls_that_its_source_may_make_too(launch):
+    class EndsWithSideCalls(Chatter):
+        async def __call__(self, episode):
+            outcome = await super().__call__(episode)
+            for text in "Give a title.", "Sum up.":
+                await ask(episode, [{"role": "user", "content": text}])
+            return outcome
+
+    async def agent(episode):
+        if episode.restored:
+            return await EndsWithSideCalls()(episode)
+        state = {"messages": [{"role": "user", "content": "a"}], "calls": []}
+        for _ in range(2):
+            call, message = await ask(episode, state["messages"])
+            state["messages"] += [message, {"role": "user", "content": "Go on."}]
+            state["calls"].append(call)
+        episode.snapshot = lambda _: state
+        return await asyncio.Event().wait()
+
+    (runner := launch(agent, tries=1)).start("a", {"prompt": "a"})
+    (fork,) = runner.fork("a", ["b"])
+    assert len(calls_of(fork.result(PATIENCE_S))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AgentFailed, reason="A fork stores only the line of one reply")
+def test_a_fork_can_name_a_reply_from_before_its_sources_last_side_call(launch):
+    async def respond(episode, **fields):
+        url, headers = f"{episode.base_url}/responses", {"Authorization": f"Bearer {episode.key}"}
+        async with request("POST", url, json={"model": "stub", **fields}, headers=headers) as answer:
+            answer.raise_for_status()
+            return (await answer.json())["id"]
+
+    async def agent(episode):
+        if episode.restored:
+            return Outcome(1, await respond(episode, input="Go on.", previous_response_id=episode.restored))
+        turn = await respond(episode, input="Work.")
+        await respond(episode, input="Give a title.")
+        episode.snapshot = lambda _: turn
+        return await asyncio.Event().wait()
+
+    (runner := launch(agent, tries=1)).start("a", {})
+    (fork,) = runner.fork("a", ["b"])
+    assert len(calls_of(fork.result(PATIENCE_S))) == 1
 
 
 def test_mistakes_in_a_fork_are_named(small_cluster, tmp_path):

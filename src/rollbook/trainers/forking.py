@@ -23,6 +23,7 @@ async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
         replies[:] = [row.id async for row in job.book.calls(rollout) if row.fate == "delivered"]
         return await task.cut(name, how.limit_s)
 
+    await task.begin()
     opened = await job.book.open(name, limit_s=cuts.ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s)
     try:
         roll = await job.book.join(name, on_doubt="keep")
