@@ -103,7 +103,7 @@ def by_http_client(urls, ca):
 
 
 def by_relay(urls, ca):
-    relay = Relay(Following(Caller(f"{urls[0]}/r/r", "k", ca_text(ca), ",".join(urls))))
+    relay = Relay(Following(Caller(f"{urls[0]}/r/r", "k", ca_text(ca), ",".join(urls), False)))
     with socket.create_server(("127.0.0.1", 0)) as door:
         over = threading.Event()
         (thread := threading.Thread(target=relay.serve, args=(door, lambda: not over.is_set()))).start()
@@ -162,7 +162,7 @@ def test_over_https_other_workers_are_found_under_another_spelling(ask, worker):
 
 
 def known_to_the_relay(url, ca):
-    (cluster := Cluster(Caller(f"{url}/r/r", "k", ca, "")))._learn()
+    (cluster := Cluster(Caller(f"{url}/r/r", "k", ca, "", False)))._learn()
     cluster.close()
     return {each.address[1] for each in cluster._everyone()}
 

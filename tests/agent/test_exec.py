@@ -60,7 +60,7 @@ def send(own, monkeypatch):
         monkeypatch.setattr(f"rollbook.relay.{name}", 0.02)
     monkeypatch.setattr("rollbook.relay.door.TICK_S", 0.02)
     relay, over = (
-        Relay(Following(Caller(f"{own.url}/r/r", "k", "", ""))),
+        Relay(Following(Caller(f"{own.url}/r/r", "k", "", "", False))),
         threading.Event(),
     )
 

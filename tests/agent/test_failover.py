@@ -245,7 +245,7 @@ def test_a_list_that_has_the_urls_worker_by_its_address_is_believed(workers):
 
 
 def test_the_relay_goes_from_a_name_to_addresses_where_no_certificate_is_needed():
-    cluster = Cluster(Caller("http://localhost:1/r/r", "k", "", ""))
+    cluster = Cluster(Caller("http://localhost:1/r/r", "k", "", "", False))
     cluster._first_alive = lambda own: (own[0], {"workers": [("127.0.0.1", 1), ("127.0.0.1", 2)]})
     cluster._learn()
     assert any(each.address[1] == 2 for each in cluster._everyone())

@@ -15,6 +15,7 @@ from rollbook.relay import command, workers
 from rollbook.relay.caller import Caller
 from rollbook.relay.door import Relay
 from rollbook.system import connections
+from rollbook.trainers import sandboxes
 from tests.agent.stand_ins import Worker
 from tests.support.waiting import PATIENCE_S, until
 
@@ -213,6 +214,31 @@ def test_a_call_follows_a_name_that_has_moved_from_a_silent_machine(places, agen
         assert reply.result(PATIENCE_S).status_code == 200
 
 
+def test_a_call_by_the_clusters_name_leaves_a_dropped_worker_that_refuses_connections(
+    places, agent, monkeypatch
+):
+    old, real = places[0], socket.getaddrinfo
+    port = old.door.getsockname()[1]
+
+    def look_up(host, *more, **options):
+        addresses = ["127.0.0.1", "127.0.0.2"] if host == "cluster.test" else [host]
+        return [found for each in addresses for found in real(each, *more, **options)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    with ExitStack() as stack:
+        both = [old, Worker(stack, ("127.0.0.2", port))]
+        both[1].url = both[1].url.replace("127.0.0.1", "127.0.0.2")
+        for each in both:
+            each.listing["workers"] = [one.url for one in both]
+        reply = agent(f"http://cluster.test:{port}")()
+        own = until(lambda: next((each for each in both if each.asked), None), "the call")
+        first, (other,) = own.next(), set(both) - {own}
+        other.listing["absent"] = [own.url]
+        own.refuse_connections()
+        assert other.next().answer().key == first.key
+        assert reply.result(PATIENCE_S).status_code == 200
+
+
 def test_only_an_agent_that_has_had_a_reply_as_another_caller_says_that_it_has_moved(places, file, agent):
     old, new = places
     name(file, old, "first")
@@ -223,6 +249,13 @@ def test_only_an_agent_that_has_had_a_reply_as_another_caller_says_that_it_has_m
     name(file, old, "third")
     reply = ask()
     assert "rollbook-moved" in old.next().answer().headers
+    reply.result(PATIENCE_S)
+
+
+def test_a_process_that_began_in_a_restored_image_says_that_it_has_moved(places, file, agent):
+    file.write_bytes(sandboxes.Caller(f"{places[0].url}/r/first", "first-key", moved=True).as_json())
+    reply = agent(places[0].url)()
+    assert "rollbook-moved" in places[0].next().answer().headers
     reply.result(PATIENCE_S)
 
 
@@ -271,4 +304,4 @@ def test_a_spare_that_speaks_https_gets_no_plain_request(places, agent, monkeypa
 
 def test_an_agent_under_exec_is_given_no_spares_by_which_to_go_past_the_relay(monkeypatch):
     monkeypatch.setenv("ROLLBOOK_URL", "http://spare:8400")
-    assert "ROLLBOOK_URL" not in command.environment(Caller("http://own/r/r", "k", "", ""), 1)
+    assert "ROLLBOOK_URL" not in command.environment(Caller("http://own/r/r", "k", "", "", False), 1)

@@ -1,6 +1,7 @@
 """Following ROLLOUT_FILE, by which a restored memory image learns its new URL, key and CA."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -21,6 +22,8 @@ class Follower:
         self.network = self._new_network()
         self.first_replied: Network | None = None
         """That of the first reply which the agent was given. On any other, this process has moved."""
+        self.read: deque[tuple[Network, str]] = deque(maxlen=retrying.RECEIPTS_REMEMBERED)
+        """The receipts of the last replies that the agent has read."""
         self._closing: set[asyncio.Task[None]] = set()
 
     def _new_network(self) -> Network:
@@ -40,6 +43,10 @@ class Follower:
             task.add_done_callback(self._closing.discard)
             self._caller, self.network = caller, self._new_network()
         return caller, self.network
+
+    def read_before(self, network: Network) -> list[str]:
+        """Of the last replies, those that the agent read before it was moved to this network."""
+        return [receipt for giver, receipt in self.read if giver is not network]
 
     async def check(self, network: Network) -> None:
         if (await self.present())[1] is not network:

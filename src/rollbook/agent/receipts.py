@@ -7,12 +7,14 @@ word goes alone, and first to the worker that sent the reply, which is waiting f
 import asyncio
 import logging
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Coroutine, Iterable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from rollbook.agent.failover import Unreachable
+from rollbook.agent.following import Follower
 from rollbook.agent.network import FAILURES, HeldConnection, Worker
-from rollbook.agent.route import Route
+from rollbook.agent.route import Route, route_of
 from rollbook.relay.caller import Moved
 from rollbook.relay.retrying import (
     FLUSH_S,
@@ -46,6 +48,13 @@ class Outbox:
         self._timers: dict[Route, asyncio.TimerHandle] = {}
         self._sending: dict[asyncio.Task[None], Route] = {}
         self.with_agents: set[Handover] = set()
+        self._last_read: dict[Follower, Route] = {}
+
+    def note_read(self, follower: Follower, route: Route, receipt: str) -> None:
+        """A moved image gives its last receipts to its new cluster, even if it makes no further call."""
+        follower.read.append((route.network, receipt))
+        self._last_read[follower] = route
+        self._begin(route, _repeat(follower, route))
 
     def add(self, route: Route, receipts: list[Receipt]) -> None:
         """They wait a moment for a call to carry them."""
@@ -78,6 +87,9 @@ class Outbox:
             handover.leave()
         for route in [route for route in self._waiting if routes is None or route in routes]:
             self._send_waiting(route)
+        for follower, route in self._last_read.items():
+            if routes is None or route in routes:
+                self._begin(route, _repeat(follower, route))
         if sending := [task for task, route in self._sending.items() if routes is None or route in routes]:
             for late in (await asyncio.wait(sending, timeout=FLUSH_S))[1]:
                 late.cancel()
@@ -87,7 +99,10 @@ class Outbox:
             self.send(route, receipts)
 
     def _say(self, route: Route, worker: Worker, header: str, value: str) -> None:
-        self._sending[task := asyncio.create_task(_deliver(route, worker, {header: value}))] = route
+        self._begin(route, _deliver(route, worker, {header: value}))
+
+    def _begin(self, route: Route, work: Coroutine[Any, Any, None]) -> None:
+        self._sending[task := asyncio.create_task(work)] = route
         task.add_done_callback(self._sending.pop)
 
 
@@ -127,6 +142,16 @@ class Handover:
     def _close_and_say(self, word: str) -> None:
         self._connection.close()
         self._outbox.send(self.route, [Receipt(word, self.receipt.giver)])
+
+
+async def _repeat(follower: Follower, last: Route) -> None:
+    """Gives the last receipts again, if the agent has moved since it had a reply by the route `last`."""
+    with suppress(Unreachable, Moved):
+        caller, network = await follower.present()
+        if caller and network is not last.network:
+            route = route_of(caller, network)
+            if worker := await route.choose():
+                await _deliver(route, worker, {RECEIPTS: spelled(follower.read_before(network))})
 
 
 async def _deliver(route: Route, worker: Worker, headers: dict[str, str]) -> None:

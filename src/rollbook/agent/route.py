@@ -4,10 +4,10 @@ import asyncio
 import errno
 import math
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from hashlib import blake2b
 
 import aiohttp
@@ -16,7 +16,7 @@ from yarl import URL
 
 from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
 from rollbook.common.probing import PROBE_EVERY_S, PROBE_S
-from rollbook.relay.caller import origin_of
+from rollbook.relay.caller import Caller, origin_of
 from rollbook.relay.retrying import ASKED_TO_TAKE_OVER, BEHIND, MOVED_S
 from rollbook.relay.sight import ANSWER_S, AWAITED, LISTED_S, OPEN, PROBES_PER_QUESTION, Sight, entry_for
 
@@ -277,3 +277,23 @@ class Route:
         """A small request, with no body."""
         headers = {**dict(self.key), **(more or {})}
         return await self.network.exchange(worker, method, f"{self.base}/v1/{what}", headers)
+
+
+def route_of(caller: Caller, network: Network) -> Route:
+    """For the caller that ROLLOUT_FILE names."""
+    origin, key = origin_url(caller.url), (("authorization", f"Bearer {caller.key}"),)
+    spares = tuple(each for each in origin_urls(caller.spares) if each.scheme == origin.scheme)
+    return Route(network, origin, URL(caller.url).raw_path, key, spares, caller.ca or None)
+
+
+def origin_urls(workers: str | Iterable[str]) -> tuple[URL, ...]:
+    listed = workers.split(",") if isinstance(workers, str) else workers
+    return tuple(origin_url(url.strip()) for url in listed if url.strip())
+
+
+@lru_cache(4096)
+def origin_url(text: str) -> URL:
+    url = URL(text if "://" in text else f"http://{text}")
+    if url.scheme not in ("http", "https") or not url.host:
+        raise ValueError("A worker's URL looks like http://host:8400.")
+    return url.origin()

@@ -4,10 +4,13 @@ A memory image keeps its variables, and so would keep the URL and key of the san
 Its launcher tells it the new ones through the file that ROLLOUT_FILE names.
 """
 
+import fcntl
 import json
+import mmap
 import os
 import re
 import ssl
+import stat
 import threading
 from collections import namedtuple
 from urllib.parse import urlsplit
@@ -22,8 +25,12 @@ RELAY_VARIABLE = "ROLLBOOK_RELAY"
 """Where the relay listens, for an agent under `rollbook exec`."""
 _BASE_URL = re.compile(r"(https?://\S+?/r/[\w.:-]+)(/v1)?/?")
 
-Caller = namedtuple("Caller", ["url", "key", "ca", "spares"])
-"""The URL has no `/v1`. The CA is PEM text, or empty. The spares are URLs with commas between."""
+Caller = namedtuple("Caller", ["url", "key", "ca", "spares", "moved"])
+"""The URL has no `/v1`. The CA is PEM text, or empty. The spares are URLs with commas between.
+
+`moved` is the launcher's word that the sandbox was restored with its memory. A process that has started since
+cannot tell that from a restart of the agent.
+"""
 
 
 class Moved(Exception):
@@ -69,11 +76,27 @@ def caller_of(said: "dict[str, str]") -> Caller:
     for each in filter(None, map(str.strip, [found[1], *spares.split(",")])):
         origin_of(each)
     spares = "" if is_relay(found[1]) else spares
-    return Caller(found[1], key.strip(), ca_text(ca) if url.strip().startswith("https:") else "", spares)
+    ca = ca_text(ca) if url.strip().startswith("https:") else ""
+    return Caller(found[1], key.strip(), ca, spares, said.get("ROLLOUT_MOVED") == "1")
 
 
 def may_be_replaced(status: int, body: bytes) -> bool:
     return status in (401, 410) and code_of(body) in REPLACED
+
+
+def content_of(path: str) -> bytes:
+    """A virtual machine may have the file as a block device, which is read past the kernel's cache.
+
+    Linux keeps that cache while any process has the device open, and so does a memory image.
+    """
+    with open(path, "rb", buffering=0) as file:
+        if not stat.S_ISBLK(os.fstat(file.fileno()).st_mode):
+            return file.read()
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        size = file.seek(0, os.SEEK_END)
+        file.seek(0)
+        with mmap.mmap(-1, size + mmap.PAGESIZE) as aligned:
+            return aligned.read(file.readinto(aligned))
 
 
 class CallerFile:
@@ -100,8 +123,7 @@ class CallerFile:
         """None while it is empty, absent or half written. No try is sent then."""
         with self._lock:
             try:
-                with open(self.path, "rb") as file:
-                    data = file.read().strip()
+                data = content_of(self.path).strip()
             except OSError as error:
                 if not (self.unused and isinstance(error, FileNotFoundError)):
                     self._data, self._caller = b"\0", None

@@ -34,7 +34,7 @@ Receipt = namedtuple("Receipt", ["cluster", "giver", "text"])
 
 
 class Outbox:
-    """Receipts belong to the cluster that gave them. Those of an image's original only ride on its calls."""
+    """Receipts belong to the cluster that gave them. A moved image gives its last ones to its new cluster."""
 
     def __init__(self, following: Following) -> None:
         self._following = following
@@ -94,6 +94,7 @@ class Outbox:
     def flush(self, limit_s: float) -> None:
         with self._changed:
             self.flushed = True
+            self._begin(self._repeat)
             self._changed.notify_all()
             self._changed.wait_for(lambda: not self._unfinished, limit_s)
 
@@ -102,8 +103,11 @@ class Outbox:
 
         def run() -> None:
             try:
-                with suppress(Moved, NoCaller):
-                    work(*arguments)
+                work(*arguments)
+            except Moved:
+                self._begin(self._repeat)
+            except NoCaller:
+                pass
             finally:
                 self._finish()
 
@@ -122,6 +126,17 @@ class Outbox:
             if self._waiting is batch:
                 self._waiting = []
                 self.send(batch)
+
+    def _repeat(self) -> None:
+        """For a moved agent that may make no further call, on which those receipts would ride."""
+        if not self._read:
+            return
+        cluster = self._following.awaited(time.sleep)
+        receipts = ",".join(each.text for each in self.read_before(cluster))
+        if receipts:
+            cluster.learn()
+            with suppress(OSError):  # Its name has no address.
+                self._deliver(cluster, cluster.choose(), RECEIPTS, receipts)
 
     def _deliver(self, cluster: Cluster, worker: Worker, header: str, value: str) -> None:
         """A worker that is slow to take it may be frozen or restarting. Any other can tell the ledger."""

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from rollbook.relay import bundle
 from rollbook.trainers.sandboxes import (
     Caller,
     Criu,
@@ -21,6 +22,7 @@ from rollbook.trainers.sandboxes import (
     SnapshotMissing,
     check_driver,
     host,
+    layer,
     machine_disks,
     qemu,
 )
@@ -232,6 +234,41 @@ def test_output_is_kept_through_a_snapshot_and_a_command_that_opens_dev_stderr(d
     driver.restore("b", "s", COPY)
     words = printed(driver, "b").split()
     assert (words[0], words[-1]) == ("first", "second")
+
+
+def test_the_clients_find_their_new_caller_though_the_file_is_held_open(driver):
+    program = """
+import os, time
+relay = {"__name__": "relay"}
+exec(open("relay.py").read(), relay)
+(held := open(path := os.environ["ROLLOUT_FILE"])).read()
+open("ready", "w").close()
+while (caller := relay["CallerFile"](path, "").read()).key != "copy":
+    time.sleep(0.05)
+print(caller.moved)
+"""
+    driver.start("a", ["python3", "-c", program], CALLER, files={"relay.py": bundle.source().encode()})
+    until(lambda: has(driver, "a", "ready"), "its work", PATIENCE_S)
+    driver.snapshot("a", "s")
+    driver.wait_until_restorable("s")
+    driver.restore("b", "s", COPY)
+    assert printed(driver, "b") == str(driver.keeps_memory)
+
+
+@only("criu")
+@pytest.mark.parametrize("hook", ["kill -9 $PPID", "exit 1"])
+def test_a_sandbox_runs_on_after_a_failed_snapshot_only_if_criu_has_given_it_back(driver, monkeypatch, hook):
+    """The hook that packs the disk is CRIU's own child."""
+    saved(driver, "", "")
+    with monkeypatch.context() as patch, pytest.raises(SandboxError):
+        patch.setattr(layer, "packing", lambda *_: ["sh", "-c", hook])
+        driver.snapshot("a", "failed")
+    if hook == "exit 1":
+        driver.snapshot("a", "next")
+        assert driver.state("a") == "running"
+    else:
+        until(lambda: driver.state("a") != "running", "its end", PATIENCE_S)
+        assert driver.state("a") == "lost"
 
 
 @only("criu")

@@ -15,7 +15,7 @@ from rollbook.core.engine_queues import EngineQueue
 from rollbook.core.facts import Ending
 from rollbook.core.models import Settings
 from rollbook.core.prefix import ForkedFrom, Prefix
-from rollbook.core.request import GivenUp, Receipt
+from rollbook.core.request import GivenUp, Receipt, Sender
 
 
 class Start(Message):
@@ -62,6 +62,10 @@ class Declare(Message):
     """It has waited long enough for the receipt of an agent that was still reading."""
     obeyed: bool = False
     """It has been answered with `sending`, so it does nothing more, and only waits for those sends."""
+    sender: Sender | None = None
+    """With `receipts`, as in `CallRequest`."""
+    timeline: int | None = None
+    """With `receipts`, as in `CallRequest`."""
 
 
 class Declared(Message):

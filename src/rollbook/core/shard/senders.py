@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from rollbook.core import facts
 from rollbook.core.asked import Asked
 from rollbook.core.call import Call
-from rollbook.core.commands import Arrive, Refused
+from rollbook.core.commands import Arrive, Declare, Refused
 from rollbook.core.request import CallRequest, Sender
 from rollbook.core.shard.inference.proofs import Shown
 from rollbook.core.shard.state.book import Book
@@ -124,7 +124,7 @@ def _is_present(book: Book, branch: Branch, sender: Sender) -> bool:
     return (sender.timeline, sender.life) == (book.summary.timeline, branch.life)
 
 
-def is_from_this_life(book: Book, branch: Branch, request: CallRequest) -> bool:
+def is_from_this_life(book: Book, branch: Branch, request: CallRequest | Declare) -> bool:
     """Whether the URL or the key shows that no agent of an earlier life can have sent the request."""
     if (request.timeline, 1) == (book.summary.timeline, branch.life):
         return True

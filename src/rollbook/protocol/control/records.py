@@ -9,7 +9,7 @@ from rollbook.core import commands
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.core.models import Settings
-from rollbook.core.request import Receipt
+from rollbook.core.request import Receipt, Sender
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.announcements import some_of
@@ -22,7 +22,13 @@ async def declare(shards: Shards, word: commands.Declare) -> str:
     return (await tell(shards, word)).state
 
 
-async def give_receipts(shards: Shards, rollout: str, receipts: Sequence[Receipt]) -> None:
+async def give_receipts(
+    shards: Shards,
+    rollout: str,
+    receipts: Sequence[Receipt],
+    sender: Sender | None = None,
+    timeline: int | None = None,
+) -> None:
     """Returns once the ledger has them.
 
     One that a send here is waiting for needs no entry of its own, if it says that the reply was read. That
@@ -33,7 +39,7 @@ async def give_receipts(shards: Shards, rollout: str, receipts: Sequence[Receipt
         await asyncio.wait(waits, timeout=timing.CLIENT_SILENCE)
     kept = {receipt for receipt, stored in heard.items() if stored and stored.done() and stored.result()}
     if rest := tuple(receipt for receipt in heard if receipt not in kept and not receipt.pending):
-        await tell(shards, commands.Declare(rollout, 0, receipts=rest))
+        await tell(shards, commands.Declare(rollout, 0, receipts=rest, sender=sender, timeline=timeline))
 
 
 async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:

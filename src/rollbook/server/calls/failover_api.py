@@ -20,7 +20,7 @@ from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import lateness
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server.auth import require_rollout_key
+from rollbook.server.auth import Key, require_rollout_key
 from rollbook.server.calls import receipts
 from rollbook.server.calls.refusals import refusal_for
 from rollbook.server.calls.refused_retries import REFUSED_RETRIES, RefusedRetries
@@ -30,7 +30,7 @@ from rollbook.server.http.connection import Handler, Route
 from rollbook.server.http.plain import Head, PlainRequest, Refusal
 from rollbook.wire.parsing.jsontext import dumps
 
-_PLAIN_TARGET = re.compile(r"(?:/t/[1-9][0-9]{0,17})?/r/(\w[\w.:-]*)/v1/(workers|receipts)", re.ASCII)
+_PLAIN_TARGET = re.compile(r"(?:/t/([1-9][0-9]{0,17}))?/r/(\w[\w.:-]*)/v1/(workers|receipts)", re.ASCII)
 _TAKEN = Refusal(204, {}, b"")
 
 
@@ -52,12 +52,16 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
             listed = run, joined, Refusal(200, {"Content-Type": "application/json; charset=utf-8"}, body)
         return listed[2]
 
-    async def answer(headers: Mapping[str, str], rollout: str, *, is_get: bool) -> Refusal:
+    async def answer(
+        headers: Mapping[str, str], rollout: str, timeline: int | None, key: Key | None, *, is_get: bool
+    ) -> Refusal:
         """With no receipts it asks nothing of the ledger, and serves as a probe."""
         if is_get:
             return workers()
         if given := receipts.parse(headers.get(receipts.HEADER)):
-            await records.give_receipts(Shards(await worker.enrolled()), rollout, given)
+            session = await worker.enrolled()
+            sender = key.sender_in(session.view.run.cluster) if key else None
+            await records.give_receipts(Shards(session), rollout, given, sender, timeline)
         if (header := headers.get(receipts.GIVEN_UP)) is not None:
             word = Declare(rollout, 0, given_up=receipts.parse_try(header))
             await records.tell(Shards(await worker.enrolled()), word)
@@ -78,16 +82,19 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
         )
 
     async def routed(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
-        said = await answer(http.headers, rollout, is_get=http.method != "POST")
+        key = require_rollout_key(http.headers, config.token, rollout, http.raw_path)
+        said = await answer(http.headers, rollout, timeline, key, is_get=http.method != "POST")
         return web.Response(status=said.status, headers=said.headers, body=said.body or None)
 
     async def say_if_behind(http: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(if_behind())
 
-    async def plain(rollout: str, is_get: bool, http: PlainRequest) -> Refusal:
+    async def plain(rollout: str, timeline: int | None, is_get: bool, http: PlainRequest) -> Refusal:
         try:
-            require_rollout_key(http.headers, config.token, checked_name("rollout", rollout), http.raw_path)
-            said = await answer(http.headers, rollout, is_get=is_get)
+            key = require_rollout_key(
+                http.headers, config.token, checked_name("rollout", rollout), http.raw_path
+            )
+            said = await answer(http.headers, rollout, timeline, key, is_get=is_get)
         except ApiError as error:
             said = refusal_for(http.headers, error)
         return replace(said, headers={**said.headers, **more}) if (more := if_behind()) else said
@@ -95,8 +102,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> Route:
     def route(head: Head) -> Handler | None:
         found = _PLAIN_TARGET.fullmatch(head.target)
         return (
-            partial(plain, found[1], head.is_get)
-            if found and head.is_get == (found[2] == "workers")
+            partial(plain, found[2], int(found[1]) if found[1] else None, head.is_get)
+            if found and head.is_get == (found[3] == "workers")
             else None
         )
 

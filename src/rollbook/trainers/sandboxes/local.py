@@ -11,6 +11,7 @@ import shutil
 from abc import abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path, PurePosixPath
 
 import msgspec
@@ -119,7 +120,7 @@ class Local(Sandboxes):
 
     def restore(self, name: str, snapshot: str, caller: Caller) -> None:
         source, launch = self._snapshot(snapshot), self._launch_of(snapshot)
-        with self._new_box(name, launch, caller) as box:
+        with self._new_box(name, launch, replace(caller, moved=self.keeps_memory)) as box:
             self._load_disk(box, source)
             if launch.exit_code is None:
                 pid = self._resume(box, launch, source) if self.keeps_memory else self._boot(box, launch)

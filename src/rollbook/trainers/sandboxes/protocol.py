@@ -42,11 +42,14 @@ class Caller:
     """For HTTPS workers, the text of the cluster's ca.pem."""
     workers: Sequence[str] = ()
     """More workers' URLs, in case the rollout's own is down before it has named the others."""
+    moved: bool = False
+    """The sandbox is restored with its memory, so even its new processes need no reply a second time."""
 
     def as_json(self) -> bytes:
         """The content of ROLLOUT_FILE."""
         said = {"ROLLOUT_URL": self.url.removesuffix("/v1"), "ROLLOUT_KEY": self.key}
         said |= {"ROLLBOOK_CA": self.ca or "", "ROLLBOOK_URL": ",".join(self.workers)}
+        said["ROLLOUT_MOVED"] = "1" if self.moved else ""
         return json.dumps({name: value for name, value in said.items() if value}).encode()
 
 
@@ -85,7 +88,7 @@ class Sandboxes(Protocol):
         """Captures one moment of the sandbox, and returns once it runs again. Its replies wait meanwhile.
 
         If the command has exited, the snapshot restores to a sandbox with the same files and exit code.
-        Raises `SandboxLost` if the sandbox is. After any other failure it runs on.
+        Raises `SandboxLost` if the sandbox is, or may have been harmed. After any other failure it runs on.
         """
 
     def wait_until_restorable(self, snapshot: str) -> None:
