@@ -4,15 +4,21 @@ import asyncio
 import os
 import shutil
 import signal
+from contextlib import aclosing
+from random import Random
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from rollbook.adapters.control_store.etcd import EtcdStore
 from rollbook.adapters.control_store.etcd_copy import copied_version
 from rollbook.adapters.control_store.etcd_seen import last_seen
 from rollbook.cli import host as host_commands
-from rollbook.config import load
+from rollbook.config import load, tls
+from rollbook.core.cluster.run import Change
+from rollbook.protocol.view import View
 from tests.cluster.support import aligned, column, described, operate, recover
 from tests.support.cluster import health, running_cluster
 from tests.support.waiting import until
@@ -190,6 +196,55 @@ def test_a_disk_whose_last_write_a_recovery_gave_up_rejoins_unaided(tmp_path):
         until(lambda: health(first.workers[0]) or "is ahead of it" in log.read_text(), cluster.logs)
         if not health(first.workers[0]):
             pytest.fail("It waits for an operator.")
+
+
+def test_a_host_that_has_read_the_given_up_store_follows_the_recovered_one_by_itself(tmp_path):
+    with small(tmp_path, 2) as cluster:
+        first, second = cluster.hosts
+        commit(cluster, first, "kept")
+        second.kill()
+        first.kill()
+        recover(cluster, "--etcd", "h1", "--accept-loss").check_returncode()
+        (first.dir / "node.log").unlink()
+        first.restart()
+        said(cluster, first, "etcd is a voting member")
+        config = load(cluster.dir / "rollbook.toml")
+        copied = asyncio.run(copied_version(config, "h1")).seen.serial
+        asyncio.run(write_to_the_store(config, "h0", times=20))
+        until(lambda: last_seen(config, "h0").serial > copied, cluster.logs)
+        second.restart()
+        said(cluster, first, "The control store was recovered from another disk")
+        cluster.wait_until_healthy()
+        commit(cluster, first, "after")
+
+
+async def write_to_the_store(config, host, times):
+    url = config.etcd_urls(host)[0]
+    store = EtcdStore([url], config.etcd_prefix, initialize=False, tls=tls.for_etcd(config))
+    async with aclosing(store):
+        view = View(store, Random())
+        for _ in range(times):
+            await view.update(lambda run, _: Change(replace(run, releases=run.releases + 1)))
+
+
+def test_a_recovery_from_a_survivor_outranks_the_disks_that_it_gave_up(tmp_path):
+    with small(tmp_path, 3) as cluster:
+        survivor, blank, old = cluster.hosts
+        config = load(cluster.dir / "rollbook.toml")
+        commit(cluster, survivor, "kept")
+        until(lambda: last_seen(config, "h0"), cluster.logs)
+        survivor.kill()
+        until(lambda: last_seen(config, "h2").serial > last_seen(config, "h0").serial, cluster.logs)
+        old.kill()
+        blank.kill()
+        put_back(blank)
+        shutil.copy(survivor.dir / "etcd-seats.json", blank.dir)
+        blank.restart()
+        until(lambda: recover(cluster, "--etcd", "h0", "--accept-loss").returncode == 0, cluster.logs)
+        survivor.restart()
+        until(lambda: not (survivor.dir / "etcd.recovered").exists(), cluster.logs)
+        old.restart()
+        until(lambda: list(old.dir.glob("etcd.set-aside-*/member/wal/*.wal")), cluster.logs)
 
 
 def test_an_empty_first_host_founds_nothing_while_the_member_is_on_the_second(tmp_path):

@@ -10,6 +10,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.run import Change
 from rollbook.protocol.control.announcements import announce
 from rollbook.protocol.messages import Gather, News, Observe, Outdated, Poll
 from rollbook.protocol.view import ControlWentBack, View
@@ -117,6 +118,26 @@ def test_a_watch_that_shows_an_earlier_record_of_a_shard_is_not_believed():
                 await view.refresh()
 
     assert perform(script, 0) is None
+
+
+@pytest.mark.parametrize("lacking", ["live/run", "live/shard/1"])
+def test_no_takeover_is_written_to_a_store_that_lacks_what_its_writer_has_seen(lacking):
+    async def script(stage):
+        store = stage.cluster.store
+        view = View(Client(store, "writer", stage.world.loop), stage.world.random)
+        await view.refresh()
+        backup = dict(store._items)
+        if lacking == "live/run":
+            await view.update(lambda run, _: Change(replace(run, releases=run.releases + 1)))
+        else:
+            assert await view.place(1, view.placements[1], view.placements[1])
+        store._items = backup
+        old, before = view.placements[0], backup["live/shard/0"]
+        with pytest.raises(ControlWentBack):
+            await view.place(0, old, replace(old, term=old.term + 1))
+        assert store._items["live/shard/0"] == before
+
+    assert perform(script, 0, shards=2) is None
 
 
 def test_a_listing_of_many_small_shards_does_not_wait_for_each_in_turn():

@@ -11,7 +11,7 @@ from rollbook.protocol.messages import Listen, News
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.view import View
+from rollbook.protocol.view import ControlRecovered, View
 from rollbook.protocol.waiting import ask, now
 
 logger = logging.getLogger(__name__)
@@ -48,6 +48,7 @@ async def tell(view: View, asked: Listen) -> News:
         timing.PING,
     )
     news = News(view.run.cluster, None, _later_than(view, asked.placed), view.problem or view.doubt)
+    news.recoveries = view.run.recoveries
     if view.run.serial > asked.serial:
         has_lists = asked.members == view.abridger.digest(view.run)
         news.run, news.members = view.abridger.abridge(view.run) if has_lists else (view.run, b"")
@@ -78,6 +79,9 @@ async def listen(process: Process) -> None:
             view.refusal = news.refusal
         if isinstance(news, News) and view.run.cluster in ("", news.cluster):
             misses, view.problem = 0, news.problem
+            if view.recoveries is not None and news.recoveries > view.recoveries:
+                await _read(view, trouble)
+                continue
             _hear(view, news)
             host = host if now() < missed_at + timing.DETOUR else process.host
             if not news.cluster:
@@ -111,6 +115,8 @@ async def _read(view: View, trouble: Trouble) -> None:
         await view.refresh()
         view.problem = None
         trouble.succeeded()
+    except ControlRecovered:
+        raise
     except ControlUnavailable as error:
         view.problem = str(error)
         trouble.failed(error)

@@ -120,7 +120,7 @@ def joining_marker(config: Config, host: str) -> Path:
 
 
 def recovered_marker(config: Config, host: str) -> Path:
-    """`rollbook recover --etcd` leaves it, and it stays until the run's record says so."""
+    """`rollbook recover --etcd` leaves the new `Run.recoveries` in it, until the run's record has that."""
     return config.host_dir(host) / "etcd.recovered"
 
 

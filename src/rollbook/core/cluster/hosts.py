@@ -226,6 +226,13 @@ def seat_alone(run: Run, host: str) -> Change | None:
     )
 
 
+def note_recovery(run: Run, recoveries: int) -> Change | None:
+    """Counts it, which shows the other members' disks to be old. And a restore that it lost may have used
+    the next timeline's number, whose agents and trainer may still be running."""
+    noted = replace(run, recovered=True, recoveries=max(run.recoveries, recoveries))
+    return None if noted == run else Change(noted)
+
+
 def shed_seats(run: Run, damaged: Collection[str] = ()) -> Change | None:
     """Once too few hosts are left for them. Those that are `damaged`, dead or draining go first."""
     if len(run.seats) <= (wanted := seats_wanted(run)):

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import Any
 
 from rollbook.core.cluster import balance, hosts, notice, quarantine
-from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Guard
 from rollbook.core.cluster.obstacles import obstacle, unfitness
 from rollbook.core.cluster.placement import host_of
@@ -38,8 +37,8 @@ async def register(
     await _insist(view, lambda run: hosts.put_in_rack(run, host, rack))
 
 
-async def note_recovery(view: View) -> None:
-    await _insist(view, barrier.note_recovery)
+async def note_recovery(view: View, recoveries: int) -> None:
+    await _insist(view, lambda run: hosts.note_recovery(run, recoveries))
 
 
 async def _insist(view: View, decide: Callable[[Run], Change | None]) -> None:
