@@ -279,3 +279,32 @@ Starting both groups of machines at once was a mistake: they may have taken time
 
 **The question.** A worker's load on a shard is now [bounded](bounded-load.md), a late answer counts, and [one rule](unfit-hosts.md) says which host is unfit. Does the whole run now keep the first and fifth promises, which the last two broke?
 If not, what does each violation come from? On one machine both kinds of failure have stopped showing, but it has a tenth of the cores that this load needs. The run takes the machines of the sixth, with two more for the store, and the same command.
+
+**It failed the drill,** at `a319268f`, over plain HTTP, but no row was wrong and no reply was lost. It reached its end: a rewind, a restore, a power loss that dropped unsynced writes, a roll with the rack cut off, and seven checkpoints, each of them saved.
+Two hosts lost 59% and 80% as much time as they ran, and the median survivor 7%. We judged the record twice, since the drill [got stricter](checks-on-real-clusters.md) that day.
+
+| Over 4,770,094 replies | By the rules that it ran with | By the stricter ones |
+| --- | --- | --- |
+| Exact | Held, with 1,236 late replies not judged | **Five replies were sent after a retry.** 106 were not judged |
+| Durable | **Three samples were "no longest run"** | Not judged again |
+| Continuous, never wrong, seen | Held | Not judged again |
+| No wait over 30 s | Held, with 38 excused by their rows | **Broken 39 times** |
+| The readers catch up | **Seven of eight did not** | The same |
+
+| Violation | What the record shows | Cause |
+| --- | --- | --- |
+| 39 waits of 30 to 45 s | Each was queued by a pause for 12 to 25 s. 38 were then still waiting, with no answer, when the run ended, and one got its reply at 30.4 s | The way to the model and the finished reply each had 29.5 s. [A call now has 30 s in all](bounded-load.md) |
+| Five replies 1.2 to 19 s after a retry | None had a key. Four retries went to a slow worker or shard, and then got the very same call. The fifth call's three retries were refused with `ledger_busy` by another worker, and its reply went to the socket that it had left | A retry calls off a try only once it reaches the shard. That is the [known issue](../docs/known-issues.md) of a bare SDK |
+| Three samples | Both rollouts had `ambiguous` links, whose only candidate the record lacks | A timed run dropped that field. The drill now keeps it, but this record cannot show that it was the cause |
+| Readers up to 95 s behind | Their one machine was 87 to 93% busy from the roll on, though the eight ranks used only 2.5 to 3.9 of its 8 cores. They read no faster once the calls had stopped | Probably that machine's own networking. The next run gives them four machines |
+
+| What else it showed | Cause |
+| --- | --- |
+| After the rack's loss, one commit was refused after 23 s, and another took 10 s. Most `ledger_busy` refusals, and all but 8 of the 268 `ledger_unavailable`, came from two hosts | Those two were the remaining voters of two shards, and one of them was the host that lost 80%. With two voters, every write waits for the slower. Its copies were not rebuilt for `rebuild_after_s`, and filled about 200 to 250 s after the loss. That is probably the eighth run's `ledger_busy` too |
+| Other racks' p99 was 2.4 to 4.2 s for 25 s after the loss, where the promise is 3 | The survivors were about 90% busy. The promise needs room for the whole load |
+| Leads moved about 170 times, mostly to and fro | A keeper that has handed a lead over takes it home about 30 s later |
+| 74,000 requests got `disk_full`, and one queued call took 12 s | The disk that can lose power has only 8 GiB |
+| Stalls were 2.1 s for the plain pause, and 12.4, 7.2, 0.7, 5.9 and 22 s with `each` | The only one with no fault or full disk near was 0.7 |
+| After the restore, the p99 was up to 5 s for 30 s | The wave is bound by the workers' CPU. The hosts that came last in each round were the two that lost most time, which would explain an earlier run's slow host too |
+
+It used 138 core-hours. The record, of 5.9 GB, went with its machine once each violation's tries and rows had been copied out.
