@@ -6,6 +6,8 @@
 
 **Cause.** A write to a shard's record compared only that record, which the old store still had. So the takeover won a term that the right store lacked, and the logs then had that term.
 
-**Fix.** Before each such write, the keeper reads the run's record and the mark of the last change to any shard. It writes nothing to a store that lacks what it has seen. That costs a takeover one more read of the store.
+**Fix.** The write also compares the run's record and the last shard's record that its writer saw change. If only those have moved on, it reads them and tries again.
+
+A first fix read the store before every such write. That extra round trip made calls wait over 0.25 s as a slow keeper handed a lead over, and three scripts of the simulator failed.
 
 **Test.** `tests/sim/test_control_plane.py`, `test_no_takeover_is_written_to_a_store_that_lacks_what_its_writer_has_seen`.
