@@ -16,7 +16,9 @@ from rollbook.archive import releasing, transcripts
 from rollbook.archive.transcripts import Transcripts
 from rollbook.client.errors import IncompleteListing
 from rollbook.client.export import sample_rows
+from rollbook.client.hosts import Hosts
 from rollbook.client.records import Status
+from rollbook.client.transport import parse
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.answers import Answers
 from rollbook.core.cluster.hosts import holds
@@ -25,6 +27,7 @@ from rollbook.core.cluster.run import Checkpoint, Origin, Run
 from rollbook.core.cluster.space import Room, Thresholds
 from rollbook.core.commands import Refused, Scope
 from rollbook.core.errors import ApiError
+from rollbook.protocol.control.hosts import describe
 from tests.archives.support import checkpoint, client, rollbook, rot
 from tests.support.cluster import health
 from tests.support.waiting import until
@@ -338,7 +341,9 @@ def test_a_drain_that_cannot_hand_its_transcripts_over_says_why():
         "c", ("h0", "h1"), 1, roster={"h0/w0": 1, "h1/w0": 2}, draining=("h1",), with_transcripts=("h1",)
     )
     assert not drain_obstacle(run, "h1")
-    assert "has room" in (why := drain_obstacle(replace(run, crowded={"h0": "low"}), "h1"))
+    why = drain_obstacle(run := replace(run, crowded={"h0": "low"}), "h1")
+    assert "has room" in why
+    assert why in parse(Hosts, describe(Mock(run=run, placements=[]))).until_drained("h1")
     assert Status("c", 1, 1, "ok", stalled_drains={"h1": why}).problems() == [
         f"the drain of host h1 waits, as {why}"
     ]

@@ -7,7 +7,7 @@ from typing import Any
 
 from rollbook.core.cluster import balance, hosts, notice, quarantine
 from rollbook.core.cluster.answers import Guard
-from rollbook.core.cluster.obstacles import obstacle, unfitness
+from rollbook.core.cluster.obstacles import drain_obstacle, obstacle, unfitness
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Run, Site, obeying
 from rollbook.core.errors import ApiError
@@ -138,6 +138,7 @@ def describe(view: View) -> dict[str, Any]:
                 "etcd": host in (*run.seats, *run.unseated),
                 "unfit": unfitness(placements, host),
                 "rack": run.racks.get(host),
+                "stalled": drain_obstacle(run, host),
             }
             for host in run.hosts
         ],
