@@ -151,3 +151,36 @@ async def test_only_first_tries_are_sent_on_and_only_to_workers_with_room():
         await serve(worker, 2, 5)
         assert sent_on("0")
     assert not worker.shedding.is_coping
+
+
+@in_virtual_time
+async def test_no_call_is_sent_to_a_worker_that_fell_silent_before_it_came():
+    hosts = [Host(name=f"h{at}", address="127.0.0.1", port=8000 + 100 * at, dir=f"/h{at}") for at in range(3)]
+    config = Config(token="a-token-for-tests", upstreams=["http://127.0.0.1:1/v1"], hosts=hosts, workers=1)
+    headers = {"host": "127.0.0.1:8000", "x-api-key": config.token, "x-stainless-lang": "python"}
+    signpost = Signpost(config, worker := worker_beside("h1/w0", "h2/w0"), "http://127.0.0.1:8000")
+    network, silent = worker.process.network, set()
+    sound_call, loop = network.call, asyncio.get_running_loop()
+    network.call = lambda peer, request: loop.create_future() if peer in silent else sound_call(peer, request)
+
+    async def ports():
+        answers = [signpost.answer(headers, f"/r/{each}/v1/messages", each) for each in ROLLOUTS]
+        began = now()
+        await asyncio.gather(*(each.check() for each in answers if each))
+        assert now() - began < 1.1
+        return {each.location.split(":")[2][:4] for each in answers if each}
+
+    await serve(worker, 20, 6)
+    for run in SOUND, replace(SOUND, quarantined={"h0/w0": Quarantine("flapping", "", 0)}):
+        tell(worker, run)
+        assert await ports() == {"8100", "8200"}
+        silent.add("h1/w0")
+        assert await ports() == {"8200"}
+        silent.add("h2/w0")
+        await ports()
+        # One that can serve keeps its calls. For another, a 503 would be no better.
+        assert await ports() == ({"8100", "8200"} if run.quarantined else set())
+        silent.clear()
+        for _ in range(3):
+            await serve(worker, 20, 0.5)
+            await ports()
