@@ -6,6 +6,7 @@ import socket
 import pytest
 from aiohttp import web
 
+from rollbook.adapters.net.client_socket import ignore_peer
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import Health
@@ -18,6 +19,7 @@ from rollbook.protocol.workers.engine_monitor import Sign
 from rollbook.stub import Model
 from rollbook.stub.answers import Engine as Flavour
 from rollbook.stub.server import make_app
+from tests.front.conftest import Engine as Played
 from tests.front.conftest import serving
 
 LEFT_S = 2.0
@@ -211,3 +213,29 @@ async def test_a_worker_that_lost_a_server_first_is_healthy_again_once_it_is_dow
     monkeypatch.setattr(member.probe, "ping", refused)
     assert "cannot reach" in await problem_after_a_while("ok")
     assert await problem_after_a_while("down") is None
+
+
+async def unanswered(request):
+    await asyncio.Future()
+
+
+@pytest.mark.parametrize("has_other", [True, False])
+async def test_calls_leave_a_lost_machine_with_no_verdict_but_only_for_one_that_answers(has_other):
+    """The machine has taken one request. Its listener's queue is then full, so it answers no packet."""
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as listener, socket.socket() as filler:
+        listener.setblocking(False)
+        url, sound, app = f"http://127.0.0.1:{listener.getsockname()[1]}/v1", Played(), web.Application()
+        app.router.add_post("/v1/chat/completions", sound.complete)
+        app.router.add_get("/v1/models", sound.models if has_other else unanswered)
+        async with serving(app) as port, Upstreams([url, f"http://127.0.0.1:{port}/v1"]) as upstreams:
+            call = asyncio.create_task(generate(upstreams, rollout_of(upstreams, url), 30))
+            with (await asyncio.get_running_loop().sock_accept(listener))[0] as taken:
+                filler.connect(listener.getsockname())
+                await asyncio.get_running_loop().sock_recv(taken, 1)
+                assert not (await asyncio.wait([call], timeout=engine_pool.LOST_S + 1))[0]
+                ignore_peer(taken)
+                if has_other:
+                    assert (await asyncio.wait_for(call, 12)).restarts == 1
+                else:
+                    assert not (await asyncio.wait([call], timeout=engine_pool.LOST_S + 1))[0]
+                    call.cancel()
