@@ -255,6 +255,21 @@ async def a_lost_copy_is_rebuilt_on_a_prompt_host(stage):
     await stage.health()
 
 
+@script(Plant(Levelling.run, "self._note_room()", "pass"), "went back", shards=1, quarantine_s=20)
+async def a_lead_does_not_come_home_for_a_lull(stage):
+    await asyncio.sleep(3)
+    home = stage.leader
+    for slow_s in 7, 2, 2:
+        end = steal(stage, home, 0.19, 0.02)
+        await p99_s(await offer(stage, 40, slow_s, lambda: f"{home}/w0"))
+        end()
+        await asyncio.sleep(0.6)
+        for _ in range(33):
+            assert stage.leader != home, "The lead went back."
+            await asyncio.sleep(1)
+    await stage.until(lambda: stage.leader == home)
+
+
 @script.each()
 def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in 1, 2:

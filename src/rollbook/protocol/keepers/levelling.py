@@ -50,10 +50,14 @@ _LONGEST_RESTS = 32
 
 
 class _Rest(NamedTuple):
-    """A keeper does not take back a lead that it gave until then, and for twice as long each time."""
+    """A keeper does not take back a lead that it gave until then, and for twice as long each time.
+
+    Unasked, it does so only once it has had room for that lead for as long, without a break.
+    """
 
     until: float = -math.inf
     lasts_s: float = 0.0
+    room_from: float = -math.inf
 
 
 class Levelling:
@@ -98,6 +102,7 @@ class Levelling:
                 for shard, count in self._arrivals().items()
                 if count >= arrivals.get(shard, 0)
             }
+            self._note_room()
             if min(load, self._load) > _HIGH and min(self._delays_s) >= LATE_S:
                 await self._give_one()
             else:
@@ -138,6 +143,15 @@ class Levelling:
         """What its load would be if it took this lead too, or infinite if it would not."""
         resting = now() < self._rests.get(shard, _Rest()).until
         return math.inf if resting else self._load + self._rising + self._cost(shard)
+
+    def _has_room_for(self, shard: int) -> bool:
+        return self._load + self._rising + self._cost(shard) < _HIGH and self.late_s <= LATE_S / 2
+
+    def _note_room(self) -> None:
+        """A host's speed varies, so a moment with room does not show that the lead could stay."""
+        for shard in self._process.handed_over:
+            if (rest := self._rests.get(shard)) and not self._has_room_for(shard):
+                self._rests[shard] = rest._replace(room_from=now())
 
     async def _give_one(self) -> None:
         process, led = self._process, [shard for shard in self._calls_per_s if self._leads(shard)]
@@ -197,7 +211,8 @@ class Levelling:
     def _take_one_back(self) -> None:
         """It only stops standing aside. A shard's home then takes over as it always does."""
         for shard in sorted(self._process.handed_over):
-            if self.load_with(shard) < _HIGH and self.late_s <= LATE_S / 2:
+            rest = self._rests.get(shard, _Rest())
+            if now() >= max(rest.until, rest.room_from + rest.lasts_s) and self._has_room_for(shard):
                 self._process.handed_over.remove(shard)
                 self._load += self._cost(shard)
                 return
