@@ -21,13 +21,27 @@ When its own firewall dropped them, the kernel counted no retransmission, and no
 | Stand aside at 5 losses of 32, at once | Simulated. With 20% lost on every link, a host stood aside in one seed of four, before its witnesses had noticed their own losses |
 | Let a prepare drop quarantined workers in its own write | On paper. Their open sends would become doubts, and refuse that checkpoint |
 
+Later, the same kind of tester showed that [an overload](bugs/an-overload-makes-sound-hosts-stand-aside.md) passed for a cut, and that [a slow link](bugs/a-slow-link-takes-its-leads-back.md) seemed mended once idle.
+Both are now told from the same rounds. [Redirects](bugs/redirects-lead-into-a-lost-rack.md) and [model servers](bugs/a-lost-model-server-keeps-calls-for-15-s.md) no longer wait for the roster to drop a lost rack.
+
+| Option | Why not |
+| --- | --- |
+| Redirect only within the rack | On paper. A rack of two hosts would put all of one's load on the other |
+| Redirect to whoever answered in the last quarter second | On paper. The calls of that quarter second would still hang |
+| Move calls after 3 s without an answer from the server itself | On paper. A busy server would lose its generations |
+
 ## What it costs
 
 - A process that has lost packets in 2 of its last 32 rounds with a witness knocks four times as often.
+- While every link loses packets, a real cut takes 20 s to find, and not 2.
+- After a bad cable, its host's leads stay away for two minutes, even if it is mended sooner.
+- A redirect waits for one round trip, and for up to a second if its worker has just been lost.
+- Each connection that waits for a generation has a keep-alive every second, where it had one in five.
 - A keeper reads the control store about once a second while another host's worker is silent. If a read takes 2 s, that worker is evicted up to 3 s after the store's return.
 - A prepare waits up to 8 s for a quarantined worker to leave. No gate is closed meanwhile.
 
 ## What it does not see
 
 - A cable that loses under about a tenth of its packets, or one bad link between two hosts that reach the others well.
+- A link that is too slow for its leads but drops no packets.
 - Any bad cable among two hosts, since nothing tells which end is at fault.

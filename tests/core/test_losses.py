@@ -37,3 +37,16 @@ def test_luck_with_one_witness_does_not_clear_a_cable_and_a_lost_witness_does_no
     for _ in range(64):
         losses.note("a", WITNESSES, lost=False, witness_is_lossy=False)
     assert losses.is_cleared_by("a")
+
+
+def test_rounds_that_fail_in_a_row_are_one_loss():
+    def with_failures(spells, each):
+        losses = Losses()
+        for witness in spells * WITNESSES:
+            for _ in range(each):
+                losses.note_failure(witness)
+            losses.note(witness, WITNESSES, lost=False, witness_is_lossy=False)
+        return losses
+
+    assert not with_failures(1, 100).with_all(WITNESSES)
+    assert with_failures(20, 1).are_own

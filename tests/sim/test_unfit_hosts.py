@@ -4,15 +4,19 @@ import asyncio
 from itertools import count, product
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.witnesses import leave_evidence
+from rollbook.protocol.keepers.starvation import Starvation
+from rollbook.protocol.keepers.warden import Warden
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.workers.session import Session
-from rollbook.sim.network import Bottleneck
+from rollbook.sim.network import Bottleneck, Firewall
 from rollbook.sim.plants import Plant
 from tests.sim.stage import KnownBug, Scripts, perform
 
@@ -178,6 +182,101 @@ async def a_pause_admits_calls_once_it_has_reopened_for_a_rollout(stage):
     assert await checkpoint(stage, reopen) == "committed"
 
 
+@script(Plant(Reach._note, "if self._losses.are_shared", "if False"), "stood aside")
+async def a_queue_is_full_for_seconds_while_every_link_loses_packets(stage):
+    names, network = stage.cluster.processes, stage.cluster.network
+    links = frozenset((a, b) for a, b in product(names, names) if host_of(a) != host_of(b))
+    network.bottlenecks.append(Bottleneck(links, 10**6, share=0.2))
+    await asyncio.sleep(20)
+    network.firewalls.append(Firewall(stage.faults._outward(stage.cluster.on("h0")), "new", rejects=False))
+    reach = stage.program("h0/w0").process.reach
+    for _ in range(100):
+        await asyncio.sleep(0.1)
+        assert not reach.problem, "It stood aside."
+    await stage.until(lambda: reach.problem)  # A cut that lasts is still found.
+    network.firewalls.clear()
+    network.bottlenecks.clear()
+    await stage.health()
+
+
+@script(Plant(Starvation._note_reach, "self._process.reach.may_be_overloaded", "False"), "leads again")
+async def a_link_loses_packets_only_while_its_host_leads(stage):
+    network, placements = stage.cluster.network, stage.cluster.store.placements
+    await asyncio.sleep(10)
+    network.bottlenecks.append(Bottleneck(stage.faults._outward(stage.cluster.on("h2")), 150, share=0.35))
+    await stage.until(lambda: not uses(stage, "h2"))
+    network.bottlenecks.clear()
+    for _ in range(90):
+        await asyncio.sleep(1)
+        assert all(each.leader != "h2" for each in placements.values()), "It leads again."
+    await stage.until(lambda: any(each.leader == "h2" for each in placements.values()))
+    await stage.health()
+
+
+@script(Plant(leave_evidence, "spared.issuperset(notes)", "not notes"), "was awaited")
+async def a_change_waits_for_a_quarantined_seat_only_if_it_is_needed(stage):
+    worker = stage.program("h0/w0")
+    view = worker.process.view
+
+    async def took_s(*seats):
+        began, usual = stage.world.now, view.run
+        view.run = replace(usual, seats=seats)
+        await stage.start("h0/w0", leave_evidence(worker.process, worker.session.ledger))
+        view.run = usual
+        return stage.world.now - began
+
+    await stage.start("h0/w0", hosts.quarantine_host(view, "h2", 0.0))
+    await stage.until(lambda: not uses(stage, "h2") and run_of(stage).keeps_out("h2/w0"))
+    await asyncio.sleep(3)
+    thaw = stage.faults.freeze("h2/k")
+    assert await took_s("h0", "h1", "h2") < 0.5, "It was awaited."
+    assert await took_s("h0", "lost", "h2") > 0.5
+    thaw()
+    await stage.start("h0/w0", hosts.release_host(view, "h2"))
+    await stage.health()
+
+
+@script(Plant(Warden._try, " if heard else suspects", ""), "began afresh")
+async def a_slow_host_falls_silent_for_a_while(stage):
+    await asyncio.sleep(2)
+    thaw, end = stage.faults.freeze("h2/w0"), stage.faults.slow_host("h2/k", 0.6)
+    await asyncio.sleep(14)
+    assert "h2/w0" not in run_of(stage).roster and not run_of(stage).keeps_out("h2/w0")
+    thaw()
+    await asyncio.sleep(9)
+    assert run_of(stage).keeps_out("h2/w0"), "Its trial began afresh."
+    end()
+    await stage.health()
+
+
+@script(Plant(Warden._try, "heard >= _HEARD_ROUNDS", "heard"), "one freeze")
+async def a_sound_worker_is_frozen_once(stage):
+    await asyncio.sleep(2)
+    thaw = stage.faults.freeze("h2/w0")
+    await asyncio.sleep(14 + 6 * stage.world.random.random())
+    thaw()
+    await asyncio.sleep(15)
+    assert not run_of(stage).quarantined, "It is quarantined for one freeze."
+    await stage.health()
+
+
+async def one_is_quarantined_and_dies(stage):
+    end = stage.faults.slow_host("h1/k", 0.6)
+    await stage.until(lambda: not uses(stage, "h1"))
+    end()
+    return stage.faults.crash("h1/w0")
+
+
+@script(Plant(Warden._try, "await self._gone()", "{}"), "not quarantined", hosts=5)
+async def a_host_is_slow_after_a_quarantined_one_has_died(stage):
+    ends = [await one_is_quarantined_and_dies(stage), stage.faults.slow_host("h2/k", 0.6)]
+    await asyncio.sleep(2 * OUT_WITHIN_S)
+    assert run_of(stage).keeps_out("h2/w0"), "It is not quarantined."
+    for end in ends:
+        end()
+    await stage.health()
+
+
 @script.each()
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_it_is_ridden_out(function, undone, symptom, shape, seed):
@@ -191,18 +290,18 @@ def test_it_is_caught_with_the_fix_undone(function, undone, symptom, shape):
 
 
 @pytest.mark.xfail(raises=KnownBug, strict=True, reason="The dead one keeps its part of the third.")
-def test_a_slow_host_is_quarantined_after_a_quarantined_one_has_died():
+def test_a_flapping_worker_is_quarantined_after_a_quarantined_one_has_died():
     out = []
 
     async def story(stage):
-        ends = [stage.faults.slow_host("h1/k", 0.6)]
-        await stage.until(lambda: not uses(stage, "h1"))
-        ends.pop()()
-        ends += [stage.faults.crash("h1/w0"), stage.faults.slow_host("h2/k", 0.6)]
-        await asyncio.sleep(2 * OUT_WITHIN_S)
+        restart = await one_is_quarantined_and_dies(stage)
+        for _ in range(2):
+            await stage.until(lambda: "h2/w0" in run_of(stage).roster)
+            thaw = stage.faults.freeze("h2/w0")
+            await stage.until(lambda: "h2/w0" not in run_of(stage).roster)
+            thaw()
         out.append(run_of(stage).keeps_out("h2/w0"))
-        for end in ends:
-            end()
+        restart()
         await stage.health()
 
     assert perform(story, 1, **SHAPE | {"hosts": 5}) is None

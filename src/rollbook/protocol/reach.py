@@ -41,6 +41,8 @@ _STEADY = 3
 _USUAL_TICKS = 2
 _STRUGGLING_TICKS = 5
 _CUT_OFF_TICKS = 7
+_JAMMED_TICKS = 80
+"""In place of that while every host loses packets. A full queue can drop all knocks for several seconds."""
 
 _OUTWARD: dict[Obstacle, str] = {
     "refused": "the other hosts' keepers refuse its connections",
@@ -102,6 +104,11 @@ class Reach:
     @property
     def _lossy(self) -> bool:
         return self._losses.with_all(self._witnesses[:_WITNESSES])
+
+    @property
+    def may_be_overloaded(self) -> bool:
+        """It stands aside amid lost packets. If its own traffic caused that, it will seem sound once idle."""
+        return bool(self.problem) and self._lossy
 
     def is_witness(self, keeper: str) -> bool:
         """Whether it can tell that a fault is not this process's. One in its rack may be cut off with it."""
@@ -189,15 +196,16 @@ class Reach:
     def _is_sound(self, witness: str, outward: Obstacle | None, answer: CalledBack) -> bool:
         """Whether both knocks of a round got through, and this host is not losing many packets."""
         both = outward, answer.obstacle
+        if not all(obstacle in PASSED for obstacle in both):
+            self._losses.note_failure(witness)
+            return False
         self._losses.note(
             witness, self._witnesses[:_WITNESSES], lost="resent" in both, witness_is_lossy=answer.lossy
         )
         if not self.problem and self._losses.are_own:
             self._streaks.clear()
             self._decide(_LOSSY, "large")
-        if self.problem == _LOSSY and not self._losses.is_cleared_by(witness):
-            return False
-        return all(obstacle in PASSED for obstacle in both)
+        return self.problem != _LOSSY or self._losses.is_cleared_by(witness)
 
     async def _knock(self, witness: str) -> Obstacle | None:
         failures = self._outward.failures
@@ -223,7 +231,8 @@ class Reach:
         elif failures is way.failures and not self.problem:
             failures.append(witness)
             agreed = len(set(failures)) >= min(_WITNESSES, len(self._witnesses))
-            if agreed and len(failures) >= _FAILURES and way.ticks >= _CUT_OFF_TICKS:
+            patience = _JAMMED_TICKS if self._losses.are_shared else _CUT_OFF_TICKS
+            if agreed and len(failures) >= _FAILURES and way.ticks >= patience:
                 self._streaks.clear()
                 self._decide(way.words[obstacle], obstacle)
 

@@ -24,18 +24,29 @@ class Losses:
         self._rounds: dict[str, deque[bool]] = {}
         self._latest: deque[bool] = deque(maxlen=2 * _ROUNDS)
         """With whichever witness. One witness's rounds alone are lucky too often to prove a cable sound."""
+        self._failing: set[str] = set()
+        """The witnesses whose latest round did not get through."""
         self._lossy_witnesses: set[str] = set()
         """Those that last said that they lose packets with all of their own."""
+        self._since_shared = 2 * _ROUNDS
+        """The rounds since all of its witnesses were among those."""
         self._confirmations = 0
 
+    def note_failure(self, witness: str) -> None:
+        """A round did not get through. Any number in a row are one loss, since the link may be cut."""
+        self._failing.add(witness)
+
     def note(self, witness: str, witnesses: Sequence[str], *, lost: bool, witness_is_lossy: bool) -> None:
-        """A round with one of the present `witnesses` has ended."""
+        """A round with one of the present `witnesses` has got through."""
+        lost |= witness in self._failing
+        self._failing.discard(witness)
         self._rounds.setdefault(witness, deque(maxlen=_ROUNDS)).append(lost)
         self._latest.append(lost)
         if witness_is_lossy:
             self._lossy_witnesses.add(witness)
         else:
             self._lossy_witnesses.discard(witness)
+        self._since_shared = 0 if self._lossy_witnesses.issuperset(witnesses) else self._since_shared + 1
         least = _STILL_UNFIT if self._confirmations else _UNFIT
         own = self._lossy_witnesses.isdisjoint(witnesses) and min(self._counts(witnesses)) >= least
         self._confirmations = self._confirmations + 1 if own else 0
@@ -44,6 +55,11 @@ class Losses:
     def are_own(self) -> bool:
         """Whether many are lost with each witness, though each has a sound link to another host."""
         return self._confirmations >= _CONFIRMATIONS
+
+    @property
+    def are_shared(self) -> bool:
+        """Whether the other hosts have lately lost packets between themselves, as in an overload."""
+        return self._since_shared < 2 * _ROUNDS
 
     def with_any(self, witnesses: Sequence[str]) -> bool:
         """One lost packet is reason enough to knock more often."""

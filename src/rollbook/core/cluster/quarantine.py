@@ -99,10 +99,13 @@ def evict(run: Run, lost: Incarnation, how: str, at: float, base_s: float) -> Ch
 
 
 def confine_slow(run: Run, slow: Mapping[Incarnation, str], at: float, base_s: float) -> Change | None:
-    """All of them or none, since half of a slow host delays a checkpoint as much as the whole."""
-    due = {
-        each.worker: why for each, why in slow.items() if run.enrols(each) and not run.keeps_out(each.worker)
-    }
+    """All of them or none, since half of a slow host delays a checkpoint as much as the whole.
+
+    One that is out of the roster is named by the number 0.
+    """
+    named = (each for each in slow if run.roster.get(each.worker, 0) == each.number)
+    members = (each for each in named if host_of(each.worker) in run.hosts)
+    due = {each.worker: slow[each] for each in members if not run.keeps_out(each.worker)}
     run = replace(run, conduct=_recalled(run, at, base_s))
     for worker, why in due.items():
         run = _confined(run, worker, Quarantine("slow", why, at), base_s)

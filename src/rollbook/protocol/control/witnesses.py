@@ -7,6 +7,7 @@ quorum without it. `rollback_check.py` and `etcd_seen.py` then find that out, by
 from functools import partial
 
 from rollbook.core import commands
+from rollbook.core.cluster import quarantine
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.run import EMPTY
 from rollbook.core.errors import ApiError
@@ -29,11 +30,14 @@ async def leave_evidence(process: Process, ledger: ShardClient, *, of_a_commit: 
     """
     run, loop = process.view.run, running_loop()
     up = set(map(host_of, [*run.roster, *run.quarantined]))
+    seats, out = [host for host in run.seats if host in up], quarantine.hosts_out(run)
+    # A quarantined host is told too, but is awaited only if most seats cannot be had without it.
+    spared = out if len(set(seats) - out) >= most(len(run.seats)) else set()
     lacking = most(len(ledger.shards)) if of_a_commit else len(ledger.shards)
     enough = loop.create_future()
 
     def look() -> None:
-        if not notes and (lacking <= 0 or not questions):
+        if spared.issuperset(notes) and (lacking <= 0 or not questions):
             resolve(enough)
 
     def in_log(shard: int, answer: object) -> None:
@@ -59,7 +63,6 @@ async def leave_evidence(process: Process, ledger: ShardClient, *, of_a_commit: 
         look()
 
     with timed("witness") as times:
-        seats = [host for host in run.seats if host in up]
         notes = {host: Expected(process.crew, partial(beside_member, host)) for host in seats}
         for host, expected in notes.items():
             process.network.post(keeper_name(host), Witness(run), expected)

@@ -2,6 +2,7 @@
 
 Every worker's calls wait for a slow leader, and so does each round of a checkpoint. Nothing waits for a slow
 follower, if two other voters are prompt. Without those, a change of leader would only add an outage.
+A keeper whose link has overflowed rests likewise, since it too seems sound for as long as it leads nothing.
 """
 
 import asyncio
@@ -42,6 +43,11 @@ class Starvation:
         """How late its timers were in each of the last seconds. The kernel may not see a VM's stolen time."""
         self._working = deque([0.0] * _SECONDS, maxlen=_SECONDS)
         self._rest_s, self._rests_until = 0.0, -math.inf
+        process.reach.listeners.append(self._note_reach)
+
+    def _note_reach(self) -> None:
+        if self._process.quarantine_s and self._process.reach.may_be_overloaded:
+            self._rest("This keeper's link loses packets, and may be too slow for its leads.")
 
     @property
     def late_s(self) -> float:
@@ -68,7 +74,7 @@ class Starvation:
         process, placement = self._process, self._process.view.placements[shard]
         sound = len(others) == COPIES - 1 and not placement.learner
         if starved and sound and self.late_s > _TIMES_OTHERS * max(others):
-            self._rest()
+            self._rest(f"This keeper is starved of CPU, and {self.late_s:.2f} s late.")
             return True
         if sound and now() < self._rests_until:  # It may have taken the lead so that a copy could move.
             return True
@@ -95,11 +101,11 @@ class Starvation:
         fit = (each for each in replies if isinstance(each, Standing) and each.willing and each.current)
         return [each.late_s for each in fit]
 
-    def _rest(self) -> None:
+    def _rest(self, why: str) -> None:
         """With no leads it may be prompt, and starve as soon as it has them back. So each rest is doubled."""
         usual_s = self._process.quarantine_s
         if now() > self._rests_until:
             again = now() < self._rests_until + _LONGEST * usual_s
             self._rest_s = min(2 * self._rest_s, _LONGEST * usual_s) if again else _FIRST * usual_s
-            logger.warning("This keeper is starved of CPU, and %.2f s late. Others will lead.", self.late_s)
+            logger.warning("%s Others will lead.", why)
         self._rests_until = now() + self._rest_s

@@ -29,6 +29,8 @@ _WEIGHT = 1 / 8
 """Of the latest ping, in a worker's smoothed delay."""
 _ROUNDS = 3
 """How many examinations in a row must agree, so that one stall or one burst decides nothing."""
+_HEARD_ROUNDS = 2
+"""Rounds with no answer count too, but so many must follow them. A freeze that ends shows in only one."""
 _LEAST_TOTAL, _MOST_ROUNDS = 6, 8
 """Their delays must add up to the first times `timing.LATE`, so a worker near that bar is watched for longer.
 One below it costs a checkpoint a few tenths of a second, which is less than its agents' retries would."""
@@ -96,35 +98,54 @@ class Warden:
         return self._delays[worker] > min(timing.LATE / 2, 2 * median(others or [0]))
 
     async def _try(self, host: str) -> None:
-        process, run = self._process, self._process.view.run
-        suspects = [worker for worker in quarantine.serving(run) if host_of(worker) == host]
+        process, heard = self._process, 0
+        suspects = [worker for worker in quarantine.serving(process.view.run) if host_of(worker) == host]
         delays: dict[str, list[float]] = {worker: [] for worker in suspects}
 
         def is_costly(worker: str) -> bool:
             """Each delay is a sample, so their sum must clear the bar by one more `timing.LATE`."""
             rounds = len(delays[worker])
-            return rounds >= _ROUNDS and sum(delays[worker]) > max(_LEAST_TOTAL, rounds + 1) * timing.LATE
+            enough = rounds >= _ROUNDS and heard >= _HEARD_ROUNDS
+            return enough and sum(delays[worker]) > max(_LEAST_TOTAL, rounds + 1) * timing.LATE
 
         for _ in range(_MOST_ROUNDS):
             if not all(map(is_costly, suspects)):
                 found = await examine(process, suspects)
-                suspects = list(filter(found.is_slow, suspects))
+                # A very slow host falls silent for a while, and may be evicted. That does not acquit it.
+                heard = heard + 1 if any(found.charts[each].efforts for each in suspects) else 0
+                suspects = list(filter(found.is_slow, suspects)) if heard else suspects
                 for worker in suspects:
                     delays[worker].append(found.charts[worker].delay_s)
         suspects = list(filter(is_costly, suspects))
-        count = len(quarantine.serving(process.view.run))
+        count = len({*quarantine.serving(process.view.run), *suspects})
         if suspects and found.load * count <= _AFFORDABLE * (count - len(suspects)):
             usual = f"where the others took {found.usual_s:.3f} s"
+            roster = process.view.run.roster
             slow = {
-                Incarnation(each, run.roster[each]): f"it took {fmean(delays[each]):.2f} s to answer, {usual}"
+                Incarnation(
+                    each, roster.get(each, 0)
+                ): f"it took {fmean(delays[each]):.2f} s to answer, {usual}"
                 for each in suspects
             }
-            at = process.unix_time()
-            if await self._change(lambda run: quarantine.confine_slow(run, slow, at, process.quarantine_s)):
+            at, base_s = process.unix_time(), process.quarantine_s
+            gone = {} if quarantine.confine_slow(process.view.run, slow, at, base_s) else await self._gone()
+
+            def confine(run: Run) -> Change | None:
+                freed = quarantine.let_back(run, gone, at)
+                return quarantine.confine_slow((freed and freed.run) or run, slow, at, base_s)
+
+            if await self._change(confine):
                 for each, why in slow.items():
                     logger.warning("Worker %s is quarantined: %s.", each.worker, why)
         await asyncio.sleep(timing.EXAMINATION)
         self._trying.remove(host)
+
+    async def _gone(self) -> dict[str, Quarantine]:
+        """The quarantines of workers that answer nothing. Each takes the place of one that would help."""
+        run = self._process.view.run
+        cases = {name: case for name, case in run.quarantined.items() if case.steady_s is not None}
+        charts = (await examine(self._process, list(cases))).charts if cases else {}
+        return {name: case for name, case in cases.items() if not charts[name].efforts}
 
     async def _see_out(self, member: Incarnation) -> None:
         """It turns its calls away once it hears. It gets any pause, and then a moment to settle its sends."""
