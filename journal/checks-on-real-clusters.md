@@ -22,7 +22,7 @@ The example proxies speak plain HTTP, so their scenarios do too. So do the bench
 
 The benchmark's saturated cluster, with connections kept alive, spent 3.9 and 4.6 ms of CPU on a call without TLS, and 4.6 and 4.6 ms with it. It shared two cores with its load on a busy machine, so that shows only that the cost is not large. Handshakes were not measured.
 
-**With TLS a slow host is kept out later, and that is open.** In the matrix's `slow-host`, which runs a host for 50 ms in each second, it took 13 to 18 s in seven runs without TLS, and 17 to 44 s in six with it. The limit is 30 s, so that cell can fail. In the one failure that we read, the worker was evicted, joined again 7 s later, and was quarantined 20 s after that. We have not traced why.
+**With TLS a slow host was kept out later.** In the matrix's `slow-host`, which runs a host for 50 ms in each second, it took 13 to 18 s in seven runs without TLS, and 17 to 44 s in six with it. The limit is 30 s. [Its silence had ended its trial](bugs/silence-acquits-a-slow-host.md).
 
 ## A floor under what is judged
 
