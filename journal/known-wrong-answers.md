@@ -63,7 +63,7 @@ These have a cure in principle, or lie in a model server.
 
 | Lead | Outcome |
 | --- | --- |
-| `>/dev/stderr` erases output, and `Docker` loses `/etc/hosts` | [Both](bugs/dev-stderr-erases-earlier-output.md) [fixed](bugs/docker-loses-edits-of-etc-hosts.md) |
+| `>/dev/stderr` erases output, and `Docker` loses `/etc/hosts` | The first is [left, since its fix did more harm](bugs/dev-stderr-erases-earlier-output.md). The second is [fixed](bugs/docker-loses-edits-of-etc-hosts.md) |
 | A machine and a TRL checkpoint of 0.4.0 are resumed unchecked | [Both](bugs/an-old-machine-is-restored-on-another-build.md) are [checked](bugs/an-old-trl-checkpoint-takes-another-accumulation.md) |
 | A quarantined host is called drained too early | [Fixed](bugs/a-quarantined-host-is-drained-too-early.md) |
 | Over 32 restarts cut a lineage | [Fixed](bugs/many-restarts-cut-a-lineage.md), if the cluster has an archive or kept a checkpoint in every 32 |

@@ -39,18 +39,17 @@ A fixed id for the file system would not show that two builds have the same layo
 
 ## A command's output
 
-It was a plain file, which `echo >/dev/stderr` empties. The options were argued, and only the last was built.
+It is a plain file, which `echo >/dev/stderr` empties. That stays open, since each cure was worse. The first and last were tried.
 
 | Option | Against |
 | --- | --- |
-| An append-only file, or a socket | The command's `open` then fails |
+| An append-only file | `echo >/dev/stderr` fails with "Operation not permitted", and its text is lost |
+| A socket | The command's `open` fails too |
 | Point `/dev/stderr` elsewhere | It must follow the command's own redirections |
-| A Python process that drains a pipe | Megabytes in each sandbox, and agents run `pkill python` |
-| `command \| cat` | A daemon that keeps the pipe open keeps the sandbox from ending |
-| A named pipe, `cat` in a loop, and a wait of at most 2 s (chosen) | A sandbox with such a daemon ends 2 s late. A snapshot of a disk lacks what is in the pipe at that moment |
+| A terminal | Programs add colours, pagers and prompts |
+| A named pipe that `cat` drains | [Ordinary programs lost their last output](bugs/a-pipe-loses-a-commands-last-output.md), and were judged without it |
 
-The exit code is written before that wait, so a snapshot in it does not run the command again.
-As first built, the reader opened the pipe before it ignored signals, and a command that began with `kill -TERM -1` lost all its output.
+A judge mostly reads the end of the output, which the file keeps and the pipe lost.
 
 ## The files that an engine mounts
 
@@ -61,8 +60,9 @@ Docker and podman mount `/etc/hosts` and `/etc/resolv.conf`, so no commit has th
 | `--no-hosts` and `--dns=none` | Only podman has them |
 | Give the edits as `--add-host` and `--dns` | They cannot spell a removal |
 | Pause, copy and commit | A trainer that is killed meanwhile leaves the sandbox paused |
-| Copy them into the layer, commit, and compare (chosen) | Two `exec`s in each snapshot, which need room for a process |
+| Copy them into the layer with `exec`, commit, and compare | [It runs within the sandbox's limits](bugs/a-docker-snapshot-needs-room-in-its-sandbox.md) |
+| The same from outside, with `cp` (chosen) | Six more commands in each snapshot |
 
-Under podman on two cores, an idle container's snapshot took 0.31 s without them and 0.61 s with them, as medians of three.
+Under podman on two cores, an idle container's snapshot took 0.31 s with no copy, 0.61 s with `exec` and 0.83 s with `cp`, as medians of three.
 
 A restore merges three versions, so the new container has its own address and the agent's edits. A sandbox that 0.4.0 started keeps its old first command, and so loses its edits as before.

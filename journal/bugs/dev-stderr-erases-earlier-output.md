@@ -6,6 +6,6 @@
 
 **Cause.** The command printed to a plain file, and `/dev/stderr` opens that file anew.
 
-**Fix.** It prints to [a pipe](../sandbox-state.md#a-commands-output).
+**Left open.** [A pipe](../sandbox-state.md#a-commands-output) ended it, but [gave wrong rewards](a-pipe-loses-a-commands-last-output.md), and was taken out.
 
-**Test.** `sandboxes/test_processes.py`, `test_a_command_that_opens_dev_stderr_keeps_its_earlier_output`, and for each real driver `sandboxes/real/test_state.py`, `test_output_is_kept_through_a_snapshot_and_a_command_that_opens_dev_stderr`.
+**Test.** `sandboxes/test_processes.py`, `test_a_command_that_opens_dev_stderr_keeps_its_earlier_output`, which is expected to fail.

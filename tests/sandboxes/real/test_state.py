@@ -229,8 +229,33 @@ def test_an_edit_of_etc_hosts_just_before_the_commit_is_kept(driver, monkeypatch
     assert driver.output("b").count(b"10.1.2.3 db") == 2
 
 
-def test_output_is_kept_through_a_snapshot_and_a_command_that_opens_dev_stderr(driver):
-    saved(driver, "print('first', flush=True)", "print('second', file=open('/dev/stderr', 'w'), flush=True)")
+@only("podman")
+def test_a_sandbox_that_has_no_room_for_a_process_is_saved_with_its_edits(driver):
+    before = """
+import os, threading, time
+if not os.path.exists("ready"):
+    print("10.1.2.3 db", file=open("/etc/hosts", "a"), flush=True)
+    try:
+        while True:
+            threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+    except RuntimeError:
+        pass
+"""
+    saved(driver, before, "print('10.1.2.3 db' in open('/etc/hosts').read())")
+    driver.restore("b", "s", COPY)
+    assert printed(driver, "b") == "True"
+
+
+@only("runc")
+def test_a_command_whose_output_meets_a_full_disk_is_told(driver):
+    fill = "cat /dev/zero >full; sync; cat /dev/zero >>full"
+    driver.start("a", ["sh", "-c", f"{fill}; head -c 4000000 /dev/zero || exit 7"], COPY)
+    until(lambda: driver.state("a") != "running", "its end", PATIENCE_S)
+    assert driver.state("a") == 7
+
+
+def test_output_is_kept_through_a_snapshot(driver):
+    saved(driver, "print('first', flush=True)", "print('second', file=open('/dev/stderr', 'a'), flush=True)")
     driver.restore("b", "s", COPY)
     words = printed(driver, "b").split()
     assert (words[0], words[-1]) == ("first", "second")

@@ -15,24 +15,10 @@ SANDBOX_ENV = {
     "HOME": "/root",
     "LANG": "C.UTF-8",
 }
-_SUPERVISOR = """\
-read -r _ <"$0/exit" && exit
-[ -p "$0/pipe" ] || command -p mkfifo -m 666 "$0/pipe" 2>>"$0/output" || exit
-(
-    trap '' HUP INT QUIT TERM USR1 USR2
-    exec <"$0/pipe" >>"$0/output"
-    until command -p cat; do case $? in 126 | 127) exit ;; esac; done
-) &
-drain=$!
-(exec "$@") >"$0/pipe" 2>&1 </dev/null
-echo $? 1<>"$0/exit"
-(command -p sleep 1; command -p sleep 1; kill -9 $drain) &
-wait $drain; kill $!; exit 0"""
+_SUPERVISOR = 'read -r _ <"$0/exit" && exit; (exec "$@") >>"$0/output" 2>&1 </dev/null; echo $? 1<>"$0/exit"'
 """A command that has exited is not run again. Its code overwrites spaces, so even a full disk has room.
 
-It prints to a pipe, since `>/dev/stderr` would empty a file, and starts only once the pipe's reader ignores
-signals. `cat` is started again if SIGKILL or a full disk ends it. A daemon may keep the pipe open, so the
-last output is awaited for only two seconds. They are counted singly, since one may pass in a pause.
+It prints to a plain file. Node drops what a pipe has not taken as it exits, and a pipe hides a full disk.
 """
 
 

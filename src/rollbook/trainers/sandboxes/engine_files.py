@@ -1,15 +1,18 @@
 """Keeping a container's edits of /etc/hosts and /etc/resolv.conf, which its engine mounts and no commit has.
 
-The scripts run in the container, with rollbook's folder as `$0`. For each file, that has:
+For each file, rollbook's folder in the container has:
 
     NAME.given   what the engine wrote as the container started
     NAME.saved   what the file held at the last snapshot
 """
 
+from pathlib import PurePosixPath
+
 from rollbook.trainers.sandboxes.contents import OWN_FOLDER
 
-STARTING = {OWN_FOLDER / "starting": b"yes"}
-"""The driver writes it before each start. Until `PUT_BACK` has emptied it, `SAVE` does nothing."""
+SAVED = {PurePosixPath("etc", name): OWN_FOLDER / f"{name}.saved" for name in ("hosts", "resolv.conf")}
+STARTING = OWN_FOLDER / "starting"
+"""The driver fills it before each start, and saves neither file until `PUT_BACK` has emptied it."""
 
 PUT_BACK = """\
 (
@@ -34,13 +37,3 @@ PUT_BACK = """\
 ) || exit
 """
 """Runs before the command. Lines that the engine now writes differently, such as its address, are the new."""
-
-SAVE = """\
-[ -s "$0/starting" ] || [ ! -e "$0/starting" ] && exit 0
-for name in hosts resolv.conf; do
-    now=$(command -p cat "/etc/$name")
-    saved=$(command -p cat "$0/$name.saved") && [ "$saved" = "$now" ] && continue
-    printf '%s\\n' "$now" >"$0/$name.saved" && echo "$name" || exit
-done
-"""
-"""Copies the files to where a commit has them. It prints the names of those that had changed."""
