@@ -39,7 +39,7 @@ The share is a function of the present, and not a sum. With a bar of 50 ms, or f
 | Requests that have waited for 0.5 s are redirected from the queue | Replies go first, so those that came before it knew waited for 9 s |
 | It asks the others every 5 s even while prompt | On real processes the first comparison took 4 s, with new connections to make on a loop that hardly ran |
 | Our own clients are asked to move only by the mean | They stay away for two minutes |
-| It is not quarantined while it keeps 15% | That would cut its open calls |
+| It is not quarantined while it keeps 15%, unless [its host keeps stopping](bugs/a-stopping-host-is-spared.md) | That would cut its open calls |
 
 | Tried in the model, with all hosts slow in turn | p99 at 70%, and at 85% |
 | --- | --- |

@@ -14,9 +14,11 @@ from rollbook.protocol.control import hosts
 from rollbook.protocol.keepers import warden
 from rollbook.protocol.keepers.examination import Chart, Findings
 from rollbook.protocol.messages import Effort
+from rollbook.protocol.workers.shedding import Shedding
+from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 
-SHAPE = {"hosts": 5, "shards": 5, "quarantine_s": 30, "clock_skew": 0, "churns": False}
+SHAPE = {"hosts": 5, "shards": 5, "clock_skew": 0, "churns": False}
 SHAPE |= {"small_buffers": False, "latency_s": 0.0005, "sync_s": 0.004, "lag_s": 0}
 FAULTS = {
     "starved": lambda faults: faults.slow_host("h1/k", 0.95),
@@ -160,23 +162,28 @@ def test_calls_on_a_slow_worker_leave_no_doubt_as_it_goes(seed):
     assert play(script, seed, generate_s=0.5) is None
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_a_slow_worker_whose_clients_follow_redirects_sheds_instead_and_refuses_no_checkpoint(seed):
+@pytest.mark.parametrize("stopped_s", [0.6, 0.95])
+def test_a_host_that_keeps_stopping_is_quarantined_though_its_clients_follow_redirects(stopped_s):
     async def script(stage):
-        calling = [stage.world.spawn(keep_calling(stage, "h1/w0", redirects=True)) for _ in range(6)]
-        end = stage.faults.slow_host("h1/k", 0.6)
-        for _ in range(3):
-            await asyncio.sleep(10)
-            await checkpoint(stage)
-        calls = stage.world.history.exchanges
-        assert not run_of(stage).conduct and not any(each.error for each in calls)
-        assert stage.world.counts["call.shed"] > len(calls) / 10
+        world = stage.world
+        usual_s = max([await checkpoint(stage) for _ in range(3)])
+        calling = [world.spawn(keep_calling(stage, "h1/w0", redirects=True)) for _ in range(6)]
+        end, began = stage.faults.slow_host("h1/k", stopped_s), world.now
+        await stage.until(lambda: is_out(stage, "h1") or world.now > began + 30)
+        assert world.counts["call.shed"]
+        assert is_out(stage, "h1"), "It was spared."
+        await asyncio.sleep(1)
+        assert await checkpoint(stage) < 2 * usual_s
         for each in calling:
             each.cancel()
         end()
-        await asyncio.sleep(5)
+        await stage.health()
 
-    assert play(script, seed, generate_s=0.5) is None
+    for seed in range(2):
+        assert play(script, seed, generate_s=0.5) is None
+    if stopped_s == 0.6:  # With longer stops it keeps too few calls to be spared.
+        undone = Plant(Shedding.run, "moment - began - step_s", "0")
+        assert "spared" in str(play(script, 0, undone, generate_s=0.5))
 
 
 def test_an_operators_quarantine_lets_the_open_pause_commit_with_its_held_reply():

@@ -27,6 +27,8 @@ _RECENT_S, _FEWEST = 0.3, 2
 """About how far back waits count. So many that did not wait are counted too, so one alone says little."""
 _STEP_S, _SPELL_S, _WATCH_S = 0.25, 0.3, 10.0
 """How often it looks, how long it must be late before it sheds, and how long it then stays ready to."""
+_STEPS = 8
+"""About how many of its latest looks say whether its host keeps stopping."""
 _FALLS_S, _RISES_S = 4.0, 1.0
 """About how long its lasting share takes to follow the present one."""
 _BELOW, _ABOVE, _LEAST = 0.5, 0.25, 0.05
@@ -69,6 +71,8 @@ class Shedding:
         self._epoch, self._paused, self._calm_from = 0, False, -math.inf
         self._redirected = 0.0
         """The share of its latest requests that it has in fact sent away. Not every client can be."""
+        self._overslept_s = 0.0
+        """How late its looks have come."""
         self._ready = self._asking = False
         self._asked_at = self._returned_at = self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
@@ -120,6 +124,9 @@ class Shedding:
 
     @property
     def is_coping(self) -> bool:
+        """Never on a host that keeps stopping, where checkpoints and even redirects wait for the stops."""
+        if self._overslept_s > timing.LATE:
+            return False
         redirects = now() < self._redirected_at + _GRACE_S and self._ceiling == 1
         return now() < self._grace_until or (
             redirects and self._lasting > _COPING and self._redirected > _RELIEF
@@ -138,8 +145,9 @@ class Shedding:
         late_since, ready_until = math.inf, -math.inf
         while True:
             began = now()
-            await asyncio.sleep(until_tick(_STEP_S))
+            await asyncio.sleep(step_s := until_tick(_STEP_S))
             moment, is_late = now(), self.waits_s > _LATE_S
+            self._overslept_s += (moment - began - step_s - self._overslept_s) / _STEPS
             late_since = min(late_since, moment - self._longest_wait_s()) if is_late else math.inf
             if self._ready and moment >= self._calm_from and not self._paused:
                 change = (self.share if self.takers else 1) - self._lasting
