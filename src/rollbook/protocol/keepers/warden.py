@@ -42,6 +42,7 @@ class Warden:
     def __init__(self, process: Process) -> None:
         self._process = process
         self._delays: dict[str, float] = {}
+        self._noted_at: dict[str, float] = {}
         self._trying: set[str] = set()
         self._minding: set[str] = set()
         self._ushering: set[Incarnation] = set()
@@ -84,10 +85,11 @@ class Warden:
         """The watchdog's pings raise the suspicion, so a sound cluster sends nothing more."""
         before = self._delays.get(worker, 0)
         self._delays[worker] = smoothed_s = before + _WEIGHT * (delay_s - before)
+        self._noted_at[worker] = now()
         if smoothed_s < timing.HALTING or not self._process.quarantine_s:
             return
         host = host_of(worker)
-        due = host not in self._trying and self._stands_out(worker)
+        due = host not in self._trying and self._stands_out(worker) and before > 2 * self._quickest_s()
         if due and (host != self._process.host or self._is_ours(host)):
             self._trying.add(host)
             self._process.crew.spawn(self._try(host))
@@ -96,6 +98,15 @@ class Warden:
         """On busy hosts every ping is a little late, and examining them all would only add to that."""
         others = [delay_s for each, delay_s in self._delays.items() if host_of(each) != host_of(worker)]
         return self._delays[worker] > min(timing.LATE / 2, 2 * median(others or [0]))
+
+    def _quickest_s(self) -> float:
+        """The delay that all its pings share, which is this keeper's own if it is overloaded.
+
+        Examinations would then find nothing, and take the time that its calls need. A worker is compared as
+        of its last ping but one, since the others' latest may not be noted yet.
+        """
+        since = now() - timing.WORKER_SILENCE
+        return min(self._delays[each] for each, at in self._noted_at.items() if at > since)
 
     async def _try(self, host: str) -> None:
         process, heard = self._process, 0
