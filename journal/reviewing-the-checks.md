@@ -135,9 +135,21 @@ Now over 70% of them have the default. Two in five have receipts, `each`, `wait=
 | 3,150 ordinary seeds, and 1,117 that go back | No lost data and no wrong answer |
 | Seed 1928: a call was shed to a rack that had been lost 0.7 s before | A redirect cannot know that. The story now retries such a call once, as an SDK would, and the retry must succeed in time |
 | A story that goes back, seed 716: leads were uneven after 90 s | The manual lets a starved keeper rest for 120 s. The story waits that much longer, once, if a keeper is resting |
-| A host that runs 8% of the time is not quarantined if its clients follow redirects | As the manual says: it sheds half of its calls instead. But the other half still wait for its stops, and so does each checkpoint. Both kinds of client now have a script. **Not changed,** since a bound on that excuse needs measuring on real hosts |
+| A host that runs 8% of the time is not quarantined if its clients follow redirects | [Fixed](bugs/a-stopping-host-is-spared.md) |
 
-**Scripts still have no quarantine unless they ask for one.** Run once with the default, 824 passed, and 15 failed for that reason or by their new draws. None broke a promise. Five release a host by a worker's name, and one more lost a plant. Nine missed a limit on time or throughput, mostly on keepers that take 2 to 4 ms for each callback. One such keeper served 11 to 18 calls a second, against 42. The likely cause is the callbacks of the timers and examinations that the default adds, which cost a real keeper far less. **That was not traced.**
+**Scripts have the default too.** At first nine of them missed a limit on time or throughput with it. We blamed the default's timers, but most of the cost was examinations. No limit was changed.
+
+| What failed with the default | Cause | Outcome |
+| --- | --- | --- |
+| Four scripts on keepers that are short of CPU. One lost over half of its goodput | The product's | [Fixed](bugs/a-late-keeper-examines-without-end.md) |
+| Two of those still failed, and one lost its leader | The simulator's. A keeper's callbacks counted as its loop's CPU time but not as its process's, so a busy keeper seemed starved | They count as both |
+| On narrow links, refusals took 2.1 s against a limit of 2 | The simulator's. Each message took a whole turn of the link, so an examination's small ones held up a connection | Small messages share a turn, as in TCP. Refusals take under 1 s. Examinations still lengthen a burst there from 12.5 to 13.5 s |
+| A listing took over eight times one rollout's read | Chance. That read takes 18 to 95 ms with either setting | It is compared with eight reads |
+| Saves and copies did not yield to a late leader's calls | It handed over its lead, as it should | These scripts name `quarantine_s = 0`. So does their plant on a learner at 4 ms a callback, which took 12 s with the default, and so passed for yielding |
+| A plant no longer made a worker flap | A quarantine is a second guard against that | That plant names `quarantine_s = 0` |
+| A worker that nobody could dial did not say that it was cut off | It had been lost three times, and said that it was quarantined | A quarantined one must say that instead, and still refuse at once |
+| An expected failure, of holds that lapse late | One was so late that its call got `ledger_unavailable` | That counts as the same known bug |
+| Scripts that release every quarantine at their end | They gave a worker's name for a host's | They give the host's |
 
 ## The simulator's loosened checks
 

@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 
+from rollbook.core.cluster.quarantine import USUAL_S
 from rollbook.core.commands import Settle
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
@@ -23,7 +24,7 @@ from rollbook.sim.world import World
 LONGEST_S = 300
 QUIET = {"weather": "faulty", "hosts": 3, "workers": 1, "shards": 1, "generate_s": 0.05, "hasty": False}
 QUIET |= {"changes_hosts": False, "spares": 0, "move_bytes_per_s": 1e9, "keepers": 1}
-QUIET |= {"racks": "", "long_turns": False, "quarantine_s": 0}
+QUIET |= {"racks": "", "long_turns": False, "quarantine_s": USUAL_S}
 CALM = replace(Shape.draw(Random(0)), **QUIET | {"weather": "calm", "clock_skew": 0, "pause_limit_s": 28})
 
 

@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.space import Headroom
 from rollbook.protocol.control import hosts
 from rollbook.protocol.control.status import cluster_status, health_problem
@@ -48,7 +49,7 @@ def play(script, **shape):
         await stage.call(ASKED)
         for end in await script(stage) or ():
             end()
-        for host in list(stage.cluster.store.run.quarantined):
+        for host in sorted(set(map(host_of, stage.cluster.store.run.quarantined))):
             await order(stage, hosts.release_host, host)
         await stage.health()
 

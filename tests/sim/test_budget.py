@@ -16,6 +16,8 @@ from tests.sim.lookouts import in_virtual_time
 MIB = 2**20
 FREE_STEPS = 400
 """A save that no call holds up takes about 500 in 3 s."""
+KEEPS_ITS_LEAD = {"quarantine_s": 0}
+"""By default a late leader hands over its lead, and then has no work that could yield."""
 UNDONE = Plant(Budget.book, "strain * size", "0 * size")
 
 
@@ -77,7 +79,7 @@ def saves_and_calls(with_calls, *, paused=False):
 @pytest.mark.parametrize(("with_calls", "plant", "yields"), [(1, None, 1), (0, None, 0), (1, UNDONE, 0)])
 def test_saves_yield_to_a_late_leaders_calls_only(with_calls, plant, yields):
     script, steps = saves_and_calls(with_calls)
-    assert perform_with_rows(script, 0, plant=plant) is None
+    assert perform_with_rows(script, 0, plant=plant, **KEEPS_ITS_LEAD) is None
     # With no budget, the calls' round trips still slow a save.
     assert 10 < steps[0] < 25 if yields else steps[0] > (50 if plant else FREE_STEPS)
 
@@ -113,5 +115,7 @@ def test_a_new_copy_yields_at_either_end_and_is_not_outrun(late, plant, yields, 
 
     monkeypatch.setattr("rollbook.protocol.keepers.log.SENT_BYTES", 20_000)
     monkeypatch.setattr("rollbook.protocol.keepers.reading.CHUNK_BYTES", 20_000)
-    assert perform_with_rows(script, 3000, plant=plant, hosts=4) is None
+    # At this speed, the default's timers slow a learner enough to hide that it has no budget.
+    shape = KEEPS_ITS_LEAD if late == "leader" or plant else {}
+    assert perform_with_rows(script, 3000, plant=plant, hosts=4, **shape) is None
     assert 10 < took_s[0] < 60 if yields else took_s[0] < 6

@@ -149,6 +149,6 @@ def test_a_listing_of_many_small_shards_does_not_wait_for_each_in_turn():
 
         rollout = (await stage.call(stage.workers[0])).prompt.rollout
         await asyncio.sleep(1)
-        assert await timed(None) < 8 * await timed(rollout)
+        assert await timed(None) < sum([await timed(rollout) for _ in range(8)])
 
     assert perform(script, 0, shards=32, sync_s=0.02, latency_s=0.002) is None

@@ -32,8 +32,6 @@ def slow_down(stage, **times):
     """Each host's keeper takes so many times as long for each step."""
     for host in stage.cluster.hosts:
         stage.faults.short_cpu(f"{host}/k", STEP_S * times.get(host, 1))
-        process = stage.program(f"{host}/k")._process
-        process.all_cpu_s = process.cpu_s  # It is busy, and not starved.
 
 
 def calls_for(stage, seconds):

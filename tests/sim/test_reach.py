@@ -111,13 +111,14 @@ async def ride_out(fault, role, stage):
     assert victim in status["cut_off"] or fault == "cannot_dial", f"The status has {status['cut_off']}."
     assert named == {host_of(victim)}, f"The status blames {named}."
     worker = f"{host_of(victim)}/w0"
-    assert "cut off" in str(await stage.start(worker, health_problem(stage.program(worker)))) or (
-        fault == "blocked_port" and role == "k"
-    ), "It says that it is healthy."
+    problem = str(await stage.start(worker, health_problem(stage.program(worker))))
+    kept_out = stage.program(worker).process.view.run.keeps_out(worker)  # It may rejoin before it knows.
+    said, code = ("quarantined", "worker_quarantined") if kept_out else ("cut off", "ledger_unavailable")
+    assert said in problem or (fault, role) == ("blocked_port", "k"), "It says that it is healthy."
     if (fault, role) != ("blocked_port", "k"):
         exchange = stage.send(worker).exchange
         await asyncio.sleep(0.2)
-        assert exchange.error == "ledger_unavailable", "It did not refuse at once."
+        assert exchange.error == code, "It did not refuse at once."
 
     assert max([await caller for caller in callers]) < began + RIDE_OUT_S, "Calls waited too long."
     assert standing(stage) == settled, "It flaps."
@@ -163,7 +164,9 @@ UNDONE = [
 
 @pytest.mark.parametrize(("fault", "role", "undone", "symptom"), UNDONE)
 def test_it_is_caught_with_a_part_of_the_fix_undone(fault, role, undone, symptom):
-    failures = (perform(partial(ride_out, fault, role), seed, undone, **SHAPE) for seed in range(1, 41))
+    # A quarantine is a second guard against a worker that flaps.
+    shape = SHAPE | ({"quarantine_s": 0} if (role, symptom) == ("w0", "It flaps") else {})
+    failures = (perform(partial(ride_out, fault, role), seed, undone, **shape) for seed in range(1, 41))
     assert any(failure and symptom in failure.message for failure in failures)
 
 

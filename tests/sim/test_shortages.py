@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rollbook.core import backlog
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol.keepers.feed import Feed
+from rollbook.protocol.keepers.warden import Warden
 from rollbook.protocol.messages import Feel
 from rollbook.protocol.workers.throttle import Throttle
 from rollbook.sim import disk
@@ -17,7 +18,7 @@ from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
 from rollbook.sim.oracle import live
 from rollbook.sim.plants import Plant
-from tests.sim.stage import perform
+from tests.sim.stage import KnownBug, perform
 
 SHAPE = {"shards": 3, "latency_s": 0.0005, "sync_s": 0.002, "clock_skew": 0, "generate_s": 0.2}
 SHAPE |= {"small_buffers": False, "churns": False}
@@ -144,14 +145,27 @@ def test_heartbeats_pass_large_appends(rows_of):
     assert "deposed" in str(perform(rows_that_take_seconds_to_copy, 1, undone, **SHAPE))
 
 
-def test_keepers_that_are_short_of_cpu(rows_of):
-    def starve(stage):
-        for host in stage.cluster.hosts:
-            stage.faults.short_cpu(keeper_name(host), 0.003)
+def starve(stage):
+    for host in stage.cluster.hosts:
+        stage.faults.short_cpu(keeper_name(host), 0.003)
 
+
+def test_keepers_that_are_short_of_cpu(rows_of):
     rows_of(40_000)
     script, shape = partial(three_times_capacity, starve, 300), SHAPE | {"shards": 1}
     assert not perform(script, 1, **shape)
+    examining = Plant(Warden.note, "before > 2 * self._quickest_s()", "True")
+    assert re.search("burst was shed|lost its goodput", perform(script, 1, examining, **shape).message)
     undone = Plant(Throttle.refused, "self._share * _FALL", "1")
-    for seed in 1, 2:  # If the jam leaves some goodput, it refuses the checkpoint.
-        assert re.search("lost its goodput|'refused' == ", perform(script, seed, undone, **shape).message)
+    for seed in 1, 8:  # Both pass without it.
+        assert "lost its goodput" in perform(script, seed, undone, **shape).message
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug, reason="Their goodput swings, and some refusals are late.")
+def test_keepers_that_are_short_of_cpu_on_every_seed(rows_of):
+    rows_of(40_000)
+    for seed in range(2, 9):
+        failure = perform(partial(three_times_capacity, starve, 300), seed, **SHAPE | {"shards": 1})
+        if re.search("lost its goodput|refused late", str(failure)):
+            raise KnownBug(failure)
+        assert not failure

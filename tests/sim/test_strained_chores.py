@@ -33,10 +33,11 @@ async def holds_lapse_on_slow_keepers(per_s, stage, traffic):
         end()
     await traffic.over()
     await stage.requests.abort("roll", roll.epoch)
-    assert all(call.exchange.read for call in calls)
+    assert {call.exchange.error for call in calls} <= {None, "ledger_unavailable"}
     held_s = [call.exchange.written_at - call.exchange.generated_at for call in calls]
     assert min(held_s) > HOLD_LIMIT_S - 0.01
     assert max(held_s) < HOLD_LIMIT_S + 2, f"A reply was let go late, after {max(held_s):.1f} s."
+    assert all(call.exchange.read for call in calls)
 
 
 def test_a_hold_lapses_in_time_on_keepers_that_have_no_cpu_to_spare():

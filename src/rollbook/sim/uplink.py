@@ -28,17 +28,23 @@ class Uplink:
             self._begin_turn()
 
     def _begin_turn(self) -> None:
+        """Small messages share a turn, as they would a packet."""
         connection, queue = next(iter(self._queues.items()))
-        size = min(queue[0].unsent, _TURN_S * self._bytes_per_s)
-        queue[0].unsent -= size
-        self._scheduler.after(size / self._bytes_per_s, self._end_turn, connection)
+        room = most = _TURN_S * self._bytes_per_s
+        for message in queue:
+            size = min(message.unsent, room)
+            message.unsent -= size
+            if not (room := room - size):
+                break
+        self._scheduler.after((most - room) / self._bytes_per_s, self._end_turn, connection)
 
     def _end_turn(self, connection: Hashable) -> None:
-        queue = self._queues.pop(connection)
-        sent = None if queue[0].unsent else queue.popleft()
+        queue, sent = self._queues.pop(connection), []
+        while queue and not queue[0].unsent:
+            sent.append(queue.popleft())
         if queue:
             self._queues[connection] = queue
         if self._queues:
             self._begin_turn()
-        if sent:
-            sent.then()
+        for message in sent:
+            message.then()
