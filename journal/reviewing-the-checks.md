@@ -148,6 +148,7 @@ Now over 70% of them have the default. Two in five have receipts, `each`, `wait=
 | Saves and copies did not yield to a late leader's calls | It handed over its lead, as it should | These scripts name `quarantine_s = 0`. So does their plant on a learner at 4 ms a callback, which took 12 s with the default, and so passed for yielding |
 | A plant no longer made a worker flap | A quarantine is a second guard against that | That plant names `quarantine_s = 0` |
 | A worker that nobody could dial did not say that it was cut off | It had been lost three times, and said that it was quarantined | A quarantined one must say that instead, and still refuse at once |
+| With the new draws, a story's leads were uneven after 90 s | A keeper had handed one lead over until its rest had doubled to 120 s | The story's one longer wait for a starved keeper now covers that rest too |
 | An expected failure, of holds that lapse late | One was so late that its call got `ledger_unavailable` | That counts as the same known bug |
 | Scripts that release every quarantine at their end | They gave a worker's name for a host's | They give the host's |
 
