@@ -145,7 +145,7 @@ Now over 70% of them have the default. Two in five have receipts, `each`, `wait=
 | Two of those still failed, and one lost its leader | The simulator's. A keeper's callbacks counted as its loop's CPU time but not as its process's, so a busy keeper seemed starved | They count as both |
 | On narrow links, refusals took 2.1 s against a limit of 2 | The simulator's. Each message took a whole turn of the link, so an examination's small ones held up a connection | Small messages share a turn, as in TCP. Refusals take under 1 s. Examinations still lengthen a burst there from 12.5 to 13.5 s |
 | A listing took over eight times one rollout's read | Chance. That read takes 18 to 95 ms with either setting | It is compared with eight reads |
-| Saves and copies did not yield to a late leader's calls | It handed over its lead, as it should | These scripts name `quarantine_s = 0`. So does their plant on a learner at 4 ms a callback, which took 12 s with the default, and so passed for yielding |
+| Saves and copies did not yield to a late leader's calls | It handed over its lead, as it should | These scripts name `quarantine_s = 0`. So do those of a learner at 4 ms a callback, which took 12 s with the default even with no budget |
 | A plant no longer made a worker flap | A quarantine is a second guard against that | That plant names `quarantine_s = 0` |
 | A worker that nobody could dial did not say that it was cut off | It had been lost three times, and said that it was quarantined | A quarantined one must say that instead, and still refuse at once |
 | With the new draws, a story's leads were uneven after 90 s | A keeper had handed one lead over until its rest had doubled to 120 s | The story's one longer wait for a starved keeper now covers that rest too |

@@ -116,6 +116,6 @@ def test_a_new_copy_yields_at_either_end_and_is_not_outrun(late, plant, yields, 
     monkeypatch.setattr("rollbook.protocol.keepers.log.SENT_BYTES", 20_000)
     monkeypatch.setattr("rollbook.protocol.keepers.reading.CHUNK_BYTES", 20_000)
     # At this speed, the default's timers slow a learner enough to hide that it has no budget.
-    shape = KEEPS_ITS_LEAD if late == "leader" or plant else {}
+    shape = KEEPS_ITS_LEAD if late else {}
     assert perform_with_rows(script, 3000, plant=plant, hosts=4, **shape) is None
     assert 10 < took_s[0] < 60 if yields else took_s[0] < 6
