@@ -9,7 +9,7 @@ Release 0.4.0 admitted these in its manual or its journal. Each was taken up aga
 | --- | --- | --- |
 | A slow reading of an archive counted for a day | [It counts for 30 s](bugs/a-deletion-trusts-a-reading-of-yesterday.md). Rot during a reading or just after it still passes, as it would a moment after the deletion | `archives/test_custody`, `test_a_deletion_finds_rot_that_came_after_an_earlier_reading` |
 | A replaced job's pinned save was confirmed, and any commit took a run over | [It gets `run_moved`](bugs/a-pinned-save-is-confirmed-though-no-resume-takes-it.md), and only a restore or a resume moves a run | `archives/test_lineage`, `test_a_replaced_job_that_commits_again_stays_behind_and_is_told` |
-| A restore's mark was lost in an outage | The restore is not confirmed until [the cluster's archive](bugs/a-restore-or-pin-in-an-outage-is-forgotten.md) has it, or with no setting [the last saved to](bugs/a-runs-only-archive-misses-a-restore.md) | `archives/test_lineage`, `test_a_restore_is_not_confirmed_until_a_run_s_only_archive_has_heard` |
+| A restore's mark was lost in an outage | The restore is not confirmed until [the cluster's archive](bugs/a-restore-or-pin-in-an-outage-is-forgotten.md) has it, or with no setting [the one that it came from and last saved to](bugs/a-runs-only-archive-misses-a-restore.md) | `archives/test_lineage`, `test_a_restore_is_not_confirmed_until_a_run_s_only_archive_has_heard` |
 | A resume that fell back took a replaced job's late save | [It goes by stored ways](bugs/a-fall-back-takes-a-replaced-jobs-checkpoint.md) | `archives/test_lineage`, `test_a_resume_that_falls_back_takes_no_late_checkpoint_of_a_replaced_job` |
 | An unmounted archive passed for a new run, and a job that never reached its archive for its successor | [No run begins in a mount point](bugs/an-unmounted-archive-passes-for-a-new-one.md), or before it has reached its archive | `archives/test_lineage`, `test_a_job_cannot_begin_before_it_has_reached_its_archive` |
 | A bare commit from elsewhere, or a late one, had the wrong contents | [Both](bugs/a-bare-commit-from-elsewhere-drops-a-lost-trys-contents.md) are [refused](bugs/a-commit-with-no-epoch-commits-the-next-attempt.md) | See those files |

@@ -469,8 +469,24 @@ async def saved_by_request_and_away(world, job):
     return lambda: away.rename(world.location)
 
 
+async def begun_by_request(world):
+    await (job := world.outsider()).resume(world.location, fresh=True)
+    return job
+
+
+@pytest.mark.parametrize("is_loaded_back", [False, True])
+async def test_an_export_that_is_gone_stops_no_restore(world, is_loaded_back):
+    await (job := world.outsider()).commit("step-1")
+    await job.take("step-2", world.location)
+    if is_loaded_back:
+        await job.load("step-2", world.location)
+    Path(world.location).rename(world.folder / "gone")
+    await job.restore("step-1")
+    assert job.view.run.origins[-1].name == "step-1"
+
+
 async def test_a_restore_is_not_confirmed_until_a_run_s_only_archive_has_heard(world):
-    bring_back = await saved_by_request_and_away(world, job := world.outsider())
+    bring_back = await saved_by_request_and_away(world, job := await begun_by_request(world))
     for _ in range(2):
         with pytest.raises(ApiError, match="a new cluster would not know it yet"):
             await job.restore("step-1")
@@ -482,7 +498,7 @@ async def test_a_restore_is_not_confirmed_until_a_run_s_only_archive_has_heard(w
 
 
 async def test_a_fresh_start_needs_and_moves_only_an_archive_that_it_names(world):
-    bring_back = await saved_by_request_and_away(world, job := world.outsider())
+    bring_back = await saved_by_request_and_away(world, job := await begun_by_request(world))
     with pytest.raises(ApiError):
         await job.resume(world.location, fresh=True)
     assert await job.resume(fresh=True) == "fresh"
@@ -493,7 +509,7 @@ async def test_a_fresh_start_needs_and_moves_only_an_archive_that_it_names(world
 
 
 async def test_an_archive_that_is_gone_stops_no_restore_that_gives_up_nothing_in_it(world):
-    await saved_by_request_and_away(world, job := world.outsider())
+    await saved_by_request_and_away(world, job := await begun_by_request(world))
     await job.restore("step-2")
     for number in range(3, 43):
         job.restart()
@@ -503,7 +519,7 @@ async def test_an_archive_that_is_gone_stops_no_restore_that_gives_up_nothing_in
 
 
 async def test_a_save_to_another_archive_replaces_one_that_is_gone_for_good(world):
-    await saved_by_request_and_away(world, job := world.outsider())
+    await saved_by_request_and_away(world, job := await begun_by_request(world))
     with pytest.raises(ApiError, match="save a checkpoint to another archive"):
         await job.restore("step-1")
     await job.save("step-1", other := world.new_archive())
@@ -512,10 +528,10 @@ async def test_a_save_to_another_archive_replaces_one_that_is_gone_for_good(worl
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="That archive may be gone for good.")
-async def test_a_lost_cluster_s_last_restore_is_known_to_a_backup_that_was_away(world):
-    bring_back = await saved_by_request_and_away(
-        world, job := await job_with(world, location=world.new_archive())
-    )
+@pytest.mark.parametrize("has_setting", [True, False])
+async def test_a_lost_cluster_s_last_restore_is_known_to_a_backup_that_was_away(world, has_setting):
+    job = await job_with(world, location=world.new_archive()) if has_setting else world.outsider()
+    bring_back = await saved_by_request_and_away(world, job)
     await job.restore("step-1")
     bring_back()
     assert await world.next_would_take() == "step-1"

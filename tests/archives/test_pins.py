@@ -4,7 +4,6 @@ import pytest
 
 from rollbook import RequestRejected
 from tests.archives.support import checkpoint, client, files, rollbook, rot
-from tests.support.http import bearer, fetch
 from tests.support.waiting import until
 
 
@@ -91,13 +90,12 @@ def test_a_good_checkpoint_does_not_make_way_for_a_damaged_one(new_scene, tmp_pa
 def test_an_archive_that_requests_have_saved_to_hears_of_a_pin_and_a_restore_once_it_is_back(
     new_scene, tmp_path
 ):
-    book, archive = client(scene := new_scene()), tmp_path / "archive"
+    book, archive = client(new_scene()), tmp_path / "archive"
     for name in "best", "good", "bad":
         book.save(checkpoint(book, name).name, archive)
     archive.rename(tmp_path / "away")
     book.pin("best")
-    url = f"{scene.cluster.workers[0]}/v1/checkpoints/good/restore"
-    assert fetch("POST", url, None, bearer(scene.cluster.token)).error == (503, "archive_unavailable")
+    book.restore("good")
     (tmp_path / "away").rename(archive)
     until(lambda: rollbook("archive", "list", archive).splitlines()[-1].startswith("good"), "it to be told")
     assert "best stays" in rollbook("archive", "prune", archive, "--keep", 1)
