@@ -1,6 +1,7 @@
 """Under a strain, calls go on at the hosts' pace, no wait passes 30 s, and the trouble ends with it."""
 
 import asyncio
+from contextlib import contextmanager
 from functools import partial
 from unittest.mock import patch
 
@@ -17,6 +18,7 @@ from rollbook.protocol.messages import Append, Follow, Poll
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.lanes import Lane
 from rollbook.protocol.workers.orphans import Orphans
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.session import Session
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER
@@ -330,10 +332,10 @@ def test_a_held_reply_is_a_row_however_long_its_call_waited_for_the_model():
     assert "lacks it" in str(perform_strained(script, plant=given_up))
 
 
-async def a_worker_does_not_get_to_read_a_reply(stage, traffic):
+@contextmanager
+def reading_late(scheduler):
     """The simulator's model has no answers to parse, so this adds the turn that a real one's waits for."""
-    worker, other = stage.workers[:2]
-    scheduler, generate = stage.program(worker).scheduler, Connection.generate
+    generate = Connection.generate
 
     async def generate_and_wait(self, call, basis, drawing):
         draft = await generate(self, call, basis, drawing)
@@ -342,6 +344,24 @@ async def a_worker_does_not_get_to_read_a_reply(stage, traffic):
         return draft
 
     with patch.object(Connection, "generate", generate_and_wait):
+        yield
+
+
+async def a_held_reply_waits_to_be_read(stage, traffic):
+    with reading_late(stage.program(stage.workers[0]).scheduler):
+        await a_call_waits_for_one_pause_and_is_held_by_the_next(stage, traffic)
+
+
+def test_a_held_reply_is_a_row_though_its_worker_is_slow_to_read_it():
+    script = a_held_reply_waits_to_be_read
+    assert not perform_strained(script)
+    charged = Plant(Scheduler._wait_to_read, "drawing.is_held()", "False")
+    assert "lacks it" in str(perform_strained(script, plant=charged))
+
+
+async def a_worker_does_not_get_to_read_a_reply(stage, traffic):
+    worker, other = stage.workers[:2]
+    with reading_late(stage.program(worker).scheduler):
         call = await sit_out_a_long_pause(stage, worker, generate_s=3)
         await call.over
     assert stage.world.now - call.exchange.sent_at - call.generate_s < 30, "It waited for over 30 s."

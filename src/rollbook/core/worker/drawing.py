@@ -55,6 +55,8 @@ class Drawing:
     """How long the engine's last answer waited for this worker to read it."""
     waited_s: float = 0.0
     """How long the call has waited in all: to reach the model, and for each of its answers to be read."""
+    is_held: Callable[[], bool] = bool
+    """Whether a pause would hold the reply if it were finished now."""
     give_up: Callable[[ApiError], Awaitable[None]] | None = None
     """Answers the call's client with an error, and returns once the client's retry asks for the reply."""
     engine: str = ""
