@@ -237,7 +237,12 @@ def test_a_reply_whose_relay_was_killed_before_it_could_say_unread_is_not_the_la
     sandbox = Sandbox(stack, book, agent, "exec", tunnel.url)
     assert tunnel.keeps_a_reply.wait(PATIENCE_S)
     sandbox.signal(signal.SIGKILL)
-    [call] = agent.fates()
-    for last_call in "latest", f"latest:{call}":
-        with pytest.raises(RequestRejected, match="which reply was the agent's last"):
-            book.finish(agent.rollout, last_call=last_call)
+    with pytest.raises(RequestRejected, match="which reply was the agent's last"):
+        book.finish(agent.rollout, last_call="latest")
+
+
+def test_the_relays_note_does_for_a_last_receipt_that_could_not_leave(stack, scene, book, tunnel, tmp_path):
+    agent, note, tunnel.swallows_receipts = scene.agent(), tmp_path / "last", True
+    call = Sandbox(stack, book, agent, "exec", tunnel.url, ROLLOUT_LAST_CALL_FILE=str(note)).reply()
+    book.finish(agent.rollout, last_call=note.read_text().strip())
+    assert [sample.calls for sample in book.samples(agent.rollout)] == [[call]]

@@ -506,6 +506,7 @@ def test_it_outlasts_its_last_word_if_it_notes_the_last_call(own, tmp_path):
     with run(own, sys.executable, "-c", agent, launcher=(sys.executable, relay), **noting):
         own.next().answer(bytes(2**20), more=RECEIPT)
     assert "1:unread-c" in own.receipts.queue
+    assert not (tmp_path / "last").read_text().strip()
 
 
 def test_as_a_containers_first_process_it_gives_the_agent_its_signals_and_no_child(own, container):

@@ -723,7 +723,14 @@ def test_latest_is_not_a_late_request_beside_an_unrelated_call(run, read, after)
     assert run.trained() - {"a"} == {read}
 
 
-@pytest.mark.parametrize(("after", "named"), [(None, None), (None, "b"), ("a", None)])
+def test_latest_may_lack_its_receipt_if_its_relay_has_noted_that_it_was_read(run):
+    run.call("a")
+    run.call("b", after="a", outcome=UNKNOWN, cause=NO_RECEIPT)
+    run.declare(ending="finished", latest=True, ack="b")
+    assert "b" in run.trained()
+
+
+@pytest.mark.parametrize(("after", "named"), [(None, None), (None, "a"), ("a", None)])
 def test_latest_makes_no_row_of_a_reply_with_no_receipt(run, after, named):
     """Its relay may have been killed before it could say that the agent left the reply unread."""
     run.call("a")

@@ -57,7 +57,7 @@ class Relay:
             with self._outbox.expecting(), closing(exchange):
                 rest, replied = exchange.run(lambda: self._calls.next_try(call, agent))
                 self._calls.answer(call, agent, replied=replied)
-                if replied and exchange.call:
+                if replied and exchange.call and not exchange.handover:
                     self._last.answer(number, exchange.call)
                 handover = exchange.handover
                 with closing(Reading(agent, rest, closes=request.closes)) as reading:
@@ -67,6 +67,7 @@ class Relay:
                         if request.closes:
                             agent.shutdown(socket.SHUT_WR)
                     if handover and self._is_read(reading, handover, call, agent):
+                        self._last.answer(number, exchange.call)
                         handover.read()
             if not reader.unread:
                 ready({agent: select.POLLIN}, None)

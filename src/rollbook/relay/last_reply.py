@@ -34,7 +34,7 @@ class LastReply:
             return self._asked
 
     def answer(self, number: int, call: str) -> None:
-        """Before the agent has the reply, since it may then exit, and take this process with it."""
+        """Once the agent, or rollbook's HTTP client in it, has the reply. The note stands for a receipt."""
         with self._lock:
             if number == self._asked:
                 self._write(f"latest:{call}")
