@@ -31,4 +31,6 @@ To a worker, a balancer's cut looks like any client's leaving.
 
 At first any equal request could adopt such a generation, as after a pause. But the long draws are the ones that get cut, so that would have biased the samples beside it. Only a retry with the same key may, which took one more field in the ledger.
 
+That first covered every keyed call, and so [tied a retry to a stuck generation](bugs/a-timed-out-call-was-tied-to-its-stuck-generation.md). Only the client knows who ended a try, so now its retry must say `Rollbook-Cut`. A bare SDK cannot, and draws afresh as it always did.
+
 Such a retry also asks the first try's worker for the generation if that has frozen, and so can wait up to 5 s before it draws afresh.

@@ -10,12 +10,14 @@ from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import RETRY
 from tests.support.waiting import PATIENCE_S, until
 
+ONLY, CUT = {"Idempotency-Key": "only", "Rollbook-Delivery": "receipt"}, {"Rollbook-Cut": "1"}
+
 
 def test_a_keyed_call_that_a_balancer_cuts_adopts_its_generation(own_scene):
-    agent, key = own_scene.agent(), {"Idempotency-Key": "only"}
-    agent.generating(key).close()
+    agent = own_scene.agent()
+    agent.generating(ONLY).close()
     agent.wait_for_fates("abandoned")
-    retry = agent.send(key | RETRY)
+    retry = agent.send(ONLY | RETRY | CUT)
     agent.let_generate()
     retry.answer().ok()
     assert agent.generated == 1
@@ -45,11 +47,26 @@ def test_a_lone_hosts_restart_ends_no_stream_that_no_sdk_would_retry(upstream, t
             assert b"worker_stopping" not in stream.answer().body
 
 
-@pytest.mark.parametrize("other", [{}, {"Idempotency-Key": "other"}])
+@pytest.mark.parametrize("other", [{}, CUT, {"Idempotency-Key": "other"} | CUT])
 def test_no_other_request_adopts_it_since_long_draws_are_the_ones_that_get_cut(scene, other):
     agent = scene.agent()
-    agent.generating({"Idempotency-Key": "only"}).close()
+    agent.generating(ONLY).close()
     agent.wait_for_fates("abandoned")
     agent.let_generate()
     agent.ask(other).ok()
     assert agent.generated == 2
+
+
+@pytest.mark.parametrize("is_noticed", [True, False])
+@pytest.mark.parametrize("key", [ONLY, {"Idempotency-Key": "only"}], ids=["by receipt", "a bare SDK"])
+def test_a_retry_after_the_agents_own_timeout_draws_afresh(scene, key, is_noticed):
+    """The model server may have lost the first request."""
+    agent = scene.agent()
+    first = agent.generating(key)
+    if is_noticed:
+        first.close()
+        agent.wait_for_fates("abandoned")
+    retry = agent.send(key | RETRY)
+    until(lambda: agent.generated == 2, "another generation")
+    agent.let_generate()
+    retry.answer().ok()

@@ -10,7 +10,7 @@ from rollbook.agent.network import FAILURES, Answer, Worker
 from rollbook.agent.route import Route
 from rollbook.relay.caller import Moved
 from rollbook.relay.pieces import IN_PIECES, Sent, Upload
-from rollbook.relay.retrying import BEHIND, DELIVERY, Patience, another_may_serve, code_of, given_up
+from rollbook.relay.retrying import BEHIND, CUT, DELIVERY, Patience, another_may_serve, code_of, given_up
 from rollbook.relay.sight import Sight
 
 _NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
@@ -39,7 +39,7 @@ class Request:
 
 async def fail_over(route: Route, request: Request) -> Answer:
     """Raises `Unreachable` if no worker gave an answer."""
-    patience = Patience()
+    patience, earlier_tries = Patience(), request.tries
     while True:
         if route.network.abandoned:
             raise Moved
@@ -47,6 +47,8 @@ async def fail_over(route: Route, request: Request) -> Answer:
         untrusted = False
         if worker := await route.choose():
             headers = request.headers | {"x-stainless-retry-count": str(request.tries)}
+            if request.tries > earlier_tries:
+                headers[CUT] = "1"
             request.tries, request.worker, request.sight = request.tries + 1, worker, Sight()
             try:
                 answer = await _try(route, worker, request, headers)

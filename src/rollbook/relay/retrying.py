@@ -24,6 +24,8 @@ DELIVERY = "rollbook-delivery"
 """The header by which a call asks that only its receipt deliver it."""
 MOVED = "rollbook-moved"
 """The header of every call of a client that has had a reply as another caller, and so is a memory image."""
+CUT = "rollbook-cut"
+"""The header of a try that follows one which failed, and which the agent has not given up."""
 GIVEN_UP = "rollbook-given-up"
 """The header that names a call which the agent has left with no reply."""
 READ_S = 0.2

@@ -48,12 +48,12 @@ def was_held(book: Book, call: Call) -> bool:
 
 def may_be_cut(request: CallRequest) -> bool:
     """Whether a balancer may have closed its connection, so that its client is back at once with its key."""
-    return bool(request.key) and not request.direct
+    return bool(request.key) and request.by_receipt and not request.direct
 
 
 def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
     """Whether a snapshot or a cut may be why this open call is retried before its worker has noticed."""
-    if may_be_cut(retry.request) and call.key == retry.request.key:
+    if retry.request.cut and may_be_cut(retry.request) and call.key == retry.request.key:
         return True
     adopts = bool(call.adoption and call.adoption.source)
     met_pause = call.arrived_in < retry.epoch or _is_marked(call) or adopts
@@ -96,7 +96,7 @@ def verdict(book: Book, outcome: commands.Settle) -> Answer:
 
 
 def choose(
-    equal: Sequence[Call], key: bytes | None, parent: Link, replaced: str | None, *, evicted: bool
+    equal: Sequence[Call], request: CallRequest, parent: Link, replaced: str | None, *, evicted: bool
 ) -> Call | None:
     """For a new call: the orphan of the one that it replaced, or else the latest.
 
@@ -108,7 +108,7 @@ def choose(
         for call in reversed(equal)
         if ((call.adoption and call.adoption.orphaned) or (evicted and call.id == replaced))
         and call.parent.id == parent.id
-        and (call.key == key or not (call.adoption and call.adoption.for_its_key))
+        and ((request.cut and call.key == request.key) or not (call.adoption and call.adoption.for_its_key))
     ]
     return max(orphans, key=lambda call: call.id == replaced, default=None)
 

@@ -163,7 +163,7 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
         entry.add(facts.Interrupted(request.rollout, attempt))
     if equal:  # Another model's generation is of no use to it.
         equal = [call for call in equal if call.source == request.source]
-    if equal and (orphan := adoption.choose(equal, request.key, parent, replaces, evicted=evicted)):
+    if equal and (orphan := adoption.choose(equal, request, parent, replaces, evicted=evicted)):
         entry.add(facts.Adopted(request.rollout, attempt, orphan.id))
     if equal or branch.lost or branch.tokens:
         call = entry.book.branch(request.rollout).calls[attempt]

@@ -100,6 +100,7 @@ class Calls:
                 prompt=prompt,
                 size=seat.size,
                 moved=bool(key) and receipts.MOVED in http.headers,
+                cut=bool(key) and receipts.CUT in http.headers,
             )
             reached = arrival.current().reached
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat, reached, socket)
