@@ -5,7 +5,7 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from random import Random
 from unittest.mock import AsyncMock, MagicMock, Mock
@@ -15,8 +15,10 @@ import pytest
 
 from rollbook import Rollbook
 from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Declare, Declared, Wait
 from rollbook.core.errors import ApiError
 from rollbook.host.readiness import Readiness
+from rollbook.protocol.control import records
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
@@ -109,6 +111,42 @@ def test_a_restart_waits_for_an_open_call_that_outlasts_the_drain(scene):
         assert late.ask(at=worker).ok()
         early.let_generate()
         assert exchange.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+
+
+def test_a_restart_waits_for_a_generation_that_a_call_elsewhere_has_adopted(scene):
+    cluster, agent, (host, other) = scene.cluster, scene.agent(), scene.cluster.hosts[:2]
+    config, [worker] = cluster.dir / "rollbook.toml", host.workers
+    config.write_text("drain_s = 0\n" + config.read_text())
+    with restart(host) as command:
+        assert command.wait(4 * PATIENCE_S) == 0
+    key = {"Idempotency-Key": "only", "Rollbook-Delivery": "receipt"}
+    first = agent.generating(key, at=worker)
+    retry = agent.send(key | RETRY | {"Rollbook-Cut": "1"}, at=other.workers[0])
+    first.answer()
+    with restart(host) as command:
+        with suppress(subprocess.TimeoutExpired):
+            command.wait(10)  # It would have left by now.
+        agent.let_generate()
+        assert retry.answer().ok() and command.wait(4 * PATIENCE_S) == 0
+    assert agent.generated == 1
+
+
+@pytest.mark.parametrize("restarting", [False, True])
+async def test_in_a_restart_latest_waits_for_a_receipt_that_lies_in_a_port(monkeypatch, restarting):
+    """The receipt comes after 3 s. The shard refuses once it is told that the wait is over."""
+    seconds = 0.0
+    monkeypatch.setattr(records, "now", lambda: seconds)
+
+    async def ask_about(rollout, word):
+        nonlocal seconds
+        if word.waited:
+            raise ApiError(409, "latest_unknown", "No receipt.")
+        seconds += 1
+        return Declared("finished") if seconds > 3 else Wait()
+
+    shards, word = Mock(ask_about=ask_about), Declare("r", 0, ending="finished", latest=True)
+    with nullcontext() if restarting else pytest.raises(ApiError, match="No receipt"):
+        assert (await records.tell(shards, word, restarting=restarting)).state == "finished"
 
 
 @pytest.fixture

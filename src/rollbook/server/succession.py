@@ -54,7 +54,9 @@ class Succession:
         return self._earlier.isdisjoint(self._open_calls()) or not self._can_redirect()
 
     def _open_calls(self) -> set[str]:
-        return set(self._worker.session.attempts) if self._worker.session else set()
+        """With those whose generations go on here for their retries."""
+        session = self._worker.session
+        return {*session.attempts, *session.orphans} if session else set()
 
     async def answer(self, node: socket.socket, ports: list[socket.socket]) -> None:
         """The node's first question begins the restart. An answer has the ports if this worker is ready."""

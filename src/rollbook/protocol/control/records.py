@@ -42,12 +42,14 @@ async def give_receipts(
         await tell(shards, commands.Declare(rollout, 0, receipts=rest, sender=sender, timeline=timeline))
 
 
-async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
+async def tell(shards: Shards, word: commands.Declare, *, restarting: bool = False) -> commands.Declared:
     """Returns once the sends that the word calls off have their outcomes, so that no reply leaves later.
 
-    In a pause, the word acts at once but belongs to the next epoch.
+    In a pause, the word acts at once but belongs to the next epoch. While this host is `restarting`, a last
+    receipt may lie in a port that its worker has left, so "latest" waits longer for that.
     """
     began, backoff, ended_now = now(), 0.002, False
+    receipt_s = timing.LEDGER_PATIENCE / 2 if restarting else 2 * timing.RECEIPT
     while True:
         answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
         if isinstance(answer, commands.Declared):
@@ -55,7 +57,7 @@ async def tell(shards: Shards, word: commands.Declare) -> commands.Declared:
             if not answer.sending:
                 return replace(answer, ended_now=ended_now)
             word = replace(word, obeyed=True)
-        word = replace(word, waited=now() >= began + 2 * timing.RECEIPT)
+        word = replace(word, waited=now() >= began + receipt_s)
         if now() >= began + timing.LEDGER_PATIENCE:
             raise ApiError(503, "sending", f"A reply is being sent to {word.rollout}. Ask again.")
         await asyncio.sleep(backoff)

@@ -6,7 +6,7 @@ waits, and then its wait is an orphan too, so a generation lasts through any num
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -61,6 +61,9 @@ class Orphans:
 
     def __len__(self) -> int:
         return len(self._kept)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._kept)
 
     @property
     def after_pause(self) -> bool:
