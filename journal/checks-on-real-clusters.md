@@ -29,8 +29,8 @@ The benchmark's saturated cluster, with connections kept alive, spent 3.9 and 4.
 A promise used to be held if one case was judged. Now five rules count their cases: calls that waited across a reopening, tries that were called off, replies, rollouts' tokens, and rollouts' proofs.
 If under 90% of one rule's cases are judged, the promise is untested and the run fails. A case that is left unjudged within 10 s of a fault counts on neither side. Nor do the rollouts whose tokens a large run leaves unread on purpose.
 
-Three kinds of case had been called unjudged, though the record decides them. A request that was whole only after the prepare was sent may fall on either side. A reply within a second of a retry or a cancel is in time. And a reply that raced a restore is judged if the ledger had it:
-without that, `commit-vs-restore` judged 83% of its replies. In 13 runs of different scenarios on overloaded cores, no rule then left more than 1% unjudged.
+A request that was whole only after the prepare was sent may fall on either side, and so may a reply within a second of a retry or a cancel. Those are no cases at all, though at first they counted as judged. A reply that raced a restore is judged if the ledger had it:
+without that, `commit-vs-restore` judged 83% of its replies. In 13 runs of different scenarios on overloaded cores, no rule then left more than 1% unjudged, by that first way of counting.
 A later one, `nginx-hiding`, failed: it skipped the tokens of every rollout with a reply that only the proxy had got. Such a rollout is now skipped only if a sample has that reply.
 
 **A cluster that is far overloaded does not pass.** With 2,000 rollouts and all their processes on two cores, one worker fell 5 s behind between two pauses. Eleven calls in its queue were called `missing`, by a rule that we did not change, and 1,107 cases were not judged. Every rule that we put back held.

@@ -79,8 +79,12 @@ def test_slow_calls_in_a_pause_excuse_no_reply_after_a_retry(slow):
     assert is_wrong(story)
 
 
-def test_a_run_whose_load_excuses_most_late_replies_has_not_tested_the_rule():
+@pytest.mark.parametrize("prompt_ones", [0, 20])
+def test_a_run_whose_load_excuses_most_late_replies_has_not_tested_the_rule(prompt_ones):
+    """A reply within a second of its cancel may be sent or not, so it shows nothing."""
     late = given_up(story := Story(), "cancel", late_s=3, cancel_s=0.6)
+    for _ in range(prompt_ones):
+        given_up(story, "cancel", late_s=0.5, cancel_s=0.6)
     other = story.call("other")
     other.sent, other.arrived = late.sent, late.sent + 6
     called_off.check(History(story.record), verdict := Verdict("Exact", needs="rows", counts=Counter(rows=1)))

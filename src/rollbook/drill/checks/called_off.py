@@ -30,7 +30,7 @@ def check(history: History, verdict: Verdict) -> None:
         elif _after_the_ledger_knew(history, attempt) or _beside_its_retry(history, attempt):
             verdict.violate("sent after it was called off", _with_its_calling_off(history, attempt))
         elif attempt.arrived <= attempt.gave_up + 1:
-            verdict.count("sent within a second of a retry or a cancel")
+            verdict.set_aside(_RULE, "sent within a second of a retry or a cancel")
         elif history.may_have_suffered(_workers(history, attempt), attempt.sent, attempt.arrived):
             _pass_over(history, attempt, verdict, "sent after a retry or a cancel, near a fault")
         elif _long_after(history, attempt, _slack_s(history, attempt)):

@@ -20,7 +20,7 @@ class Verdict:
     unjudged: Counter[str] = field(default_factory=Counter)
     """How many cases the record cannot show to be right or wrong, by reason."""
     cases: Counter[str] = field(default_factory=Counter)
-    """For each rule that can leave a case unjudged, how many it met, less those that it left near a fault."""
+    """For each rule that can leave a case unjudged, how many it met, less those set aside or near a fault."""
     missed: Counter[str] = field(default_factory=Counter)
     """How many of those it left unjudged."""
 
@@ -45,6 +45,11 @@ class Verdict:
     def meet(self, rule: str, amount: int = 1) -> None:
         """Count cases of a rule, before they are judged or passed over."""
         self.cases[rule] += amount
+
+    def set_aside(self, rule: str, what: str) -> None:
+        """For a case that the rule met, and in which it allows either outcome. It counts on neither side."""
+        self.count(what)
+        self.cases[rule] -= 1
 
     def pass_over(self, rule: str, why: str, *, near_a_fault: bool) -> None:
         self.unjudged[why] += 1
