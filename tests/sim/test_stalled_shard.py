@@ -13,10 +13,12 @@ from rollbook.protocol.workers import shard_client
 from rollbook.protocol.workers.flow_control import Window
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
-from tests.sim.loaded import offer, perform_with_rows
+from tests.sim.loaded import perform_with_rows
 from tests.sim.stage import perform
 
 LONGEST_S = 30
+CALLS = 23
+"""Not drawn, since most commands are the worker's own, however many calls wait."""
 
 
 def followers(stage):
@@ -24,7 +26,7 @@ def followers(stage):
 
 
 def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
-    """The pause takes 25 s, and the stall 60. Returns the longest waits, and how many commands came."""
+    """The pause takes 25 s, and the stall 60. Returns the longest waits, and the leader's commands a call."""
     ended, asked, answer = [], [], Leader.answer
 
     async def script(stage):
@@ -43,15 +45,14 @@ def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
             await asyncio.sleep(60)
             wake()
 
-        async def time(call):
+        async def time_a_call(number):
+            await asyncio.sleep(20 * (number + 1) / CALLS)
+            call = stage.send(worker)
             call.generate_s = 8
             await call.over
             ended.append((call.exchange, stage.world.now))
 
-        tasks, send = [*map(asyncio.ensure_future, (commit(), stall()))], stage.send
-        stage.send = lambda to: tasks.append(asyncio.ensure_future(time(send(to))))
-        await offer(stage, 1, 20, lambda: worker)
-        await asyncio.gather(*tasks)
+        await asyncio.gather(commit(), stall(), *map(time_a_call, range(CALLS)))
         ease()
         await stage.health()
 
@@ -59,7 +60,7 @@ def stall_beside_a_pause(stalls_after_s, plant=None, step_s=0):
         assert perform_with_rows(script, 30_000, plant=plant, workers=4) is None
     before_s = max(min(each.admitted_at, at) - each.sent_at for each, at in ended)
     after_s = max(at - each.ready_at for each, at in ended if each.ready_at < NEVER)
-    return before_s, after_s, len(asked)
+    return before_s, after_s, len(asked) / len(ended)
 
 
 @pytest.mark.parametrize(("stalls_after_s", "step_s"), [(10, 0), (27, 0), (27, 0.003)])
@@ -67,9 +68,7 @@ def test_no_call_waits_30_s_before_the_model_or_after_it_and_few_tries_reach_the
     stalls_after_s, step_s
 ):
     before_s, after_s, tries = stall_beside_a_pause(stalls_after_s, step_s=step_s)
-    assert (
-        before_s < LONGEST_S > after_s and tries < 2300
-    )  # Most are the worker's own, however many calls wait.
+    assert before_s < LONGEST_S > after_s and tries < 100
 
 
 def test_rows_in_line_would_each_spend_their_patience_in_turn():

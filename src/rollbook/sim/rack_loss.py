@@ -58,6 +58,7 @@ class RackLoss:
         prompt = next(each for each in prompts if shard_of(each.rollout, world.shape.shards) == shard)
         while world.now < until:
             connection = fleet.send(prompt, fleet.timeline, worker, marked=False, pinned=False)
+            sent_at = connection.exchange.sent_at  # A retry's wait includes all that the first try lost.
             await asyncio.shield(connection.over)
             if connection.exchange.worker != worker and not connection.exchange.read:
                 connection = await self._retry_if_shed_into_the_rack(connection, worker)
@@ -65,14 +66,14 @@ class RackLoss:
             if not call.read:
                 world.fail("racks", f"{call} failed outside the lost rack: {call.error}.")
                 return
-            waited_s = call.admitted_at - call.sent_at + call.written_at - call.generated_at
+            waited_s = call.admitted_at - sent_at + call.written_at - call.generated_at
             if waited_s > most_s:
                 world.fail("racks", f"{call} waited {waited_s:.2f} s outside the lost rack.")
             prompt = fleet.next_prompt(call)
             await asyncio.sleep(world.about(0.3))
 
     async def _retry_if_shed_into_the_rack(self, first: Connection, worker: str) -> Connection:
-        """A late worker redirects first tries, and needs a moment to learn that their taker has gone."""
+        """A late worker redirects first tries, and their taker may go with the rack."""
         sent = first.exchange
         if host_of(sent.worker) not in self._cluster.written_off:
             return first

@@ -14,7 +14,7 @@ from rollbook.sim.inspector import Inspector
 from rollbook.sim.loop import Timer
 from rollbook.sim.operator import Operator
 from rollbook.sim.oracle import racks
-from rollbook.sim.oracle.moves import imbalance
+from rollbook.sim.oracle.moves import imbalance, uneven_leads
 from rollbook.sim.oracle.verdict import judge
 from rollbook.sim.purge import Purge
 from rollbook.sim.rack_loss import RackLoss
@@ -130,13 +130,18 @@ class Story:
             self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:
-        if not self._waited_for_rests and self._cluster.has_resting_keeper():
+        if not self._waited_for_rests and self._waits_for_a_resting_keepers_leads():
             self._waited_for_rests = True
             self._give_up_in(_LONGEST_REST * self._world.shape.quarantine_s)
             return
         if self._world.counts["fault.disaster"] and any(log.unmended for *_, log in copies(self._cluster)):
             self._accept_stall()  # Old damage shows only once it is read.
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
+
+    def _waits_for_a_resting_keepers_leads(self) -> bool:
+        """A rest explains uneven leads, and no other lack of progress."""
+        store = self._cluster.store
+        return self._cluster.has_resting_keeper() and self._goal == uneven_leads(store.run, store.placements)
 
     async def _health(self) -> None:
         while problem := self._cluster.problem():
@@ -149,6 +154,7 @@ class Story:
         moves: dict[tuple[int, str], float] = {}
         self._fleet.stop()
         self._set_deadline()
+        had_waited = self._waited_for_rests
         while problem := self._cluster.problem() or imbalance(store.run, store.placements):
             self._goal = problem
             for shard, placement in store.placements.items():
@@ -156,6 +162,8 @@ class Story:
                     moves[shard, placement.learner] = self._moving_s(shard)
                     self._set_deadline(sum(moves.values()), self._world.now - began_at)
             await asyncio.sleep(0.1)
+        if self._waited_for_rests and not had_waited:  # What follows gets no more than its usual time.
+            self._give_up_in(min(_RECOVERY_S, self._due_at - self._world.now))
 
     async def _lose_host(self) -> None:
         world = self._world

@@ -82,10 +82,13 @@ def imbalance(run: Run, placements: Mapping[int, Placement]) -> str | None:
     copies = [sum(host in placement.voters for placement in placements.values()) for host in active]
     if max(copies) > min(copies) + 1 and not run.racks:
         return f"the hosts {active} have {copies} copies"
-    if problem := misplaced(run, placements):
-        return problem
+    return misplaced(run, placements) or uneven_leads(run, placements)
+
+
+def uneven_leads(run: Run, placements: Mapping[int, Placement]) -> str | None:
+    active = [host for host in run.hosts if host not in run.draining]
     leads = {host: sum(host == placement.leader for placement in placements.values()) for host in active}
     for shard, placement in placements.items():
-        if leads.get(placement.leader or "", 0) > 1 + min(leads[host] for host in placement.voters):
+        if leads.get(placement.leader or "", 0) > 1 + min(leads.get(host, 0) for host in placement.voters):
             return f"shard {shard} could even out the leads {leads}"
     return None
