@@ -150,6 +150,7 @@ Four broken [assumptions](../docs/assumptions.md) are detected. A sweep counts t
 | name | what is wrong |
 | --- | --- |
 | `anothers_retry` | A keyless retry replaces an abandoned try that was open beside its own, and so generates where it could adopt. |
+| `anothers_unread` | A replay was read and its receipt lost. A first try's late word that it was unread then [makes the call `abandoned`](bugs/a-late-unread-word-abandons-a-replay.md). |
 | `equal_parent` | A restore took the true parent, and the link is `verified` to a call with the same request and reply. If that reply left and was lost, an old agent's quote also makes it a row. |
 | `quoted_while_owed` | A held reply had also left before the snapshot. An old agent with the restored one's key and URL quotes it first, so the restored one gets a new reply. |
 | `sent_twice` | A row is `held`, though its agent read it before the close. Neither that send nor its replay at the reopening was acknowledged. |

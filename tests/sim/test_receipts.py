@@ -376,3 +376,28 @@ def test_a_client_that_cannot_run_for_a_whole_commit_has_no_row_if_it_then_leave
     assert perform(starved, 1, pause_limit_s=28, clock_skew=0) is None
     if counts != [(0, 1)]:
         raise KnownBug(counts)
+
+
+NAMES_NO_SEND = pytest.mark.xfail(strict=True, raises=KnownBug, reason="The word does not name its send.")
+
+
+@pytest.mark.parametrize("word_comes", [False, pytest.param(True, marks=NAMES_NO_SEND)])
+def test_a_replay_whose_receipt_is_lost_is_not_abandoned_for_a_first_trys_late_word(word_comes):
+    fates = []
+
+    async def script(stage):
+        client = Client(stage)
+        first = by_receipt(client.send(), tunnelled=False)
+        first.at_step["written"] = lambda: first.leave("reset")
+        await stage.until(lambda: first.exchange.settled_at < NEVER)
+        await (replay := by_receipt(client.send())).over
+        assert replay.exchange.read and replay.exchange.call == first.exchange.call
+        if word_comes:
+            await give_receipt(stage, first, read=False)
+        await asyncio.sleep(10)
+        fates.extend(row.fate for row in await stage.requests.calls(replay.exchange.prompt.rollout))
+
+    assert perform(script, 1, pause_limit_s=28, clock_skew=0) is None
+    if fates == ["abandoned"]:
+        raise KnownBug(fates)
+    assert fates == ["in_doubt"]

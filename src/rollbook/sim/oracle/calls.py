@@ -199,6 +199,13 @@ def report_untaken(evidence: Evidence, timeline: int, row: Row, by: float, viola
     evidence.known_bugs.append(Violation("equal_parent", str(violation)))
 
 
+def _has_only_another_trys_word(evidence: Evidence, send: Exchange) -> bool:
+    """No receipt for this send reached the ledger, and its client left another send of the reply unread."""
+    sends = evidence.by_call[send.timeline, send.call]
+    left_one = any(each.seen == "cut" and each.taken_at < NEVER and not each.read for each in sends)
+    return left_one and send.by_receipt and send.seen is None and send.receipted_at == NEVER
+
+
 def check_final(evidence: Evidence) -> None:
     """Once all is quiet, the ledger has every reply that a client took, and knows which those are."""
     if not evidence.history.final:
@@ -215,7 +222,10 @@ def check_final(evidence: Evidence) -> None:
             raise Violation("durable", f"The reply to {exchange} was sent, and is not in the ledger.")
         due = exchange.timeline == timeline and evidence.delivered(exchange, NEVER)
         if row and due and row.fate != "delivered":
-            raise Violation("fate", f"The reply to {exchange} was taken, but is {row.fate}.")
+            message = f"The reply to {exchange} was taken, but is {row.fate}."
+            if row.fate != "abandoned" or not _has_only_another_trys_word(evidence, exchange):
+                raise Violation("fate", message)
+            evidence.known_bugs.append(Violation("anothers_unread", message))
     for row in listed:
         restored = row.id in inherited and not inherited[row.id].held
         restored |= row.id in evidence.unconfirmed(timeline)

@@ -19,7 +19,7 @@ from rollbook.sim.oracle import (
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
-_COUNTED = "anothers_retry", "equal_parent", "quoted_while_owed"
+_COUNTED = "anothers_retry", "anothers_unread", "equal_parent", "quoted_while_owed"
 
 
 def judge(world: World, *, count_known_bugs: bool = False) -> None:
