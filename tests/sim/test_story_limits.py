@@ -18,7 +18,7 @@ def test_a_resting_keeper_excuses_only_uneven_leads(monkeypatch, problem, waited
     monkeypatch.setattr(story, "uneven_leads", lambda *_: "uneven leads")
     outcome = simulate(1, weather="calm", changes_hosts=True, quarantine_s=30, duration_s=1, agents=1)
     assert problem in outcome.failure.message
-    assert waited_s <= outcome.counts["run.virtual_s"] < waited_s + 60
+    assert waited_s - 1 <= outcome.counts["run.virtual_s"] < waited_s + 60
 
 
 @pytest.mark.parametrize(("lost_s", "fails"), [(1, False), (2.5, True)])

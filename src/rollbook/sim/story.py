@@ -26,7 +26,7 @@ from rollbook.sim.world import World
 _RECOVERY_S = 90.0
 """Room for a pause that a late request began, and for every timeout to run out in turn."""
 _LONGEST_REST = 4
-"""Times `quarantine_s`: how long the manual lets a starved keeper stay aside after its fault has ended."""
+"""Times `quarantine_s`: how long in all a story waits for keepers that stay aside after their faults."""
 _STALL_S = 8.0
 
 
@@ -43,7 +43,7 @@ class Story:
         self._goal = ""
         self._deadline: Timer | None = None
         self._due_at = NEVER
-        self._waited_for_rests = False
+        self._rest_left_s = _LONGEST_REST * world.shape.quarantine_s
 
     async def run(self) -> None:
         world, shape = self._world, self._world.shape
@@ -130,10 +130,6 @@ class Story:
             self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:
-        if not self._waited_for_rests and self._waits_for_a_resting_keepers_leads():
-            self._waited_for_rests = True
-            self._give_up_in(_LONGEST_REST * self._world.shape.quarantine_s)
-            return
         if self._world.counts["fault.disaster"] and any(log.unmended for *_, log in copies(self._cluster)):
             self._accept_stall()  # Old damage shows only once it is read.
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
@@ -154,16 +150,16 @@ class Story:
         moves: dict[tuple[int, str], float] = {}
         self._fleet.stop()
         self._set_deadline()
-        had_waited = self._waited_for_rests
         while problem := self._cluster.problem() or imbalance(store.run, store.placements):
             self._goal = problem
             for shard, placement in store.placements.items():
                 if placement.learner and (shard, placement.learner) not in moves:
                     moves[shard, placement.learner] = self._moving_s(shard)
                     self._set_deadline(sum(moves.values()), self._world.now - began_at)
+            if self._rest_left_s > 0 and self._waits_for_a_resting_keepers_leads():  # The clock stops.
+                self._rest_left_s, began_at = self._rest_left_s - 0.1, began_at + 0.1
+                self._give_up_in(self._due_at + 0.1 - self._world.now)
             await asyncio.sleep(0.1)
-        if self._waited_for_rests and not had_waited:  # What follows gets no more than its usual time.
-            self._give_up_in(min(_RECOVERY_S, self._due_at - self._world.now))
 
     async def _lose_host(self) -> None:
         world = self._world
