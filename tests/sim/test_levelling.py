@@ -77,6 +77,23 @@ def test_calls_wait_without_that():
     assert "Calls wait" in perform_with_rows(a_slow_keeper_is_one_of_two, 0, 1, undone, **SHAPE).message
 
 
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("times", [4, 5])
+def test_calls_are_prompt_again_8_s_after_one_of_two_keepers_has_slowed(times, seed):
+    async def script(stage):
+        await asyncio.sleep(8)
+        slow_down(stage, h1=times)
+        mend = stage.faults.crash("h2/k")
+        await p99_s(await calls_for(stage, 8))
+        assert await p99_s(await calls_for(stage, 3)) < 0.25, "Calls wait."
+        mend()
+        slow_down(stage)
+        await stage.until(lambda: set(leads(stage).values()) == {4})
+        await stage.health()
+
+    assert perform_with_rows(script, 0, seed, **SHAPE) is None
+
+
 @pytest.mark.xfail(strict=True, raises=KnownBug, reason="It must be late for three seconds in a row.")
 def test_a_keeper_that_is_late_only_in_spells_hands_leads_over_too():
     """So is one that is just short of CPU, as at four times as slow, but its spells come by chance."""
