@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -239,3 +240,46 @@ async def test_calls_leave_a_lost_machine_with_no_verdict_but_only_for_one_that_
                 else:
                     assert not (await asyncio.wait([call], timeout=engine_pool.LOST_S + 1))[0]
                     call.cancel()
+
+
+class Outage:
+    """Three servers on a clock that the test turns. The first holds a try, and falls silent at 0."""
+
+    def __init__(self, monkeypatch, moves=0):
+        self.time = self.packet_at = 0.0
+        monkeypatch.setattr(engine_pool, "now", lambda: self.time)
+        monkeypatch.setattr(engine_pool.Pool, "_listen_later", Mock())
+        monkeypatch.setattr(Member, "ping_unless_heard", Mock())
+        self.pool = engine_pool.Pool([f"http://127.0.0.1:{port}/v1" for port in (1, 2, 3)], Engine())
+        self.silent, self.second, self.third = self.pool.listed.values()
+        self.silent.server.silences_s = lambda: [self.time - self.packet_at]
+        this = Mock(began=0.0, sent=True, journey=Mock(moves=moves))
+        self.silent.tries.add(this)
+        self.move = this.limit.hasten
+
+    def run_until(self, end, *answering):
+        while self.time < end:
+            self.time += 0.25
+            for member in answering:
+                member.heard = self.time
+            self.pool._leave_the_lost()
+
+
+@pytest.mark.parametrize("blip_s", [1.75, 3, 10])
+async def test_calls_stay_at_a_server_that_answers_a_keep_alive_after_each_blip(monkeypatch, blip_s):
+    outage = Outage(monkeypatch)
+    for _ in range(2):
+        outage.run_until(outage.time + blip_s)
+        outage.run_until(outage.time + 1.25, outage.second)
+        outage.packet_at = outage.time
+    assert not outage.move.called and not outage.silent.shunned and not outage.third.shunned
+
+
+@pytest.mark.parametrize("moves", [0, 1])
+async def test_a_call_leaves_a_lost_machine_within_3_s_for_one_that_answers_even_if_it_has_moved(
+    monkeypatch, moves
+):
+    outage = Outage(monkeypatch, moves)
+    outage.run_until(2.75, outage.third)
+    assert outage.move.called
+    assert {outage.pool.choose(str(rollout), {}) for rollout in range(20)} == {outage.third.url}
