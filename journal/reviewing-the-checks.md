@@ -192,3 +192,52 @@ Now over 70% of them have the default. Two in five have receipts, `each`, `wait=
 | A new copy yields to a late learner | How much there was to copy was drawn | It is 120 rows, which take 13 to 16 s against a bar of 10, and 2 to 3 s with the plant |
 | Stolen time counts as load | Its timers were 10.5 ms late on average, against a bar of 10 | They are 14 ms late |
 | A slow keeper hands leads over | The product's, and **open.** A keeper that is just short of CPU is late only in spells, and gives nothing away until one lasts 3 s. At four times as slow, p99 then stays near 0.27 s in about one run of eight. Two late seconds in three might cure it, but three in a row is what stopped leads from going back and forth at 100,000 rollouts, which no test here can show | That case is replaced by an expected failure with set spells. At five times as slow, p99 is taken over 9 s in which no lead moves |
+
+## Since `a319268f`
+
+A reader who wrote none of the changes found these looser. Their outcomes replace what the tables above say of them.
+
+| Check | What had slipped | Now |
+| --- | --- | --- |
+| A deletion finds rot that came after a slow reading | The expected failure passed once its test set the 30 s to 0, and its row went | The old test and its row are back, with those 30 s. The patched one has a name of its own |
+| A slow keeper hands leads over | Nothing ran four times as slow, and nothing bounded when calls were prompt again | The old test runs beside the new one. It passes, but one of its four cases failed in one of three other deals. That is the known issue of late spells |
+| A story's wait for a resting keeper | Any resting keeper excused any lack of progress, for 120 s | The clock stops only while a keeper rests and uneven leads are all that is wrong, for 120 s in all. The old form also left seed 3487 just 0.3 s for the rest of its story |
+| A call that is shed into a lost rack | Only its retry was timed | Its 3 s count from the first try. The retry stays, since a worker can go just after it has answered, and the simulator's redirects ask nobody. None of 413 stories with racks needed it |
+| A starved keeper's plant | A refused commit counted as catching it | Only lost goodput does, on seeds 1 and 8. Those were chosen because they pass without the plant. Seeds that do not have an expected failure and a row |
+| A stalled shard's commands | Their total was bounded, however few calls were drawn | There are always 23 calls, and the limit is 100 for each again. It passed in ten deals |
+| A host that keeps stopping, with clients that follow redirects | No wait was bounded | [The product was fixed.](bugs/a-stopping-host-is-spared.md) It must be out within 30 s, and a checkpoint then take under twice as long as usual |
+| The drill's nine in ten | A reply within a second of its retry or cancel, and a request sent as the gate closed, counted as judged | They are no cases. In the five kept runs they were up to a quarter of a rule's cases, and none of the rest is unjudged |
+
+**The two sleeps in `test_space_scripts` hide no bug of the product.** Without them, one script fails at 2 seeds of 30, since compaction does not wait for room. No compaction had begun early in either, which is the cause given above. Some shard's first segment had only 1 KB alive, which fitted in the 20 KB that were free, so going on was right.
+The other failure, a log that seems to run away, did not recur. After a store, offloading adds up to 1 MB with no call, which can pass that check's limit. In ten runs the log then did not grow for 20 s.
+
+**A new bug.** Those 413 stories showed that [a late word can abandon a replay that was read](bugs/a-late-unread-word-abandons-a-replay.md). It is open.
+
+### Read for the first time
+
+| Change | Verdict |
+| --- | --- |
+| Pins in the run's record, and a full archive (`971496a0`, `3451d029`, `02516b82`) | Stricter. The model gains late copies and moves. The day of restores now ends an epoch at each step, as a commit does, and the other case has its own test |
+| Images and forks (`1766f29b`, `267c3349`, `d92eb8d6`) | Stricter. The old test of a placeholder asserted the bug |
+| Slow links and unfit hosts (`1c6eb685`, `631cb33e`, `9f142f00`, `3d5ed51c`) | An expected failure became a passing script, and a new one took its row |
+| A takeover in an old store (`a6073f13`, `8da15a41`, `74c53daf`) | The first only adds tests, and the last only waits for a file. The second changes no test, and adds none for its own race |
+| Scripts have the default settings (`f8fb49bd`) | No limit changed. Those that keep `quarantine_s = 0` run as before. A learner's case at first ran with the default, where it passed with no budget, and that was put right. A cut-off worker may say that it is quarantined only if it is |
+| A sandbox's output (`68bdc9ff`) | The fix was taken back, and so its expected failure and row are back. A snapshot's test now appends to `/dev/stderr` |
+| An export stops no restore (`1737397e`) | The requirement changed on purpose. The old story is an expected failure again, and the 503 is still demanded for an archive that the run began in |
+| Adoption after a cut, and the relay's note (`c3ee2477`, `f1b23698`) | The requirements changed on purpose, and each has a test of its other side. A relay must note no reply that was left unread |
+
+## Still looser than at `55e4f30f`
+
+This list comes from the reviews above, and not from a fresh reading of every test. Checks that were added since then and later eased are only in the tables.
+
+- A story waits up to 120 s longer for even leads while a keeper rests.
+- A call that is shed into a lost rack may fail once, if its retry is in time. No simulated worker shed calls then.
+- The oracle counts one more known bug, and does not fail on it: a replay with no receipt may be `abandoned` if its first try was left unread.
+- The oracle allows the adoption of a finished reply that got `ledger_unavailable`, which the manual now promises.
+- The oracle allows a keyed retry to adopt with no checkpoint, if either try may have passed a balancer.
+- `fork.no_source` must come up in 3 stories of 900, where it was 1 of 120.
+- Nine planted bugs and `index_keeps_old_keys` need a script or a leaning shape. Plain seeds are no longer shown to find them.
+- A host on a CPU quota need not be quarantined. It must keep its calls instead.
+- The scripts on small disks store their rollouts more slowly, and one first waits for a second.
+- The drill allows a held reply after an earlier one that its worker had not read, since no order is promised. It allows a reply after a retry that another worker refused unread, if the agent then took that reply.
+- The tests of real engines and trainers run on a stand-in model, which shows less.
