@@ -13,6 +13,7 @@ from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.run import Change
 from rollbook.protocol.control.announcements import announce
 from rollbook.protocol.messages import Gather, News, Observe, Outdated, Poll
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import ControlWentBack, View
 from rollbook.sim import network
 from rollbook.sim.control import Client
@@ -138,6 +139,17 @@ def test_no_takeover_is_written_to_a_store_that_lacks_what_its_writer_has_seen(l
         assert store._items["live/shard/0"] == before
 
     assert perform(script, 0, shards=2) is None
+
+
+def test_a_host_that_has_recovered_the_store_learns_nothing_from_the_one_that_it_gave_up():
+    async def script(stage):
+        view = View(Client(stage.cluster.store, "reader", stage.world.loop), stage.world.random)
+        view.least_recoveries = 1
+        with pytest.raises(ControlUnavailable, match="before the recovery"):
+            await view.refresh()
+        assert not view.run.serial
+
+    assert perform(script, 0) is None
 
 
 def test_a_listing_of_many_small_shards_does_not_wait_for_each_in_turn():

@@ -54,7 +54,7 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
             await _found_from_the_copy(config, host, seats)
         elif accept_loss:
             await _try_on_a_copy(config, host, lock)
-            write_private(recovered_marker(config, host), b"%d" % (seen.recoveries + 1 if seen else 1))
+            write_private(recovered_marker(config, host), b"0 %d" % (seen.recoveries + 1 if seen else 1))
             write_private(survivor_marker(config, host), b"")
 
 
@@ -67,7 +67,7 @@ async def _found_from_the_copy(config: Config, host: str, seats: Seats) -> None:
         run = (await view.update(lambda run, _: seat_alone(run, host))).run
     if has_data(config, host):
         set_data_aside(config, host)
-    write_private(recovered_marker(config, host), b"%d" % run.recoveries)
+    write_private(recovered_marker(config, host), b"%d %d" % (run.recoveries, run.recoveries))
     write_private(import_marker(config, host), bytes(file))
     seats.note(run)
 

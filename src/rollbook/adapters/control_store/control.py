@@ -120,8 +120,16 @@ def joining_marker(config: Config, host: str) -> Path:
 
 
 def recovered_marker(config: Config, host: str) -> Path:
-    """`rollbook recover --etcd` leaves the new `Run.recoveries` in it, until the run's record has that."""
+    """`rollbook recover --etcd` leaves it, and it stays until the run's record says so."""
     return config.host_dir(host) / "etcd.recovered"
+
+
+def noted_recoveries(config: Config, host: str) -> tuple[int, int]:
+    """From that marker: the `Run.recoveries` that the recovered store has, and those that it is to have."""
+    with suppress(FileNotFoundError):
+        found, wanted = map(int, recovered_marker(config, host).read_bytes().split() or (0, 0))
+        return found, wanted
+    return 0, 0
 
 
 def narrow_marker(config: Config, host: str) -> Path:
