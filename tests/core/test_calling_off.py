@@ -123,9 +123,12 @@ def test_latest_is_no_reply_that_has_since_been_left_unread(run, outcome, cause,
     assert finish(run) == "latest_unknown"
 
 
-def test_a_word_after_the_ending_keeps_the_reply_out_of_samples_and_changes_no_checkpoint(run):
+@pytest.mark.parametrize(("outcome", "cause"), [(TAKEN, PAUSED), (UNKNOWN, NO_RECEIPT)])
+def test_a_word_after_the_ending_keeps_the_reply_out_of_samples_and_changes_no_checkpoint(
+    run, outcome, cause
+):
     run.call("first")
-    run.call("a", after="first", outcome=TAKEN, cause=PAUSED)
+    run.call("a", after="first", outcome=outcome, cause=cause)
     run.declare(ending="finished", ack="a", latest=True)
     sealed = run.seal()
     leave_unread(run)

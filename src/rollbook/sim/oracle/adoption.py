@@ -37,15 +37,6 @@ def _check_right_to(evidence: Evidence, adopter: Exchange, source: Exchange) -> 
     if source.refusal == "ledger_unavailable" and source.generated_at <= source.orphaned_at:
         return  # A finished reply that could not be stored in time is kept for its retry.
     late_s = _WINDOW_S + _SLACK_S if evidence.calm else NEVER
-    may_be_cut = source.prompt.key and any(
-        each.tunnelled or not each.by_receipt for each in (source, adopter)
-    )
-    if (
-        may_be_cut
-        and adopter.prompt.key == source.prompt.key
-        and adopter.arrived_at <= source.orphaned_at + late_s
-    ):
-        return  # A balancer may have closed its connection.
     if not _had_rivals(evidence, source) and not any(
         pause.began_at < source.orphaned_at <= pause.ended_at + late_s
         for pause in evidence.history.pauses.values()
