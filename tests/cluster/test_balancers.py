@@ -62,11 +62,12 @@ def test_no_other_request_adopts_it_since_long_draws_are_the_ones_that_get_cut(s
 def test_a_retry_after_the_agents_own_timeout_draws_afresh(scene, key, is_noticed):
     """The model server may have lost the first request."""
     agent = scene.agent()
+    agent.fields = agent.fields | {"presence_penalty": 0.5}  # So that no save asks the model again.
     first = agent.generating(key)
     if is_noticed:
         first.close()
         agent.wait_for_fates("abandoned")
     retry = agent.send(key | RETRY)
-    until(lambda: agent.generated == 2, "another generation")
+    until(lambda: len(agent.fates()) == 2, "the retry")
     agent.let_generate()
-    retry.answer().ok()
+    assert retry.answer().ok() and agent.generated == 2

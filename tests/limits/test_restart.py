@@ -120,6 +120,7 @@ def test_a_restart_waits_for_a_generation_that_a_call_elsewhere_has_adopted(scen
     with restart(host) as command:
         assert command.wait(4 * PATIENCE_S) == 0
     key = {"Idempotency-Key": "only", "Rollbook-Delivery": "receipt"}
+    agent.fields = agent.fields | {"presence_penalty": 0.5}  # So that no save asks the model again.
     first = agent.generating(key, at=worker)
     retry = agent.send(key | RETRY | {"Rollbook-Cut": "1"}, at=other.workers[0])
     first.answer()
