@@ -234,7 +234,6 @@ This list comes from the reviews above, and not from a fresh reading of every te
 - A call that is shed into a lost rack may fail once, if its retry is in time. No simulated worker shed calls then.
 - The oracle counts one more known bug, and does not fail on it: a replay with no receipt may be `abandoned` if its first try was left unread.
 - The oracle allows the adoption of a finished reply that got `ledger_unavailable`, which the manual now promises.
-- The oracle allows a keyed retry to adopt with no checkpoint, if either try may have passed a balancer.
 - `fork.no_source` must come up in 3 stories of 900, where it was 1 of 120.
 - Nine planted bugs and `index_keeps_old_keys` need a script or a leaning shape. Plain seeds are no longer shown to find them.
 - A host on a CPU quota need not be quarantined. It must keep its calls instead.
