@@ -224,7 +224,7 @@ The other failure, a log that seems to run away, did not recur. After a store, o
 | Scripts have the default settings (`f8fb49bd`) | No limit changed. Those that keep `quarantine_s = 0` run as before. A learner's case at first ran with the default, where it passed with no budget, and that was put right. A cut-off worker may say that it is quarantined only if it is |
 | A sandbox's output (`68bdc9ff`) | The fix was taken back, and so its expected failure and row are back. A snapshot's test now appends to `/dev/stderr` |
 | An export stops no restore (`1737397e`) | The requirement changed on purpose. The old story is an expected failure again, and the 503 is still demanded for an archive that the run began in |
-| Adoption after a cut, and the relay's note (`c3ee2477`, `f1b23698`) | The requirements changed on purpose, and each has a test of its other side. A relay must note no reply that was left unread |
+| Adoption after a cut, and the relay's note (`c3ee2477`, `f1b23698`) | The requirements changed on purpose, and each has a test of its other side. A relay must note no reply that was left unread. The oracle no longer lets a keyed retry adopt with no checkpoint (`ee97200b`) |
 
 ## Still looser than at `55e4f30f`
 
