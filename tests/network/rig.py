@@ -8,6 +8,7 @@ import ctypes
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -180,6 +181,7 @@ class Rig:
         """Every host is healthy and leads a shard, and no earlier test's fault counts against it."""
 
         def whole():
+            self._restart_resting_keepers()
             for host in self.hosts:
                 with suppress(OSError, HTTPException):
                     fetch("POST", f"{self.hosts[0].worker}/v1/hosts/{host.name}/release", None, self._key)
@@ -190,6 +192,20 @@ class Rig:
             return leaders == {host.name for host in self.hosts} and not status["cut_off"]
 
         until(whole, lambda: f"a whole cluster\n{self.log()[-4000:]}")
+
+    def _restart_resting_keepers(self):
+        """One that was cut off thrice in quick succession leads nothing for minutes, and has no release."""
+        pids, resting = {}, set()
+        for name, message in re.findall(
+            r'"process": "([^"]+)", "logger": "[^"]+", "msg": "([^"]*)', self.log()
+        ):
+            if started := re.fullmatch(r"keeper (\d+) has pid (\d+)", message):
+                pids[f"{name}/k{int(started[1]) or ''}"] = int(started[2])
+            elif message.endswith("Others will lead."):
+                resting.add(pids[name])
+        for pid in resting.intersection(pids.values()):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
     def log(self):
         return (self.dir / "all.log").read_text(errors="replace")
