@@ -81,8 +81,8 @@ class Relay:
 
     def __init__(self, ca: str | None = None) -> None:
         self._ca = ca
-        self._redirected: OrderedDict[str, int] = OrderedDict()
-        """The retry count of each rollout's latest try that was redirected."""
+        self._redirected: OrderedDict[str, range] = OrderedDict()
+        """By rollout, the retry counts of its latest redirected try, and of those passed on since."""
         self._sockets = WeakValueDictionary[str, _RelayedSocket]()
         self._tasks: set[asyncio.Task[bool]] = set()
 
@@ -105,13 +105,15 @@ class Relay:
     # Passing on
 
     def takes(self, headers: Mapping[str, str], rollout: str) -> bool:
-        """For a call that is due a redirect: whether its last try had one, and yet it is back."""
+        """For a call that is due a redirect: whether an earlier try had one, and yet it is back."""
         count = headers.get("x-stainless-retry-count", "")
         if not count.isdecimal() or len(count) > 9:
             return False
-        if self._redirected.get(rollout) == int(count) - 1:
+        this, earlier = int(count), self._redirected.get(rollout, range(0))
+        if this - 1 in earlier:
+            self._redirected[rollout] = range(earlier.start, max(earlier.stop, this + 1))
             return True
-        self._redirected[rollout] = int(count)
+        self._redirected[rollout] = range(this, this + 1)
         self._redirected.move_to_end(rollout)
         if len(self._redirected) > _REMEMBERED:
             self._redirected.popitem(last=False)
