@@ -14,7 +14,7 @@ Seven testers, all models, used the real programs. None had seen our notes. Thre
 
 More than half of what the second four found was new, so a fix of this size that nobody else has tried should be taken to have a bug.
 
-**No tester has tried** the fixes to those four testers' own finds, or those to [unfit hosts](unfit-hosts.md). The adapters' fixes were only read.
+The adapters' fixes were only read.
 
 ## Checks that the testers found looser
 
@@ -22,9 +22,30 @@ Each has been made strict again or replaced, [on real clusters](checks-on-real-c
 
 `test_a_pause_commits_through_a_starved_keepers_hand_over` got a fixed time of generation, and a tester judged it as strict.
 
-## Open, with no test of their own
+## A second round
 
-- A relay outside a container is killed within 0.2 s of an unread reply, and `"latest"` is believed. An `exec` agent that is given workers' URLs can go past its relay.
-- A bad cable among two hosts, one bad link, or a loss of under a tenth of the packets is not blamed. Pauses have no named phases.
-- After an overload of eight times the agents, calls stayed slow for 17 s, where the aim is 10.
-- A retry among equal requests in `cluster/test_overtaking.py` failed once on shared cores, and then passed 240 times.
+Seven more testers. Three began from `a319268f` with untried parts, and four read the fixes that followed.
+
+| Part | Finds | Brought by our fixes | Still open |
+| --- | --- | --- | --- |
+| Long overloads, racks and unfit hosts, with a record of 31,691 tries and 39 faults | 5 | A part of one | 0 |
+| Memory images, Node's SDKs, `dns_name`, and images in token-in mode | 9 | 1 | A fork's `previous_response_id` |
+| Archives, pins, an etcd of one's own, and full disks | 16 | About 8 | Parts of two: a store that takes no empty file, and a ledger that followed a given-up store |
+| The fixes to proxies, restarts and a call's deadline | 5 | 4 | 0 |
+| The fixes to sandboxes and old data | 5 | 5 | 0, but the fix to `/dev/stderr` was undone |
+| The fixes to pins, images and etcd | 2 | 1 | A load's pins |
+| The fixes to unfit hosts and racks | 4 | 2 | See the known issues |
+
+Again, three quarters of what the last four found was new. CI found two more that our fixes had brought.
+No record showed a wrong row or a lost reply beyond the known issues. The finds came from reading the code.
+
+**No tester has tried** the fixes to those last four testers' own finds, or the last changes to who is examined and quarantined, which were measured only in the simulator.
+
+## Failures that were not traced
+
+Each happened once, on cores that other work shared.
+
+- A retry among equal requests in `cluster/test_overtaking.py`, which then passed 240 times.
+- One of 3,470 rows' times, in the `lives` case of `independent/test_from_outside.py`.
+- `engines/test_streams.py` counted two saves of a stream, and wants more.
+- The ruler read 5.8% over its budget, and 1.1 to 1.6% in every other run.
