@@ -85,3 +85,10 @@ def rollbook(*arguments, code=0):
     done = subprocess.run([ROLLBOOK, *map(str, arguments)], capture_output=True, text=True, check=False)
     assert done.returncode == code, done.stdout + done.stderr
     return done.stdout + done.stderr
+
+
+async def job_with(world, *names, location=None):
+    await (job := await world.job(location)).resume(prefix="step-")
+    for name in names:
+        assert await job.take(name)
+    return job

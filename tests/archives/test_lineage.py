@@ -14,13 +14,7 @@ from rollbook.core.cluster import retention
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.retention import CheckpointDeleter
 from tests.archives.paper import Cluster
-
-
-async def job_with(world, *names, location=None):
-    await (job := await world.job(location)).resume(prefix="step-")
-    for name in names:
-        assert await job.take(name)
-    return job
+from tests.archives.support import job_with
 
 
 async def prune(world, keep=1):

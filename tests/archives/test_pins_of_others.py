@@ -4,7 +4,7 @@ import pytest
 
 from rollbook.archive import markers, pins
 from rollbook.core.cluster import retention
-from tests.archives.test_lineage import job_with
+from tests.archives.support import job_with
 
 
 async def test_a_replaced_jobs_slow_pin_releases_nothing_of_the_next_timeline(world, monkeypatch):
