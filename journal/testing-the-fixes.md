@@ -34,7 +34,7 @@ Seven more testers. Three began from `a319268f` with untried parts, and four rea
 | The fixes to proxies, restarts and a call's deadline | 5 | 4 | 0 |
 | The fixes to sandboxes and old data | 5 | 5 | 0, but the fix to `/dev/stderr` was undone |
 | The fixes to pins, images and etcd | 2 | 1 | A load's pins |
-| The fixes to unfit hosts and racks | 4 | 2 | See the known issues |
+| The fixes to unfit hosts and racks | 4 | 2 | Two blips delay a cut-off host's standing aside |
 
 Again, three quarters of what the last four found was new. CI found two more that our fixes had brought.
 No record showed a wrong row or a lost reply beyond the known issues. The finds came from reading the code.
