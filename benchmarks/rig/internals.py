@@ -8,6 +8,9 @@ from pathlib import Path
 
 import rollbook
 
+RULES = {"shedding": ["Shedding"], "handovers": ["Levelling", "Starvation"]}
+"""The classes whose `run` applies each rule for moving load."""
+
 
 @cache
 def _sources():
@@ -43,6 +46,14 @@ def set_shards(shards):
     """So that a few hosts have as many copies each, or as many shards to ask, as those of a large cluster."""
     start = (keeper := named("Keeper")).__init__
     keeper.__init__ = lambda self, *given: start(self, *given[:5], shards=shards)
+
+
+def turn_off(rule):
+    async def never(self):
+        pass
+
+    for name in RULES[rule]:
+        named(name).run = never
 
 
 def renamed(owner, name, earlier):

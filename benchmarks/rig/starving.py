@@ -21,13 +21,17 @@ def starve(host, kind, core, share, since):
     steal(core, share, since)
 
 
-def steal(core, share, since):
-    """Takes that share of the core, some milliseconds at a time."""
+def steal(core, share, since, in_step=False):
+    """Takes that share of the core, some milliseconds at a time.
+
+    With `in_step`, the cores of a host are all taken at once. Else its processes would move to a free one.
+    """
     os.sched_setaffinity(0, [core])
-    os.nice(-20)
-    sleep_until(since)
-    while True:
-        until = time.time() + share * (period_s := random.uniform(0.005, 0.035))
+    os.setpriority(os.PRIO_PROCESS, 0, -20)
+    rng, began = random.Random(0 if in_step else core), since
+    while share:
+        sleep_until(began)
+        until = began + share * (period_s := rng.uniform(0.005, 0.035))
         while time.time() < until:
             pass
-        time.sleep((1 - share) * period_s)
+        began += period_s
