@@ -3,8 +3,9 @@
 from functools import partial
 
 from rollbook.client import RollbookError
-from rollbook.trainers import cuts
+from rollbook.trainers import rolls
 from rollbook.trainers.saved import Origin, Progress
+from rollbook.trainers.snapshotting import Snapshots
 from rollbook.trainers.tasks import Job, Task
 
 
@@ -12,7 +13,7 @@ def unforkable(rollout: str) -> RollbookError:
     return RollbookError(f"{rollout} cannot be forked, since it has ended or gave no snapshot.")
 
 
-async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
+async def origin_now(job: Job, task: Task, how: Snapshots) -> Origin:
     """A roll holds this one rollout's replies meanwhile, and is never committed. Hold the saves' lock.
 
     Use the origin only if `rewinding.doubted` then leaves the task out.
@@ -24,10 +25,10 @@ async def origin_now(job: Job, task: Task, how: cuts.Snapshots) -> Origin:
         return await task.cut(name, how.limit_s)
 
     await task.begin()
-    opened = await job.book.open(name, limit_s=cuts.ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s)
+    opened = await job.book.open(name, limit_s=rolls.ROLL_LIMIT_S, hold_limit_s=how.hold_limit_s)
     try:
         roll = await job.book.join(name, on_doubt="keep")
-        progress = await cuts.together(roll, [rollout], cut, partial(how.when_for, task), how)
+        progress = await rolls.together(roll, [rollout], cut, partial(how.when_for, task), how)
     finally:
         await job.book.abort(name, epoch=opened.epoch)
     fresh = (
