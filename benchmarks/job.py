@@ -91,6 +91,8 @@ def phases(job, name, options):
     for phase in (SimpleNamespace(**each) for each in job.phases if each["name"] == name):
         began, ended = phase.began, phase.ended + (0 if name == "train" else AFTER_S)
         ready = [(due + options.model_s, end) for due, end in job.calls]
+        if name == "train":  # The calls that outlast it have met the save.
+            ready = [(at, end) for at, end in ready if end < ended]
         phase.waits = [end - at for at, end in ready if at < ended and end > began]
         phase.wait_s, phase.took_s = max(phase.waits, default=0), phase.ended - began
         phase.block_s = max((end - due for due, end in job.blocks if due < ended and end > began), default=0)
