@@ -1,16 +1,19 @@
 """What a shard keeps of a call's times, server and failure."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec import msgpack
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.call import TAKEN, UNSENT, Stamp
-from rollbook.core.effort import Effort, Failure, pack_effort
+from rollbook.core.effort import Effort, Failure, pack_effort, unpack_effort
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.core.saved import SavedCall
 from rollbook.core.worker.particulars import particulars
+from rollbook.protocol.workers import attempt
 from tests.core.shard import A, history_digest
 
 EFFORT = pack_effort(Effort(7250, 1500, "http://a/v1", (30, 4)))
@@ -84,3 +87,13 @@ def test_what_was_stored_without_them_has_nulls(run):
         fields = msgpack.decode(msgpack.encode(stored))[: stored.__struct_fields__.index(first)]
         assert msgpack.decode(msgpack.encode(fields), type=type(stored)) == stored
     assert set(particulars(*run.rows()).values()) == {None}
+
+
+def test_a_clock_that_counts_milliseconds_loses_none_of_them(monkeypatch):
+    """A worker's loop has such a clock, and the difference of two readings can be just under a whole one."""
+    drawing = SimpleNamespace(engine="", usage=None, unrecorded=False)
+    for began_ms in range(20_000_000, 20_000_100):
+        monkeypatch.setattr(attempt, "now", lambda at=(began_ms + 1) / 1000: at)
+        call = SimpleNamespace(_admitted_at=began_ms / 1000, _drawing=drawing, clock_s=1_800_000_000.0)
+        effort = unpack_effort(attempt.Attempt._effort(call))
+        assert (effort.started_ms, effort.generated_ms) == (1_800_000_000_000 + began_ms, 1)
