@@ -44,7 +44,7 @@ Most run once a call, so they probably find cold caches. These machines have no 
 A round that is taken out leaves its entry, which is still decided, encoded and folded three times. By a profile on `SIGPROF`, the largest function of a worker is zstd's 4%.
 That profile predicted the 1% of the signatures, and the counts of wake-ups predicted gains that did not come.
 
-All the bounds above, unsafe ones included, add up to about a fifth. Half needs the interpreter's 4.4 ms to fall to about 1.2, so compiled rules or far fewer of them. We tried no compiler.
+All the bounds above, unsafe ones included, add up to about a fifth. Half needs the interpreter's 4.4 ms to fall to about 1.2, so compiled rules or far fewer of them. [A compiler saves far less](compilers.md).
 
 ## Against `1b8c8a4`
 

@@ -1,5 +1,5 @@
 # From the repository's root: docker build -f deploy/kubernetes/Dockerfile -t rollbook .
-FROM python:3.11-slim-bookworm
+FROM python:3.13-slim-bookworm
 RUN apt-get update && apt-get install -y --no-install-recommends etcd-server && rm -rf /var/lib/apt/lists/*
 COPY pyproject.toml README.md LICENSE /source/
 COPY native /source/native
