@@ -33,10 +33,10 @@ def test_only_the_very_same_directory_is_the_same_job(home, tmp_path):
     assert len({home.prefix, *(each.prefix for each in others)}) == 4
 
 
-@pytest.mark.parametrize("step", ["read", "status"])
+@pytest.mark.parametrize("step", ["read_names", "status"])
 @pytest.mark.parametrize("after", range(3))
 def test_a_folder_that_is_renamed_while_the_others_are_read_is_found(home, monkeypatch, step, after):
-    module = files if step == "read" else folders.paths
+    module = files if step == "read_names" else folders.paths
     real, calls = getattr(module, step), iter(range(10**6))
 
     def renaming(path):
@@ -63,7 +63,7 @@ def test_nothing_is_taken_for_unnamed_while_a_folder_cannot_be_read(home, tmp_pa
 
 
 def test_each_file_is_read_once_for_a_resume_and_all_later_saves(home, monkeypatch):
-    monkeypatch.setattr(files, "read", read := Mock(wraps=files.read))
+    monkeypatch.setattr(files, "read_names", read := Mock(wraps=files.read_names))
     assert len(home.readable()) == 3
     (home.path / "a").rename(home.path / "d")
     assert home.named()[0] == {"of-a", "of-b", "of-c"} and read.call_count == 3

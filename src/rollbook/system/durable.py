@@ -2,7 +2,10 @@
 
 import errno
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import IO
 
 from rollbook.system import paths
 
@@ -37,10 +40,17 @@ def open_private(path: str, flags: int) -> int:
 
 def write_private(path: Path, data: bytes) -> None:
     """Replaces the file atomically and durably, with mode 0600."""
+    with replacing(path) as file:
+        file.write(data)
+
+
+@contextmanager
+def replacing(path: Path, buffering: int = -1) -> Iterator[IO[bytes]]:
+    """As `write_private`, for what the block writes. If that raises, the file stays as it was."""
     draft = path.with_name(f".{path.name}.new")
     draft.unlink(missing_ok=True)
-    with open(draft, "xb", opener=open_private) as file:
-        file.write(data)
+    with open(draft, "xb", buffering, opener=open_private) as file:
+        yield file
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)

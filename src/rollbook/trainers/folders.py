@@ -8,12 +8,13 @@ import errno
 import os
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
 from uuid import uuid4
 
 from rollbook.client import RollbookError
 from rollbook.system import durable, paths
 from rollbook.trainers import saved
+from rollbook.trainers.saved import Names
+from rollbook.trainers.snapshot import JOB
 
 ID = "_rollbook-id-"
 """Opens the name of an empty file, whose random ending makes the directory one job's."""
@@ -24,18 +25,6 @@ _Version = tuple[int, int, int, int]
 """Of a folder's file. Renaming the folder does not change it."""
 
 
-class Names(NamedTuple):
-    """All that is kept of a folder's file, which has every agent's snapshot and so is read only once."""
-
-    checkpoints: set[str]
-    snapshots: set[str]
-    """Those of sandboxes."""
-    with_snapshots: set[str]
-    """The checkpoints for which any snapshot was taken."""
-    saves: set[tuple[str, int | None]]
-    """The checkpoint of each step that the file has, and that step."""
-
-
 class Directory:
     def __init__(self, path: Path) -> None:
         """It gives `path` an id if that has none, and is not read-only."""
@@ -43,9 +32,9 @@ class Directory:
         # A copy of the directory must not pass for it, even where a container mounts both at one path.
         # New volumes give their first files the same inode numbers, so the time of birth counts too.
         made = (status.st_ino, paths.birth_ns(self._id)) if (status := paths.status(self._id)) else None
-        self.prefix = f"job-{saved.digest(os.fsencode(f'{self._id} {made}'))[:8]}."
+        self.prefix = f"{JOB}{saved.digest(os.fsencode(f'{self._id} {made}'))[:8]}."
         """The job's id. It opens the name of each of its rollouts, checkpoints, sandboxes and snapshots."""
-        self.place = f"job-{saved.digest(os.fsencode(path))[:8]}"
+        self.place = f"{JOB}{saved.digest(os.fsencode(path))[:8]}"
         """What all jobs at this path have in common. Up to release 0.4.0 it was their id."""
         self._names: dict[_Version, Names] = {}
 
@@ -116,16 +105,10 @@ def _version_of(folder: Path) -> _Version | None:
 
 def _names_in(folder: Path) -> Names:
     try:
-        found = saved.read(folder)
+        if names := saved.read_names(folder):
+            return names
+        if found := saved.read(folder):
+            return found.names()
     except RollbookError as error:
         raise OSError(str(error)) from error
-    if not found:
-        raise _Moved
-    files = [each for each in (found, found.earlier) if each]
-    snapshots = [each for file in files for each in file.snapshots()]
-    return Names(
-        {name for file in files for name in file.checkpoints()},
-        {snapshot for _, snapshot in snapshots if isinstance(snapshot, str)},
-        {name for name, _ in snapshots},
-        {(file.checkpoint, file.step) for file in files},
-    )
+    raise _Moved

@@ -31,13 +31,9 @@ async def origin_now(job: Job, task: Task, how: Snapshots) -> Origin:
         progress = await rolls.together(roll, [rollout], cut, partial(how.when_for, task), how)
     finally:
         await job.book.abort(name, epoch=opened.epoch)
-    fresh = (
-        progress and progress.rollout == rollout and progress.snapshot is not None and not progress.taken_in
-    )
-    if not (progress and fresh and await job.fleets.is_restorable(progress.snapshot)):
+    fresh = progress.snapshot if progress and progress.rollout == rollout and not progress.taken_in else None
+    if not (progress and fresh and await job.fleets.is_restorable(fresh.name)):
         raise unforkable(rollout)
     if not (inherited := progress.origin):
-        return Origin(rollout, replies, progress.snapshot, name)
-    return Origin(
-        rollout if replies else inherited.rollout, inherited.calls + replies, progress.snapshot, name
-    )
+        return Origin(rollout, replies, fresh, name)
+    return Origin(rollout if replies else inherited.rollout, inherited.calls + replies, fresh, name)
