@@ -1,5 +1,6 @@
 """A job's file keeps whatever a snapshot can hold, and only the folder that is restored is read whole."""
 
+import asyncio
 import dataclasses
 import datetime
 import decimal
@@ -7,6 +8,7 @@ import enum
 import json
 import math
 import struct
+import tracemalloc
 import uuid
 from unittest.mock import Mock
 
@@ -17,7 +19,7 @@ from hypothesis import example, given
 from hypothesis import strategies as st
 
 from rollbook import RollbookError
-from rollbook.trainers import Outcome, lined_json, saved, snapshot
+from rollbook.trainers import Outcome, exact_json, lined_json, saved
 from rollbook.trainers.folders import Directory
 from rollbook.trainers.saved import Names, Origin, Progress, Saved
 from rollbook.trainers.snapshot import Snapshot
@@ -58,32 +60,77 @@ def plain(file):
     return repr(msgspec.to_builtins(file, enc_hook=Snapshot.value) | {"format": None})
 
 
-@given(VALUES)
-@example([math.nan, math.inf, -math.inf, -0.0, 1e16, 1e22, 5e-324, 2**64, -(2**63) - 1, 10**400, None])
-@example({"scores": np.array([1.5, np.nan], np.float32), "n": np.int64(3), "x": np.float64("-inf")})
-@example([b"\n", {1}, Colour.RED, Score(math.nan), decimal.Decimal("NaN"), uuid.UUID(int=1)])
-@example({datetime.date(2020, 1, 2): datetime.timedelta(1), "\ud83d": "\ud83d\ude00"})
-def test_a_snapshot_comes_back_as_it_always_has(tmp_path_factory, value):
-    expected, folder = repr(through_the_standard_library([value])), tmp_path_factory.mktemp("step")
-    saved.write(folder, file := file_of([value]))
+EITHER_FORM = pytest.mark.parametrize("text", ["", "x" * 20_000], ids=["encoded at once", "copied"])
+
+
+@EITHER_FORM
+@given(value=VALUES)
+@example(value=[math.nan, math.inf, -math.inf, -0.0, 1e16, 1e22, 5e-324, 2**64, -(2**63) - 1, 10**400, None])
+@example(value={"scores": np.array([1.5, np.nan], np.float32), "n": np.int64(3), "x": np.float64("-inf")})
+@example(value=[b"\n", {1}, Colour.RED, Score(math.nan), decimal.Decimal("NaN"), uuid.UUID(int=1)])
+@example(value={datetime.date(2020, 1, 2): datetime.timedelta(1), "\ud83d": "\ud83d\ude00"})
+def test_a_snapshot_comes_back_as_it_always_has(tmp_path_factory, text, value):
+    expected, folder = repr(through_the_standard_library([value, text])), tmp_path_factory.mktemp("step")
+    saved.write(folder, file := file_of([value, text]))
     assert repr(file.tasks["0"].snapshot.value()) == expected
     assert repr(saved.read(folder).tasks["0"].snapshot.value()) == expected
     assert repr(json.loads((folder / saved.FILE).read_bytes())["tasks"]["0"]["snapshot"]) == expected
 
 
+@EITHER_FORM
 @pytest.mark.parametrize("value", [object(), {(1, 2): 3}, msgspec.Raw(b"\n"), 10**5000], ids=type)
-def test_what_is_not_json_is_refused_as_it_is_taken(value):
+def test_what_is_not_json_is_refused_as_it_is_taken(text, value):
     with pytest.raises((TypeError, ValueError)):
-        Snapshot.of([value])
+        Snapshot.of([value, text])
 
 
-def test_only_null_is_no_snapshot_and_each_value_is_a_copy():
+def test_only_null_is_no_snapshot():
     assert Snapshot.of(None) is None
     assert all(Snapshot.of(each) for each in (0, False, "", [], {}, "null", math.nan))
-    taken = Snapshot.of(state := {"calls": []})
-    state["calls"].append("later")
-    taken.value()["calls"].append("a fork's")
-    assert taken.value() == {"calls": []}
+
+
+@EITHER_FORM
+def test_nothing_that_an_agent_does_later_changes_its_snapshot(text):
+    taken = Snapshot.of(state := [[], ({},), bytearray(), np.zeros(1), Score(1), text])
+    state[0].append("later")
+    state[1][0]["later"], state[2][:], state[3][0], state[4].best = 2, b"later", 2, 2
+    taken.encode_ahead()
+    taken.value()[0].append("a fork's")
+    assert taken.value() == [[], [{}], "", [0.0], {"best": 1}, text]
+
+
+@pytest.mark.parametrize(
+    "content, at_once",
+    [("x" * 1000, False), ("x", True), ([*range(1000)], True)],
+    ids=["text", "words", "ids"],
+)
+def test_only_a_snapshot_whose_copy_would_be_large_is_encoded_as_it_is_taken(monkeypatch, content, at_once):
+    monkeypatch.setattr(exact_json, "encode", encode := Mock(wraps=exact_json.encode))
+    Snapshot.of([{"role": "user", "content": content} for _ in range(100)])
+    assert encode.called == at_once
+
+
+def test_a_job_keeps_no_second_copy_of_its_agents_text(launch, tmp_path):
+    began = []
+
+    async def agent(episode):
+        history = [f"{episode.rollout} {turn}".ljust(100_000) for turn in range(50)]
+        episode.snapshot = lambda _: history
+        began.append(episode)
+        await asyncio.Event().wait()
+
+    runner = launch(agent)
+    for key in "abcd":
+        start(runner, key)
+    until(lambda: len(began) == 4, "the agents")
+    tracemalloc.start()
+    try:
+        for step in 1, 2, 3:
+            runner.save(tmp_path / str(step), step)
+        kept, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert kept < 5e6 and (tmp_path / "3" / saved.FILE).stat().st_size > 20e6
 
 
 EVERYTHING = Saved(
@@ -172,7 +219,7 @@ def test_a_damaged_file_is_refused_and_no_agent_gets_part_of_it(folder, damage):
 
 
 def test_a_write_that_fails_part_way_leaves_the_file_as_it_was(folder):
-    (file := file_of(1, 2)).tasks["1"].snapshot.json = Mock(startswith=lambda _: False)
+    (file := file_of(1, 2)).tasks["1"].snapshot = Snapshot(object())
     with pytest.raises(TypeError):
         saved.write(folder, file)
     assert_has_everything(folder)
@@ -189,10 +236,13 @@ def test_only_the_restored_folders_snapshots_are_read_and_each_is_decoded_as_its
         runner.save(tmp_path / str(step), step)
     runner.close()
 
+    decoded = []
     monkeypatch.setattr(lined_json, "check", read := Mock(wraps=lined_json.check))
-    monkeypatch.setattr(snapshot, "parsed", parsed := Mock(wraps=snapshot.parsed))
+    monkeypatch.setattr(
+        Snapshot, "value", lambda self, real=Snapshot.value: decoded.append(self) or real(self)
+    )
     runner = launch(Chatter())
     assert runner.restore(tmp_path / "3", 3) == {"a", "b"}
     runner.save(tmp_path / "4", 4)
-    assert (read.call_count, parsed.call_count) == (2, 0)
-    assert start(runner, "a").result().samples and parsed.call_count == 1
+    assert (read.call_count, len(decoded)) == (2, 0)
+    assert start(runner, "a").result().samples and len(decoded) == 1

@@ -1,87 +1,100 @@
-"""What an agent's snapshot function returned. It is encoded once, and decoded only for an agent to go on."""
+"""What an agent's snapshot function returned, in a form that is quick to take and small to keep.
 
-import json
-import re
-from collections.abc import Callable
-from contextlib import suppress
+Taking one holds up the agent's reply, and a job keeps one for each task. See journal/a-jobs-file.md.
+"""
+
+import asyncio
+import gc
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from time import monotonic
 from typing import Any, Self
 
 import msgspec
 
+from rollbook.trainers import exact_json
+
 JOB = "job-"
 """Opens each job's id, and so the name of every snapshot that a job may delete from a sandbox platform."""
+BYTES_PER_VALUE = 100
+"""With fewer, a copy's lists and dicts would take more room and time than their JSON."""
+TURN_S, REST_S = 0.005, 0.001
+"""Of encoding on the agents' loop. With no rest, the HTTP client's thread would seldom get the GIL."""
 
-_PACKED_FLOAT = b"\xcb"
-_PACKED_NOT_FINITE = re.compile(_PACKED_FLOAT + rb"[\x7f\xff][\xf0-\xff]")
-"""How MessagePack begins a float whose exponent is all ones. Other numbers may happen to contain that."""
+_QUOTED_JOB = f'"{JOB}'.encode()
 
 
 class Snapshot:
-    """It never changes, so tasks, their points and saves all share one."""
+    """Its value never changes, so tasks, their points, saves and threads all share one."""
 
-    __slots__ = ("json",)
+    __slots__ = ("_ahead", "_held")
 
-    def __init__(self, encoded: bytes) -> None:
-        self.json = encoded
-        """One line, without its end."""
+    def __init__(self, held: Any) -> None:
+        self._held = held
+        """Its JSON as bytes. Or, if it is mostly text, a copy that shares its strings with the agent."""
+        self._ahead: bytes | None = None
 
     @classmethod
     def of(cls, returned: Any) -> Self | None:
-        """None for null. It raises TypeError unless `returned` is JSON, in which arrays count as lists."""
-        encoded = exact_json(returned)
-        # msgspec leaves up to a third of its buffer unused, and a copy has no such room.
-        return None if encoded == b"null" else cls(bytes(memoryview(encoded)))
+        """None for null. It raises unless `returned` is JSON, in which arrays count as lists."""
+        if (copy := exact_json.plain(returned)) is None:
+            return None
+        return cls(copy if _is_mostly_text(copy) else _compact_json(copy))
+
+    def json(self) -> bytes:
+        """One line, without its end."""
+        ahead, self._ahead = self._ahead, None
+        return self._held if isinstance(self._held, bytes) else ahead or exact_json.encode(self._held)
+
+    def encode_ahead(self) -> None:
+        """For the next call of `json` alone, since keeping it would double the memory of the text."""
+        if not isinstance(self._held, bytes):
+            self._ahead = _compact_json(self._held)
 
     def value(self) -> Any:
         """A new copy, the same before a resume as after it."""
-        return parsed(self.json)
+        return exact_json.decode(self.json())
 
     @property
     def name(self) -> str | None:
         """The string that it is, if that could name one of a job's snapshots on a sandbox platform."""
-        return self.value() if self.json.startswith(f'"{JOB}'.encode()) else None
+        held = self._held
+        if isinstance(held, bytes) and held.startswith(_QUOTED_JOB):
+            held = self.value()
+        return held if isinstance(held, str) and held.startswith(JOB) else None
 
 
-def listed(value: Any) -> Any:
-    if not hasattr(value, "tolist"):
-        raise TypeError(f"A task or a snapshot must be JSON, and cannot hold a {type(value).__name__}.")
-    return value.tolist()
+@contextmanager
+def encoded_meanwhile(snapshots: Iterable[Snapshot]) -> Iterator[None]:
+    """While the block waits, the loop encodes as many as it has time for. A thread would hog the GIL."""
 
+    async def encode() -> None:
+        due = monotonic() + TURN_S
+        for snapshot in snapshots:
+            snapshot.encode_ahead()
+            if monotonic() > due:
+                await asyncio.sleep(REST_S)
+                due = monotonic() + TURN_S
 
-def exact_json(value: Any, convert: Callable[[Any], Any] = listed) -> bytes:
-    """One line that keeps NaN, the infinities and lone surrogates. `convert` gets each unknown object.
-
-    msgspec is far faster than `json`, but refuses those surrogates and writes those numbers as null.
-    """
-    plain = msgspec.to_builtins(value, str_keys=True, enc_hook=convert)
-    with suppress(UnicodeEncodeError, OverflowError):
-        encoded = msgspec.json.encode(plain)
-        if not (_may_hold_non_finite(plain) and b"null" in encoded):
-            return encoded
-    return json.dumps(plain).encode()
-
-
-def _may_hold_non_finite(plain: Any) -> bool:
-    """MessagePack keeps such numbers, and packs text at the speed of a copy. Over 64 bits overflow it."""
-    packed = msgspec.msgpack.encode(plain)
-    first = packed.find(_PACKED_FLOAT)
-    return first >= 0 and bool(_PACKED_NOT_FINITE.search(packed, first))
-
-
-def parsed(encoded: bytes) -> Any:
-    """Reads what `exact_json` writes, or raises ValueError."""
+    encoding = asyncio.create_task(encode())
     try:
-        return msgspec.json.decode(encoded)
-    except msgspec.DecodeError:
-        return json.loads(encoded)
+        yield
+    finally:
+        encoding.cancel()
 
 
-def check(encoded: bytes) -> None:
-    """Raises ValueError if `parsed` would, and mostly builds no object."""
+def _compact_json(copy: Any) -> bytes:
+    """msgspec leaves up to a third of its buffer unused, and a copy of that has no such room."""
+    return bytes(memoryview(exact_json.encode(copy)))
+
+
+def _is_mostly_text(copy: Any) -> bool:
+    """If so, it is also sure to encode later, since MessagePack refuses all that JSON does."""
     try:
-        msgspec.json.decode(encoded, type=msgspec.Raw)
-    except msgspec.DecodeError:
-        json.loads(encoded)
-    else:
-        if not encoded.isascii():
-            encoded.decode()
+        values_left = len(msgspec.msgpack.encode(copy)) // BYTES_PER_VALUE
+    except (UnicodeEncodeError, OverflowError):
+        return False
+    level = [copy]
+    while level and (values_left := values_left - len(level)) >= 0:
+        level = gc.get_referents(*level)  # All that these lists and dicts hold.
+    return not level
