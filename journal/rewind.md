@@ -28,6 +28,23 @@ No rejected option was built.
   Twenty rewinds of 50 calls, ten with a checkpoint between, leave under 200 stored calls where copies would make 1,070.
 - **Everything that recomputes a digest must follow the lives:** the recount after lost bytes, and a shelved rollout's card. `tests/core/test_rewind.py` checks both in random stories.
 
+## Requests that wait through it
+
+A request with an old key or the cluster's token names no life. If it waited in a worker, its shard first heard of it in the new life, and [served it there](bugs/queued-request-outlives-a-rewind.md).
+
+| Option | Verdict |
+| --- | --- |
+| The rewind raises the run's serial, and each request carries the serial that its worker had seen when it came | Chosen. A worker compares only its own clock's readings. One that is frozen, new or cut off has no proof, so no rewind must wait for it |
+| The worker sends the request's age, and the leader compares that with the rewind's | It misses the time between the two, compares two clocks, and is lost in a takeover |
+| Tell each worker which rollouts are rewound | A worker that starts later knows none, and an arrival that is on its way is past recall |
+| Serve only a client that still answers probes | A proxy answers for a dead client, and so does a sandbox that is cut off later |
+
+Only the first was built. It costs:
+
+- A rewind makes one write to the control store, which rewinds that come together share, and tells every worker. A silent worker delays its answer by 0.6 s.
+- A rewind, a restore and a resume answer 20 ms later, since the kernel dates a request only that finely.
+- In a rewound rollout, a call without the new key costs one retry if it waited for its worker to start, however long ago the rewind was.
+
 ## How many at once
 
 Each copy of the shard copies and digests every kept call. That took 12 to 21 µs a call, so 2,000 rollouts of 30 calls cost each of three hosts at least 0.7 s.
@@ -45,7 +62,7 @@ Nothing was timed on an idle machine.
 
 ## In the protocol
 
-A rewind is one entry in the rollout's shard, and nothing in the control store. The entry ends the rollout's open calls and hold, and puts a copy of what the checkpoint holds
+A rewind is one entry in the rollout's shard. The entry ends the rollout's open calls and hold, and puts a copy of what the checkpoint holds
 in its place, dated at one epoch. Earlier checkpoints hold the old life, so nothing in the new one is dated earlier. A leader that knows of a pause refuses a rewind, and
 a prepare asks every leader, so none comes between a prepare's answer and its commit. If a worker or a leader dies midway, a repeat finishes the other rollouts.
 
@@ -69,5 +86,5 @@ a prepare asks every leader, so none comes between a prepare's answer and its co
 
 ## Why none comes inside a pause
 
-A [rewind](../docs/reference/rewind.md) does the same for one rollout, with one entry in its shard and nothing in the control store. A leader that knows of a pause refuses it, and
+A [rewind](../docs/reference/rewind.md) does the same for one rollout, with one entry in its shard. A leader that knows of a pause refuses it, and
 a prepare asks every leader, so none comes between a prepare's answer and its commit.

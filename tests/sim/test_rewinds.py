@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from rollbook.core.commands import Rewind
+from rollbook.core.shard import arrivals
 from rollbook.core.shard import rewinding as rule
 from rollbook.protocol.control.rewinding import rewind
 from rollbook.protocol.control.shards import Shards
@@ -31,10 +32,11 @@ async def a_try_from_before_the_deletion_comes_after_the_answer(stage):
         return await ask(shard, command, *more)
 
     slow.ask = ask_late
-    first = stage.start(stage.workers[0], rewind(slow, "c", epoch, "id", lives))
+    one, other = (stage.program(name).process for name in stage.workers[:2])
+    first = stage.start(stage.workers[0], rewind(one, slow, "c", epoch, "id", lives))
     await asyncio.sleep(0.3)
     await requests.delete_checkpoint(stage.world.history.pauses[epoch])
-    repeat = await stage.start(stage.workers[1], rewind(quick, "c", epoch, "id", lives))
+    repeat = await stage.start(stage.workers[1], rewind(other, quick, "c", epoch, "id", lives))
     assert not first.done()
     assert [each.state for each in (*repeat, *await first)] == ["no_checkpoint"] * 2, "It acted after all."
 
@@ -47,6 +49,38 @@ def test_a_rewind_that_was_told_no_checkpoint_never_acts(monkeypatch):
     forgetful = Plant(rule._without_acting, "remember=not command.is_open", "remember=False")
     assert perform(script, 1) is None
     assert "acted after all" in perform(script, 1, forgetful).message
+
+
+async def a_request_is_delayed_past_a_rewind(stage, *, on_its_way):
+    """It waits in a frozen worker, or its worker has sent it on and it has yet to reach the shard."""
+    world, requests, name = stage.world, stage.requests, stage.workers[0]
+    await requests.read_checkpoint(before := await checkpoint(stage, "before"))
+    worker, loop = stage.program(name), stage.cluster.lives[name].loop
+    requests.ask = lambda _, obey: stage.start(stage.workers[1], obey(other, other.session))
+    other, tell = stage.program(stage.workers[1]), worker.session.ledger.tell
+    if on_its_way:
+        worker.session.ledger.tell = lambda *command: loop.call_later(1, tell, *command)
+    else:
+        loop.freeze()
+    late = stage.send(name)
+    await asyncio.sleep(0.1)
+    await rewinds.rewind(world, requests, before, {late.exchange.prompt.rollout: 1}, refuses=False)
+    if not on_its_way:
+        loop.thaw()
+    await late.over
+    del requests.ask
+    assert (late.exchange.error, late.exchange.final) == ("life_ended", False), "It was served."
+    await asyncio.sleep(1)
+    await (retry := stage.send(name, late.exchange.prompt)).over
+    assert retry.exchange.read
+
+
+@pytest.mark.parametrize("on_its_way", [False, True])
+def test_a_request_from_before_a_rewind_is_no_call_of_the_next_life(on_its_way):
+    script = partial(a_request_is_delayed_past_a_rewind, on_its_way=on_its_way)
+    trusting = Plant(arrivals.arrive, "request.serial < branch.rewound.serial", "False")
+    assert perform(script, 1) is None
+    assert "was served" in perform(script, 1, trusting).message
 
 
 async def a_reply_is_discarded_and_brought_back(stage, *, quoted_in_between):

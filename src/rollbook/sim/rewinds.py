@@ -24,9 +24,9 @@ async def rewind(
     asked = [Rewind(rollout, timeline, life, base, id, refuses, world.now) for rollout, life in lives.items()]
     world.history.rewinds += asked
 
-    async def obey(_: Worker, session: Session) -> list[str]:
+    async def obey(worker: Worker, session: Session) -> list[str]:
         await (shards := Shards(session)).require_timeline(timeline)
-        outcomes = await rewinding.rewind(shards, base.name, epoch, id, lives, refuses)
+        outcomes = await rewinding.rewind(worker.process, shards, base.name, epoch, id, lives, refuses)
         for each, outcome in zip(asked, outcomes, strict=True):
             each.answers.append((outcome.state, outcome.life, world.now))
         return [outcome.state for outcome in outcomes]

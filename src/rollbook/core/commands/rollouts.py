@@ -120,6 +120,8 @@ class Rewind(Message):
     refuse_old_keys: bool = True
     is_open: bool = False
     """The checkpoint has yet to be committed, so the trainer will be told to ask again."""
+    serial: int = 0
+    """As in `facts.Rewound`."""
 
 
 class RewindOutcome(Struct, array_like=True, gc=False):

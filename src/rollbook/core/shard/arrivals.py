@@ -27,6 +27,8 @@ from rollbook.core.shard.state.branch import DISPLACED, OVERTAKEN, Branch
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
+# So is this, since the request may be the new life's, and have reached a worker that had yet to hear of that.
+_WAITED = Refused(503, "life_ended", "This request may be from before its rollout was rewound. Ask again.")
 _KEPT_REFUSALS = 2 * limits.REMEMBERED_REQUESTS
 
 
@@ -48,6 +50,8 @@ def arrive(entry: Ruling, command: commands.Arrive, sender: Incarnation) -> Answ
     if refusal := senders.refusal(entry.book, branch, request.sender):
         return refusal
     from_this_life = senders.is_from_this_life(entry.book, branch, request)
+    if not from_this_life and branch.rewound and request.serial < branch.rewound.serial:
+        return _WAITED
     if isinstance(parent := parents.find(entry.book, request, from_this_life=from_this_life), Refused):
         return parent
     if isinstance(shown := proofs.shown(entry.book, request, parent, from_this_life=from_this_life), Refused):

@@ -34,6 +34,8 @@ from rollbook.server.calls.paused_clients import is_heard_again
 
 HEADER = "rollbook-relay"
 """On a call that is passed on. It is a secret, under which the relay later reports."""
+SERIAL = "rollbook-relay-serial"
+"""Also on such a call: its `CallRequest.serial` at the relay, where it may have waited."""
 _REPORTS = "/v1/relayed"
 _LEASE_S = 1.0
 """The relay's part of `SEND_LEASE`. It leaves some to a permission that is `FRESH_PERMISSION` old."""

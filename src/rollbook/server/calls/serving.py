@@ -45,6 +45,8 @@ class Calls:
     marks: bool
     lateness: Lateness | None
     present: Callable[[], int]
+    serial_of: Callable[[Mapping[str, str]], int]
+    """The `CallRequest.serial` of the request that this task handles, given its headers."""
     cluster_id: Callable[[], Awaitable[str]]
     keeps: Callable[[str], bool]
     may_be_cut_off: Callable[[Mapping[str, str]], bool]
@@ -101,6 +103,7 @@ class Calls:
                 size=seat.size,
                 moved=bool(key) and receipts.MOVED in http.headers,
                 cut=bool(key) and receipts.CUT in http.headers,
+                serial=self.serial_of(http.headers),
             )
             reached = arrival.current().reached
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat, reached, socket)

@@ -51,6 +51,11 @@ def current() -> "Arrival":
     return _current.get()
 
 
+async def outwait_error() -> None:
+    """Returns once any request that comes will have an `earliest` from after this call."""
+    await asyncio.sleep(2 * TICK_S)
+
+
 class Arrival:
     def __init__(self, connection: "Timed", newcomers: Newcomers) -> None:
         self.earliest = connection.reached - TICK_S

@@ -128,8 +128,14 @@ def _check_fence(history: History, exchange: Exchange) -> None:
         others = history.exchanges if exchange.credential and exchange.credential.name else ()
         return [each for each in others if each.names == (timeline, life) and each.prompt.rollout == rollout]
 
-    if exchange.refusal == "life_ended" and len(lives) == 1 and not _may_have_acted_unseen(history, exchange):
+    # A later life's request may get a 503 as a possible leftover. `live.py` says when.
+    may_be_doubted = not exchange.final and lives[0] > 1 and exchange.names != (timeline, lives[0])
+    is_told_ended = exchange.refusal == "life_ended" and not may_be_doubted
+    if is_told_ended and len(lives) == 1 and not _may_have_acted_unseen(history, exchange):
         raise Violation("rewind", f"{exchange} was told that its life had ended.")
+    latest = lives_between(history, timeline, rollout, 0, exchange.reached_at)[-1]
+    if exchange.call and exchange.life > latest and exchange.names != (timeline, exchange.life):
+        raise Violation("rewind", f"{exchange} waited through a rewind, and was served in the next life.")
     if exchange.written_at < NEVER and not (exchange.told_life == exchange.life in lives):
         raise Violation("rewind", f"{exchange} came in life {exchange.life}, and was answered in another.")
     if exchange.refusal == "agent_replaced":
