@@ -45,6 +45,8 @@ Only the first was built. It costs:
 - A rewind, a restore and a resume answer 20 ms later, since the kernel dates a request only that finely.
 - In a rewound rollout, a call without the new key costs one retry if it waited for its worker to start, however long ago the rewind was.
 
+With three hosts and etcd on two cores, in one run each, a lone rewind's median went from 16 to 52 ms. 500 of them, sent singly by 100 threads, took 7.9 s and 45 writes, where they had taken 4.1 s.
+
 ## How many at once
 
 Each copy of the shard copies and digests every kept call. That took 12 to 21 µs a call, so 2,000 rollouts of 30 calls cost each of three hosts at least 0.7 s.
