@@ -62,10 +62,14 @@ class Pieces:
         self._most = room.most.bytes // limits.PIECES_SHARE
         self._rollouts: OrderedDict[str, _Kept] = OrderedDict()
         self._numbers = itertools.count(1)
-        room.make_way = self._trim
+        self.reserve, room.make_way = room.reserve, self._trim
 
     def __contains__(self, rollout: str) -> bool:
         return rollout in self._rollouts
+
+    def last_size(self, rollout: str) -> int:
+        """Of its latest request, or of what the ledger had of that."""
+        return kept.last.size if (kept := self._rollouts.get(rollout)) else 0
 
     @property
     def are_few(self) -> bool:

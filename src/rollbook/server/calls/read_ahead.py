@@ -1,6 +1,7 @@
 """Recovering pieces after a restore, while the sandboxes start and before their agents call.
 
 A worker does this for the rollouts that `base_url` would give it. Any other request finds its own pieces.
+It then sets aside the memory that their first calls will need.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls.pieces import Pieces
 from rollbook.server.calls.recovery import pieces_in
+from rollbook.server.http.intake import COPIES
 
 _AT_ONCE = 8
 """Enough to keep an idle worker busy. A busy one takes no more than these in a turn of its loop."""
@@ -34,23 +36,27 @@ def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
 
     async def read() -> None:
         with suppress(ApiError):
+            pieces.reserve.clear()
             live = await worker.live_at_home(limits.WORKER_REQUESTS * workers)
             own = (rollout for rollout in live if crc32(rollout.encode()) % workers == index)
             await every(read_each(own) for _ in range(_AT_ONCE))
+            await pieces.reserve.fill()
 
     async def read_each(rollouts: Iterator[str]) -> None:
         for rollout in rollouts:
             if not pieces.are_few:
                 return
-            if rollout in pieces:
-                continue
-            try:
-                stored = await worker.latest_rows(rollout, limits.BODY_BYTES, ahead=True)
-            except ApiError as error:
-                if error.status == 503:  # The rest would fail too.
-                    return
-                continue
-            if stored and rollout not in pieces:
-                pieces.keep(rollout, {digest: bytes(piece) for digest, piece in pieces_in(stored)})
+            if rollout not in pieces:
+                try:
+                    stored = await worker.latest_rows(rollout, limits.BODY_BYTES, ahead=True)
+                except ApiError as error:
+                    if error.status == 503:  # The rest would fail too.
+                        return
+                    continue
+                if rollout in pieces:  # Its agent has called meanwhile.
+                    continue
+                if stored:
+                    pieces.keep(rollout, {digest: bytes(piece) for digest, piece in pieces_in(stored)})
+            pieces.reserve.wanted += COPIES * pieces.last_size(rollout)
 
     process.view.listeners.append(observe)

@@ -44,6 +44,8 @@ class Reader:
         """Reads and parses a model request, in its turn among the worker's requests and its rollout's."""
         came, parsing = arrival.current(), self._models.scheduler.parsing(rollout)
         in_pieces = http.headers.get("content-encoding") == intake.IN_PIECES
+        reserve, early = self._pieces.reserve, http.length if isinstance(http, PlainRequest) else 0
+        reserve.spend(early)
         with self._order.place(rollout, came) as place:
             text = await (
                 http.read(seat)
@@ -63,6 +65,7 @@ class Reader:
                             waited_s=now() - came.reached,
                             way_out=lambda: self._point_away(http.headers, http.raw_path, rollout),
                         )
+                    reserve.spend(intake.COPIES * seat.size - early)
                     known = Place(self._bookmarks, rollout, join() if join else None)
                     text = known.resent.body if known.resent else text
                     understood = await self._understand(kind, text, known, seat, parsing, parent)
