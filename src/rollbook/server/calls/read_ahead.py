@@ -38,6 +38,8 @@ def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
         with suppress(ApiError):
             pieces.reserve.clear()
             live = await worker.live_at_home(limits.WORKER_REQUESTS * workers)
+            # They are listed by shard. In that order, all of a host's workers would wait for one keeper.
+            live.sort(key=lambda rollout: crc32(rollout.encode()))
             own = (rollout for rollout in live if crc32(rollout.encode()) % workers == index)
             await every(read_each(own) for _ in range(_AT_ONCE))
             await pieces.reserve.fill()
