@@ -1,0 +1,67 @@
+"""A save as the job keeps it in memory, and the folder that it goes to."""
+
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from rollbook.client import RollbookError
+from rollbook.client.records import CheckpointRollout
+from rollbook.trainers import saved
+from rollbook.trainers.saved import Saved
+
+
+@dataclass
+class Cut:
+    file: Saved
+    live: dict[str, CheckpointRollout]
+    """The rollouts that had not ended in the ledger's checkpoint."""
+    weights: int = 0
+    """No call in it is from the weights of a later step."""
+
+    def reached(self, key: str) -> tuple[str, object] | None:
+        """The task's rollout, and its outcome or last call. None if it would go on from nothing."""
+        if progress := self.file.tasks.get(key):
+            record = self.live.get(progress.rollout)
+            if furthest := progress.outcome or (record and record.last_call):
+                return progress.rollout, furthest
+        return None
+
+    def has(self, key: str) -> bool:
+        progress = self.file.tasks.get(key)
+        return bool(progress and (progress.outcome or progress.snapshot is not None))
+
+    def has_outcome(self, key: str, rollout: str) -> bool:
+        progress = self.file.tasks.get(key)
+        return bool(progress and progress.rollout == rollout and progress.outcome)
+
+    def changes(self, last: "Cut | None") -> tuple[int, int]:
+        """How many tasks have come further than in `last`, and how many would have to start again."""
+        still = {key for key, progress in self.file.tasks.items() if progress.taken_in}
+        keys = {*self.file.tasks, *(last.file.tasks if last else ())} - still
+        pairs = [(last and last.reached(key), self.reached(key)) for key in keys]
+        ahead = sum(1 for before, now in pairs if now and now != before)
+        return ahead, sum(1 for before, now in pairs if before and not now)
+
+
+@dataclass
+class Target:
+    folder: Path
+    step: int
+    stands_for: Path | None = None
+    """Another job's folder, or a link to one, which stays as it is."""
+    owed: bool = False
+    """A save fell short, and none has been written since."""
+    earlier: Saved | None = None
+    """What the folder had for an earlier step, if the trainer uses one folder for all."""
+
+    def write(self, file: Saved) -> None:
+        saved.write(self.folder, replace(file, step=self.step, earlier=self.earlier))
+
+
+def new_target(folder: Path, step: int) -> Target:
+    with suppress(RollbookError):
+        if found := saved.read(folder):
+            return Target(folder, step, earlier=found.before_step(step))
+    return Target(folder, step)
