@@ -38,10 +38,10 @@ class Agents:
             self.restored += episode.restored == history
             history = episode.restored
         else:
-            body = {"model": "stub", "messages": history[:1]}
+            url, body = f"{episode.base_url}/chat/completions", {"model": "stub", "messages": history[:1]}
             async with self._calling, aiohttp.ClientSession(raise_for_status=True) as http:
                 headers = {"Authorization": f"Bearer {episode.key}"}
-                await (await http.post(f"{episode.base_url}/chat/completions", json=body, headers=headers)).read()
+                await (await http.post(url, json=body, headers=headers)).read()
 
         async def snapshot(checkpoint):
             return history
@@ -60,8 +60,7 @@ def timed(name, work, *arguments):
     began, cpu_s = time.monotonic(), time.process_time()
     work(*arguments)
     took_s, cpu_s = time.monotonic() - began, time.process_time() - cpu_s
-    peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000
-    print(f"{name:26} {took_s:6.2f} s {cpu_s:6.2f} s of CPU, peak {peak_mb} MB", flush=True)
+    print(f"{name:26} {took_s:6.2f} s {cpu_s:6.2f} s of CPU", flush=True)
 
 
 def main():
@@ -86,6 +85,7 @@ def main():
                 agents.start(runner, options.tasks)
                 for step in range(options.earlier + 1, last + 1):
                     timed("save", runner.save, folder(step), step)
+                print(f"peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000} MB")
             with Runner(directory, Agents(options.kb), job) as runner:
                 timed("restore", runner.restore, folder(last), last)
         with cluster(root, []) as directory, Runner(directory, agents := Agents(options.kb), job) as runner:

@@ -23,7 +23,7 @@ from rollbook.trainers import Outcome, exact_json, lined_json, saved
 from rollbook.trainers.folders import Directory
 from rollbook.trainers.saved import Names, Origin, Progress, Saved
 from rollbook.trainers.snapshot import Snapshot
-from tests.trainers.agents import Chatter, start, until
+from tests.trainers.agents import Chatter, get_stuck, run, start, until
 
 
 class Colour(enum.Enum):
@@ -246,3 +246,22 @@ def test_only_the_restored_folders_snapshots_are_read_and_each_is_decoded_as_its
     runner.save(tmp_path / "4", 4)
     assert (read.call_count, len(decoded)) == (2, 0)
     assert start(runner, "a").result().samples and len(decoded) == 1
+
+
+def test_one_folder_for_all_steps_is_read_again_only_once_someone_else_has_written_it(
+    launch, tmp_path, monkeypatch
+):
+    run(runner := launch(agent := Chatter(stuck="b")), "a")
+    get_stuck(runner, agent, "b")
+    monkeypatch.setattr(runner._saver, "hurry", lambda: None)
+    runner.save(folder := tmp_path / "latest", 1)
+    first, read = saved.read(folder), saved.read
+    monkeypatch.setattr(saved, "read", counted := Mock(wraps=read))
+    runner.release("ab")
+    runner.save(folder, 2)
+    assert plain(read(folder).earlier) == plain(first) and first.tasks.keys() == {"a", "b"}
+    assert not counted.called
+
+    saved.write(folder, first)
+    runner.save(folder, 3)
+    assert plain(read(folder).earlier) == plain(first)

@@ -13,7 +13,7 @@ from uuid import uuid4
 from rollbook.client import RollbookError
 from rollbook.system import durable, paths
 from rollbook.trainers import saved
-from rollbook.trainers.saved import Names
+from rollbook.trainers.saved import Names, Version
 from rollbook.trainers.snapshot import JOB
 
 ID = "_rollbook-id-"
@@ -21,8 +21,6 @@ ID = "_rollbook-id-"
 _READINGS = 20
 
 _Errors = tuple[type[Exception], ...]
-_Version = tuple[int, int, int, int]
-"""Of a folder's file. Renaming the folder does not change it."""
 
 
 class Directory:
@@ -36,7 +34,7 @@ class Directory:
         """The job's id. It opens the name of each of its rollouts, checkpoints, sandboxes and snapshots."""
         self.place = f"{JOB}{saved.digest(os.fsencode(path))[:8]}"
         """What all jobs at this path have in common. Up to release 0.4.0 it was their id."""
-        self._names: dict[_Version, Names] = {}
+        self._names: dict[Version, Names] = {}
 
     def named(self) -> tuple[set[str], set[str]]:
         """The checkpoints and the sandboxes' snapshots that must stay. It raises unless it is sure of all."""
@@ -82,7 +80,7 @@ def _id_file(directory: Path) -> Path:
     return min(paths.inside(directory, f"{ID}*"))
 
 
-def _versions(directory: Path, passing_over: _Errors) -> dict[Path, _Version]:
+def _versions(directory: Path, passing_over: _Errors) -> dict[Path, Version]:
     found = {}
     for folder in paths.inside(directory):
         with suppress(*passing_over):
@@ -92,9 +90,9 @@ def _versions(directory: Path, passing_over: _Errors) -> dict[Path, _Version]:
     return found
 
 
-def _version_of(folder: Path) -> _Version | None:
-    if status := paths.status(folder / saved.FILE):
-        return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+def _version_of(folder: Path) -> Version | None:
+    if version := saved.version(folder):
+        return version
     if not paths.exists(folder):
         if not paths.is_link(folder):
             raise _Moved

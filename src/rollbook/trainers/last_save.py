@@ -56,12 +56,27 @@ class Target:
     earlier: Saved | None = None
     """What the folder had for an earlier step, if the trainer uses one folder for all."""
 
-    def write(self, file: Saved) -> None:
-        saved.write(self.folder, replace(file, step=self.step, earlier=self.earlier))
 
+class Files:
+    """It remembers the last file, since a trainer with one folder for all steps has each save read that."""
 
-def new_target(folder: Path, step: int) -> Target:
-    with suppress(RollbookError):
-        if found := saved.read(folder):
-            return Target(folder, step, earlier=found.before_step(step))
-    return Target(folder, step)
+    def __init__(self) -> None:
+        self._last: tuple[saved.Version | None, Saved] | None = None
+
+    def write(self, target: Target, file: Saved) -> None:
+        saved.write(target.folder, whole := replace(file, step=target.step, earlier=target.earlier))
+        self._last = None
+        with suppress(OSError):
+            self._last = saved.version(target.folder), whole.copy()
+
+    def read(self, folder: Path) -> Saved | None:
+        version, found = saved.version(folder), saved.read(folder)
+        self._last = (version, found.copy()) if found else None
+        return found
+
+    def target(self, folder: Path, step: int) -> Target:
+        last, self._last, found = self._last, None, None
+        if version := saved.version(folder):
+            with suppress(RollbookError):
+                found = last[1] if last and last[0] == version else saved.read(folder)
+        return Target(folder, step, earlier=found and found.before_step(step))

@@ -1,8 +1,9 @@
 """What a job asks of the cluster's checkpoints before a save, after one, and in a restore."""
 
+import asyncio
 import logging
-from collections.abc import Awaitable, Container
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Container
+from contextlib import asynccontextmanager, suppress
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from rollbook.client import CheckpointRefused, RequestRejected, RollbookError
 from rollbook.client.records import CheckpointRollout
 from rollbook.trainers.claim import Claim
 from rollbook.trainers.saved import Saved
-from rollbook.trainers.tasks import KEEP_ALL, Job, Task
+from rollbook.trainers.tasks import KEEP_ALL, REQUESTS_AT_ONCE, Job, Task
 from rollbook.trainers.tidying import Tidier
 
 log = logging.getLogger(__name__)
@@ -22,6 +23,8 @@ class Ledger:
         self._job, self._claim, self._tidier = job, claim, tidier
         self._archived: bool | None = None
         """Whether the cluster has an archive, once it has been asked."""
+        self._listings = asyncio.Semaphore(REQUESTS_AT_ONCE)
+        """Apart from the tasks' requests, so that a save does not queue behind those."""
 
     async def take_over(self) -> None:
         """Only the trainer's folder says which checkpoint goes with its weights, so no other is resumed."""
@@ -38,14 +41,18 @@ class Ledger:
 
     async def open_and_abort(self, name: str) -> list[str]:
         """A roll lists the live rollouts, and stops none."""
-        book = self._job.book
         await self.take_over()
         await self.abort_open()
-        epoch = (await book.open(name)).epoch
+        async with self._opened(name) as epoch:
+            return [each.rollout for each in await self._job.book.uncut(name, epoch=epoch)]
+
+    @asynccontextmanager
+    async def _opened(self, name: str) -> AsyncIterator[int]:
+        epoch = (await self._job.book.open(name)).epoch
         try:
-            return [each.rollout for each in await book.uncut(name, epoch=epoch)]
+            yield epoch
         finally:
-            await book.abort(name, epoch=epoch)
+            await self._job.book.abort(name, epoch=epoch)
 
     async def abort_open(self) -> None:
         """A killed job may have left one, and the next would be refused until that reached its limit."""
@@ -60,12 +67,11 @@ class Ledger:
 
     async def is_as_restored(self, task: Task, now: CheckpointRollout | None) -> bool:
         """A reply that was held is owed after the restore, and later checkpoints leave it out meanwhile."""
-        if task.is_at_point:
-            return True
         before = task.as_restored
         if not (before and before.held and now) or now.held or now.unconfirmed != before.unconfirmed:
             return now == before
-        rows = [row async for row in self._job.book.calls(now.rollout)]
+        async with self._listings:
+            rows = [row async for row in self._job.book.calls(now.rollout)]
         known = {None, *(row.id for row in takewhile(lambda row: row.id != before.last_call, rows))}
         owed = {row.id for row in rows if row.fate == "owed"}
         return now.last_call in known | {before.last_call} and owed.issuperset(before.held)
@@ -122,10 +128,12 @@ class Ledger:
 
         An attempt of that name lists it, and a load takes its place if the job ever goes back to it.
         """
-        book = self._job.book
-        for name in names - {each.name async for each in book.checkpoints(metadata=False)}:
+        if unlisted := names - {each.name async for each in self._job.book.checkpoints(metadata=False)}:
+            await self.abort_open()
+        for name in unlisted:
             try:
-                await self.open_and_abort(name)
+                async with self._opened(name):
+                    pass
             except CheckpointRefused as refusal:
                 if refusal.reason != "name_taken":
                     raise

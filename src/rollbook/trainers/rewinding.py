@@ -25,8 +25,9 @@ class Rewinder:
         try:
             async with self._lock:
                 waiting, self._waiting = self._waiting, set()
-                self._rewound |= await rewind_now(self._job, waiting)
-                self._on_rewound(self._rewound)
+                if rewound := await rewind_now(self._job, waiting):
+                    self._rewound |= rewound
+                    self._on_rewound(rewound)
             return task in self._rewound
         finally:
             self._waiting.discard(task)
