@@ -3,9 +3,9 @@
     python benchmarks/job.py                       # 4,000 rollouts, with snapshots of 1 KB.
     python benchmarks/job.py --kb 100 ../old       # Another checkout's rollbook, with its own environment.
     python benchmarks/job.py --rolling 64
-    python benchmarks/job.py --model-s 40 --tool-s 1   # Nearly every agent is in a call.
+    python benchmarks/job.py --model-s 40 --tool-s 1 --warm-s 20 --abort 0  # Nearly all are in calls.
 
-The job takes its steps, is killed, and is run again for one more. Every reply takes the stub the same time.
+The job takes its steps, is killed, and is run again for one more. Each call tells the stub how long to take.
 A call's wait is all that it took beyond that, from when its tool was due to end, so a blocked loop counts.
 It needs four free cores, and ports 8400 to 9399.
 """
@@ -33,9 +33,10 @@ OPTIONS = {
     "rolling": (0, "`snapshots_at_once`, or 0 for one pause"),
     "saves": (5, "before the kill"),
     "tool_s": (40.0, "the mean time between an agent's calls"),
-    "model_s": (0.5, "the time of a reply"),
+    "model_s": (0.5, "the mean time of a reply"),
     "step_s": (4.0, "the time of a training step"),
     "warm_s": (5.0, "before the first step"),
+    "abort": (1, "0 has `publish` keep the replies under way, so that their new tries meet no save"),
     "hosts": (3, "of the cluster"),
     "workers": (1, "on each host"),
 }
@@ -53,7 +54,7 @@ def run_job(folder, options, name, saves):
 
 
 def run_both_jobs(folder, options):
-    stub = f"--stub-args=--vary --latency {options.model_s} --latency-p99 {options.model_s}"
+    stub = "--stub-args=--vary"
     shape = f"--hosts={options.hosts}", f"--workers={options.workers}", f"--shards={2 * options.hosts}"
     command = [python_of(options.checkout), "-m", "rollbook", "up", "--dir", folder / "run", stub, *shape]
     with running(
@@ -86,14 +87,12 @@ def problems(killed, resumed):
             yield f"{rollout} had {replies} replies at its snapshot, and went on from {found}."
 
 
-def phases(job, name, options):
+def phases(job, name):
     """Each with the waits of the calls that met it, and the longest that the agents' loop was blocked."""
     for phase in (SimpleNamespace(**each) for each in job.phases if each["name"] == name):
         began, ended = phase.began, phase.ended + (0 if name == "train" else AFTER_S)
-        ready = [(due + options.model_s, end) for due, end in job.calls]
-        if name == "train":  # The calls that outlast it have met the save.
-            ready = [(at, end) for at, end in ready if end < ended]
-        phase.waits = [end - at for at, end in ready if at < ended and end > began]
+        calls = [(due, end) for due, end in job.calls if name != "train" or end < ended]  # Not the save's.
+        phase.waits = [end - due for due, end in calls if due < ended and end > began]
         phase.wait_s, phase.took_s = max(phase.waits, default=0), phase.ended - began
         phase.block_s = max((end - due for due, end in job.blocks if due < ended and end > began), default=0)
         times = [at - began for cut in job.cuts.values() for at, _ in cut.values() if began < at < ended]
@@ -101,24 +100,24 @@ def phases(job, name, options):
         yield phase
 
 
-def report(killed, resumed, options):
-    saves = [*phases(killed, "save", options)]
+def report(killed, resumed):
+    saves = [*phases(killed, "save")]
     print("save  took s  CPU s  longest wait s  p99 s  calls  block s  KB each  MB  peak MB  snapshots at ms")
-    for name, each in [*enumerate(saves, 1), ("next", *phases(resumed, "save", options))]:
+    for name, each in [*enumerate(saves, 1), ("next", *phases(resumed, "save"))]:
         print(
             f"{name:>4} {each.took_s:7.2f} {each.cpu_s:6.2f} {each.wait_s:15.3f} "
             f"{quantile_ms(each.waits, 0.99) / 1000:6.3f} {len(each.waits):6} {each.block_s:8.3f} "
             f"{each.kb:8.1f} {each.mb:4} {each.peak_mb:7}  {each.snapshots}"
         )
     for name, label in ("train", "With no save"), ("publish", "publish"):
-        found = [*phases(killed, name, options)]
+        found = [*phases(killed, name)]
         waits = [wait for each in found for wait in each.waits]
         print(
             f"{label}: {statistics.median(each.took_s for each in found):.2f} s, "
             f"waits of {quantile_ms(waits, 0.5):.0f} ms (median) to {quantile_ms(waits, 1):.0f} ms, "
             f"longest block {max(each.block_s for each in found):.3f} s"
         )
-    restore, start = (next(phases(resumed, name, options)) for name in ("restore", "start"))
+    restore, start = (next(phases(resumed, name)) for name in ("restore", "start"))
     print(
         f"restore: {restore.took_s:.2f} s, then {start.took_s:.2f} s to a batch, peak {start.peak_mb} MB. "
         f"{len(resumed.restored)} agents went on. Checked {killed.rows + resumed.rows} rows and "
@@ -143,7 +142,7 @@ def main():
     raise_open_file_limit()
     with tempfile.TemporaryDirectory() as scratch:
         killed, resumed = run_both_jobs(Path(scratch), options)
-    report(killed, resumed, options)
+    report(killed, resumed)
     if wrong := [*problems(killed, resumed)]:
         sys.exit("\n".join([*wrong[:10], f"{len(wrong)} things are wrong."]))
 

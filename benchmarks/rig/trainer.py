@@ -14,6 +14,7 @@ import signal
 import sys
 import time
 from collections import defaultdict
+from functools import partial
 from itertools import count, islice
 from pathlib import Path
 from types import SimpleNamespace
@@ -39,11 +40,12 @@ seen.cuts = defaultdict(dict)
 
 def task_of(number):
     """Most last for minutes. One in 50 is ten times as busy and as long, and a few end within seconds."""
+    tool_s, model_s = options.tool_s, options.model_s
     if number % 25 == 0 or number >= options.rollouts // GROUP:
-        return {"turns": 1 + number % 3, "tool_s": min(0.5, options.tool_s), "weight": 1}
+        return {"turns": 1 + number % 3, "tool_s": min(0.5, tool_s), "model_s": min(0.5, model_s), "size": 1}
     if number % 50 == 1:
-        return {"turns": 100, "tool_s": options.tool_s / 10, "weight": 5}
-    return {"turns": 4 + number % 13, "tool_s": options.tool_s, "weight": 1}
+        return {"turns": 100, "tool_s": tool_s / 10, "model_s": model_s / 10, "size": 5}
+    return {"turns": 4 + number % 13, "tool_s": tool_s, "model_s": model_s, "size": 1}
 
 
 def add(state, part, role, content):
@@ -80,7 +82,7 @@ async def agent(episode):
     if not watcher:
         watcher.append(asyncio.create_task(watch_the_loop()))
     rollout, task, rng = episode.rollout, episode.task, random.Random(episode.rollout)
-    state = states[rollout] = episode.restored or first_state(rng, task["weight"])
+    state = states[rollout] = episode.restored or first_state(rng, task["size"])
     if episode.restored:
         seen.restored[rollout] = len(state["calls"])
 
@@ -94,10 +96,12 @@ async def agent(episode):
         while len(state["calls"]) < task["turns"]:
             due = time.time() + (tool_s := rng.expovariate(1 / task["tool_s"]))
             await asyncio.sleep(tool_s)
+            model_s = rng.expovariate(1 / task["model_s"])
+            more = episode.sampling | {"stub": {"latency_s": model_s}}
             reply = await client.chat.completions.create(
-                model="stub", messages=state["messages"], extra_body=episode.sampling
+                model="stub", messages=state["messages"], extra_body=more
             )
-            seen.calls.append((due, time.time()))
+            seen.calls.append((due + model_s, time.time()))
             add(state, "messages", "assistant", reply.choices[0].message.content)
             add(state, "messages", "user", output(rng, min(1000, 100 * options.kb)))
             state["calls"].append(reply.id)
@@ -176,7 +180,7 @@ def main():
             timed("save", runner.save, f"checkpoints/{step}", step)
             Path(f"checkpoints/{step}/weights").touch()
             time.sleep(SETTLE_S)
-            timed("publish", runner.publish, step, lambda: None)
+            timed("publish", partial(runner.publish, abort=bool(options.abort)), step, lambda: None)
             time.sleep(SETTLE_S)
             batch = list(islice(groups, BATCH))
         check_rows()
