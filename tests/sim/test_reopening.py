@@ -20,8 +20,8 @@ from tests.sim.stage import Scripts, perform
 script = Scripts()
 
 
-@script(Plant(Session.reopen_for, "if attempt.rollout in news", "if False"), "waited for the commit")
-@script(Plant(Session.reopen_for, "if attempt.rollout in news", "if True"), "was sent while c was prepared")
+@script(Plant(Session.reopen_for, "for rollout in news", "for rollout in ()"), "waited for the commit")
+@script(Plant(Session.reopen_for, "in news for", "in self._of_rollout for"), "was sent while c was prepared")
 @script(Plant(Gate.ready, "Stamp(self.open_epoch)", "Stamp(self.epoch)"), "was sent after the close")
 async def only_the_named_rollouts_go_on(stage):
     ready, late, paused = [await generating(stage, seconds) for seconds in (2, 6, 2)]
@@ -35,7 +35,7 @@ async def only_the_named_rollouts_go_on(stage):
     await paused.over
 
 
-@script(Plant(Session.reopen_for, "len(going) > MOST_PER_TURN", "True"), "A request stood aside")
+@script(Plant(Session._wake, "len(attempts) > MOST_PER_TURN", "True"), "A request stood aside")
 async def other_calls_do_not_stand_aside_for_one_rollouts_reply(stage):
     rollout = (await generating(stage, 1)).exchange.prompt.rollout
     prepared, worker = await stage.requests.prepare("c", 0, 28, "refuse"), stage.program(stage.workers[0])

@@ -156,7 +156,8 @@ def gather(process: Process, request: Gather, share: Share) -> Reply | Deferred[
         if not (found := completed(view, whole)):
             return Outdated()
         view.learn((whole := found).run)  # The asker's next question is for the shards here.
-        _tell_other_keepers(process, whole, share)
+        if not isinstance(whole, Reopen):
+            _tell_other_keepers(process, whole, share)
     elif whole.closing:
         process.rush.note(whole.closing, Step.CALLED)
     return _ask_all(process, request.workers, whole, abridged(view, whole), request.seconds)
@@ -193,7 +194,7 @@ def _ask_all(
     return gathered
 
 
-def _tell_other_keepers(process: Process, request: Observe | Poll | Reopen, share: Share) -> None:
+def _tell_other_keepers(process: Process, request: Observe | Poll, share: Share) -> None:
     led = (
         shard for shard, placement in enumerate(process.view.placements) if placement.leader == process.host
     )
