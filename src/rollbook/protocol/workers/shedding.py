@@ -4,14 +4,18 @@ An agent's URL names one worker, so load does not leave a slow host by itself. T
 a worker keeps follows from how long its requests wait now, beside the others'. It remembers only seconds, so
 no series of slow spells can wear that share down. Only those that are several times as late as the middle
 worker shed, which is never half of them, and none in a wave that all share.
-journal/shedding.md has the measurements.
+
+That leaves a slow worker with all the calls that it can just serve. A checkpoint's wave would then take it
+several times as long as the others. So once it has been late, it keeps only a share that fits its speed, for
+as long as the kernel says that it is slow.
+journal/shedding.md and journal/the-slowest-hosts-share.md have the measurements.
 """
 
 import asyncio
 import math
 from collections.abc import Callable
 from hashlib import blake2b
-from statistics import median_high
+from statistics import median_high, median_low
 from typing import NoReturn
 
 from rollbook.core.cluster import quarantine
@@ -35,6 +39,8 @@ _BELOW, _ABOVE, _LEAST = 0.5, 0.25, 0.05
 """The present share is within the first two of the lasting one, or the takers' load would swing."""
 _JAM_S = 0.5
 """With longer waits the share may fall further, and requests that are waiting already are sent on too."""
+_SLOW = 2 / 3
+"""Of the middle worker's speed. The share of a slower one falls with the square of its speed."""
 _ASKED, _ASK_LATE_S, _ASK_PROMPT_S = 8, 0.4, 5.0
 """It asks so many others, so often. A worker that has slowed down would need seconds for a first answer."""
 _WAVE_S = 2.5
@@ -58,10 +64,14 @@ class Shedding:
         process: Process,
         longest_wait_s: Callable[[], float] = float,
         send_away: Callable[[float], None] = lambda waited_s: None,
+        speed: Callable[[], float] = lambda: 1,
     ) -> None:
         """Replies go first, so a very slow worker starts no request. Only `longest_wait_s` shows that, and
         the requests that it took before it knew would wait for seconds but for `send_away`."""
         self._process, self._longest_wait_s, self._send_away = process, longest_wait_s, send_away
+        self._speed = speed
+        self._fitting = 1.0
+        """The share that fits its speed. It grows if the others are getting late themselves."""
         self.takers: list[str] = []
         """The workers that have room."""
         self._noted_at, self._total_s, self._count = -math.inf, 0.0, 0.0
@@ -73,7 +83,7 @@ class Shedding:
         """The share of its latest requests that it has in fact sent away. Not every client can be."""
         self._overslept_s = 0.0
         """How late its looks have come."""
-        self._ready = self._asking = False
+        self._ready = self._asking = self._is_slow = False
         self._asked_at = self._returned_at = self._redirected_at = self._grace_until = -math.inf
         process.view.listeners.append(self._observe)
 
@@ -91,7 +101,12 @@ class Shedding:
 
     @property
     def share(self) -> float:
-        """Of its rollouts, how many it keeps. A pause hides that it is slow, so the earlier share lasts."""
+        """Of its rollouts, how many it keeps."""
+        return min(self._fitting, self._bearable)
+
+    @property
+    def _bearable(self) -> float:
+        """The share that it can serve in time. A pause hides that it is slow, so the earlier share lasts."""
         most = min(self._ceiling, self._lasting + _ABOVE * (not self._paused))
         if now() < self._calm_from:
             return min(most, self._lasting)
@@ -113,7 +128,7 @@ class Shedding:
 
     def keeps_for_long(self, rollout: str) -> bool:
         """For a client that would stay away for minutes."""
-        return self.keeps(rollout) or _draw(rollout) < min(self._lasting, self._ceiling)
+        return self.keeps(rollout) or _draw(rollout) < min(self._lasting, self._ceiling, self._fitting)
 
     def note_redirect(self) -> None:
         """The first of a slow spell begins that spell's only grace."""
@@ -150,9 +165,10 @@ class Shedding:
             self._overslept_s += (moment - began - step_s - self._overslept_s) / _STEPS
             late_since = min(late_since, moment - self._longest_wait_s()) if is_late else math.inf
             if self._ready and moment >= self._calm_from and not self._paused:
-                change = (self.share if self.takers else 1) - self._lasting
+                change = (self._bearable if self.takers else 1) - self._lasting
                 self._lasting += change * min(1, (moment - began) / (_FALLS_S if change < 0 else _RISES_S))
-            if moment > late_since + _SPELL_S or self._ceiling < 1 or self._lasting < 1 - _COPING:
+            is_slow = self._ready and self._is_slow
+            if moment > late_since + _SPELL_S or self._ceiling < 1 or self._lasting < 1 - _COPING or is_slow:
                 ready_until = moment + _WATCH_S
             self._ready = moment < ready_until
             if not self._ready:
@@ -175,8 +191,14 @@ class Shedding:
         others = sorted(others, key=lambda each: _draw(process.name + each))[:_ASKED]
         replies = await every(ask(process.network, each, Feel(), timing.PEER) for each in others)
         answers = zip(others, replies, strict=True)
-        waits = {each: reply.waits_s for each, reply in answers if isinstance(reply, Effort)}
-        waits = {each: waits_s for each, waits_s in waits.items() if waits_s < math.inf}
-        self._bar_s = max(_LATE_S, _TIMES_USUAL * median_high(waits.values())) if waits else math.inf
-        self.takers = [each for each, waits_s in waits.items() if waits_s <= self._bar_s / 3]
+        heard = {each: it for each, it in answers if isinstance(it, Effort) and it.waits_s < math.inf}
+        usual_s = median_high([each.waits_s for each in heard.values()] or [math.inf])
+        least_speed = _SLOW * median_low([each.speed for each in heard.values()] or [0])
+        self._bar_s, speed = max(_LATE_S, _TIMES_USUAL * usual_s), self._speed()
+        self.takers = [
+            each for each, it in heard.items() if it.waits_s <= self._bar_s / 3 and it.speed >= least_speed
+        ]
+        self._is_slow = speed < least_speed
+        fitting = (speed / least_speed) ** 2 * self._bar_s / _LATE_S if self._is_slow else 1
+        self._fitting = min(1, max(_LEAST, fitting))
         self._asking = False
