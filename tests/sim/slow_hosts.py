@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster.run import Run
 from rollbook.protocol.messages import Effort
+from rollbook.protocol.speed import Speed
 from rollbook.protocol.waiting import Crew, now
 from rollbook.protocol.workers.shedding import Shedding
 
@@ -36,7 +37,9 @@ class Worker:
         process = SimpleNamespace(
             name=self.name, host=host, view=view, network=network, crew=Crew(), quarantine_s=30
         )
-        self.shedding = rule(process, self._longest_wait_s, self._send_away)
+        self._ran_s = self._queued_s = 0.0
+        self.known_speed = Speed(lambda: (self._ran_s, self._queued_s * fleet.kernel_knows, 0, 0))
+        self.shedding = rule(process, self._longest_wait_s, self._send_away, self.known_speed)
         process.crew.spawn(self.shedding.run())
 
     def _longest_wait_s(self):
@@ -69,16 +72,20 @@ class Worker:
         self._busy = bool(queue := self.let_go or self.replies or self.requests)
         if queue:
             _, cpu_s, done, _ = queue.popleft()
-            asyncio.get_running_loop().call_later((cpu_s + self._owed_s) / self.speed, self._next, done)
-            self._owed_s = 0
+            cpu_s, self._owed_s = cpu_s + self._owed_s, 0
+            asyncio.get_running_loop().call_later(cpu_s / self.speed, self._next, done)
+            self._ran_s += cpu_s
+            self._queued_s += cpu_s / self.speed - cpu_s
 
 
 class Fleet:
-    def __init__(self, hosts, load, *, seed=0, uneven=0, rule=Shedding, wave=None):
+    def __init__(self, hosts, load, *, seed=0, uneven=0, rule=Shedding, wave=None, kernel_knows=False):
         """`load` is the share of a worker at full speed that its agents take, give or take `uneven` of it.
 
         With `wave`, calls are stored during a pause, and each then costs that share of a step to let go.
+        With `kernel_knows`, a slow worker waits for a core. Otherwise its core is slow.
         """
+        self.kernel_knows = kernel_knows
         names, self.random = [f"h{at}" for at in range(hosts)], Random(seed)
         run = Run("c", tuple(names), 1, roster={f"{name}/w0": at for at, name in enumerate(names)})
         self.view = SimpleNamespace(run=run, listeners=[])
@@ -94,7 +101,8 @@ class Fleet:
 
     def feel(self, peer, request):
         answer = (loop := asyncio.get_running_loop()).create_future()
-        effort = Effort(0, 0, 0, waits_s=self._named[peer].shedding.waits_s)
+        worker = self._named[peer]
+        effort = Effort(0, 0, 0, waits_s=worker.shedding.waits_s, speed=worker.known_speed())
         loop.call_later(0.01, answer.set_result, effort)
         return answer
 

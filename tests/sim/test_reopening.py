@@ -52,6 +52,22 @@ async def other_calls_do_not_stand_aside_for_one_rollouts_reply(stage):
     await commit(stage, prepared)
 
 
+@script(Plant(Session._wake, "not self._snapshotted", "self.gate.admits"), "A request stood aside")
+async def nor_do_they_for_the_few_that_are_left_to_the_commit(stage):
+    await generating(stage, 1)
+    prepared, worker = await stage.requests.prepare("c", 0, 28, "refuse"), stage.program(stage.workers[0])
+    await stage.requests.reopen("c", prepared.epoch, ["another"], admit=True)
+    await asyncio.sleep(2)
+
+    async def at_the_commit():
+        await worker.session._reopened.until(lambda: not worker.session.gate.closed)
+        return worker.scheduler._reopening
+
+    stood_aside = stage.start(stage.workers[0], at_the_commit())
+    await commit(stage, prepared)
+    assert not await stood_aside, "A request stood aside."
+
+
 @script(Plant(Coordinator.reopen_for, "else timing.WORKER_SILENCE", "else timing.PING_REPLY"), "had no word")
 async def a_slow_worker_is_waited_for_when_the_trainer_asks_who_is_quiet(stage):
     async def late(request):

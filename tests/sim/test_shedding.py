@@ -113,3 +113,47 @@ async def test_it_copes_only_if_it_really_sends_a_fair_share_of_its_calls_away(e
         await asyncio.sleep(every_s)
         worker.shedding.note_redirect()
     assert worker.shedding.is_coping == spared
+
+
+async def with_a_slow_host(speed, hosts=12, load=0.45, **more):
+    fleet = Fleet(hosts, load, wave=0.1, **more)
+    fleet.workers[0].speed = speed
+    await asyncio.sleep(30)
+    return fleet
+
+
+@in_virtual_time
+async def test_a_host_that_gets_a_third_of_its_cores_hardly_lengthens_a_wave():
+    async def longest_s(speed, **more):
+        fleet = await with_a_slow_host(speed, **more)
+        return max([(await fleet.stall(10, 11))[0] for _ in range(3)])
+
+    calm_s, known_s, unknown_s = await asyncio.gather(
+        longest_s(1), longest_s(1 / 3, kernel_knows=True), longest_s(1 / 3)
+    )
+    assert known_s < 1.25 * calm_s and unknown_s > 1.5 * calm_s
+
+
+@in_virtual_time
+async def test_its_load_stays_away_while_it_is_slow_though_prompt_and_then_comes_back():
+    fleet = await with_a_slow_host(1 / 3, kernel_knows=True)
+    slow, rollouts = fleet.workers[0], [f"r{number}" for number in range(400)]
+    for _ in range(12):
+        await asyncio.sleep(5)
+        assert slow.shedding.under_way and sum(map(slow.shedding.keeps_for_long, rollouts)) < 160
+    assert not any(slow.name in each.shedding.takers for each in fleet.workers)
+    slow.speed = 1
+    await asyncio.sleep(20)
+    assert not slow.shedding.under_way
+
+
+@in_virtual_time
+async def test_a_slow_host_that_was_never_late_keeps_its_calls():
+    assert not (await (await with_a_slow_host(0.5, load=0.05, kernel_knows=True)).watch(30)).moved
+
+
+@in_virtual_time
+async def test_a_slow_host_keeps_all_that_it_can_serve_if_the_others_have_no_room():
+    fleets = [with_a_slow_host(1 / 3, 3, 0.7, kernel_knows=knows) for knows in (True, False)]
+    known, unknown = await asyncio.gather(*(each.watch(60) for each in await asyncio.gather(*fleets)))
+    assert known.moved < 1.15 * unknown.moved and known.per_s > 0.98 * unknown.per_s
