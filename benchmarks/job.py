@@ -3,15 +3,16 @@
     python benchmarks/job.py                       # 4,000 rollouts, with snapshots of 1 KB.
     python benchmarks/job.py --kb 100 ../old       # Another checkout's rollbook, with its own environment.
     python benchmarks/job.py --rolling 64
-    python benchmarks/job.py --model-s 40 --tool-s 1 --warm-s 20 --abort 0  # Nearly all are in calls.
+    python benchmarks/job.py --model-s 40 --tool-s 1 --warm-s 20 --publish 0  # Most are in calls.
 
 The job takes its steps, is killed, and is run again for one more. Each call tells the stub how long to take.
 A call's wait is all that it took beyond that, from when its tool was due to end, so a blocked loop counts.
-It needs four free cores, and ports 8400 to 9399.
+Calls from the first rush, as all agents start, are left out. It needs four free cores.
 """
 
 import argparse
 import json
+import math
 import signal
 import statistics
 import subprocess
@@ -36,9 +37,10 @@ OPTIONS = {
     "model_s": (0.5, "the mean time of a reply"),
     "step_s": (4.0, "the time of a training step"),
     "warm_s": (5.0, "before the first step"),
-    "abort": (1, "0 has `publish` keep the replies under way, so that their new tries meet no save"),
+    "publish": (1, "0 leaves it out, since a long reply that it has aborted is still late at the next save"),
     "hosts": (3, "of the cluster"),
     "workers": (1, "on each host"),
+    "port": (8400, "the first of 1,000"),
 }
 AFTER_S = 1.0
 """A reply that is due so soon after a save may still have met it."""
@@ -56,6 +58,7 @@ def run_job(folder, options, name, saves):
 def run_both_jobs(folder, options):
     stub = "--stub-args=--vary"
     shape = f"--hosts={options.hosts}", f"--workers={options.workers}", f"--shards={2 * options.hosts}"
+    shape += (f"--port={options.port}",)
     command = [python_of(options.checkout), "-m", "rollbook", "up", "--dir", folder / "run", stub, *shape]
     with running(
         [*command, "--json"], env=environment(options.checkout), stdout=subprocess.DEVNULL
@@ -89,9 +92,11 @@ def problems(killed, resumed):
 
 def phases(job, name):
     """Each with the waits of the calls that met it, and the longest that the agents' loop was blocked."""
+    warm = next(each["began"] for each in job.phases if each["name"] == "train")
     for phase in (SimpleNamespace(**each) for each in job.phases if each["name"] == name):
         began, ended = phase.began, phase.ended + (0 if name == "train" else AFTER_S)
-        calls = [(due, end) for due, end in job.calls if name != "train" or end < ended]  # Not the save's.
+        last = ended if name == "train" else math.inf  # A call that outlasts it has met the save.
+        calls = [(due, end) for asked, due, end in job.calls if asked > warm and end < last]
         phase.waits = [end - due for due, end in calls if due < ended and end > began]
         phase.wait_s, phase.took_s = max(phase.waits, default=0), phase.ended - began
         phase.block_s = max((end - due for due, end in job.blocks if due < ended and end > began), default=0)
@@ -110,7 +115,8 @@ def report(killed, resumed):
             f"{each.kb:8.1f} {each.mb:4} {each.peak_mb:7}  {each.snapshots}"
         )
     for name, label in ("train", "With no save"), ("publish", "publish"):
-        found = [*phases(killed, name)]
+        if not (found := [*phases(killed, name)]):
+            continue
         waits = [wait for each in found for wait in each.waits]
         print(
             f"{label}: {statistics.median(each.took_s for each in found):.2f} s, "

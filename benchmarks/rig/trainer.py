@@ -14,7 +14,6 @@ import signal
 import sys
 import time
 from collections import defaultdict
-from functools import partial
 from itertools import count, islice
 from pathlib import Path
 from types import SimpleNamespace
@@ -101,7 +100,7 @@ async def agent(episode):
             reply = await client.chat.completions.create(
                 model="stub", messages=state["messages"], extra_body=more
             )
-            seen.calls.append((due + model_s, time.time()))
+            seen.calls.append((due, due + model_s, time.time()))
             add(state, "messages", "assistant", reply.choices[0].message.content)
             add(state, "messages", "user", output(rng, min(1000, 100 * options.kb)))
             state["calls"].append(reply.id)
@@ -180,8 +179,9 @@ def main():
             timed("save", runner.save, f"checkpoints/{step}", step)
             Path(f"checkpoints/{step}/weights").touch()
             time.sleep(SETTLE_S)
-            timed("publish", partial(runner.publish, abort=bool(options.abort)), step, lambda: None)
-            time.sleep(SETTLE_S)
+            if options.publish:
+                timed("publish", runner.publish, step, lambda: None)
+                time.sleep(SETTLE_S)
             batch = list(islice(groups, BATCH))
         check_rows()
         asyncio.run_coroutine_threadsafe(report_and_die(), watcher[0].get_loop()).result()
