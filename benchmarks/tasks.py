@@ -108,7 +108,9 @@ def measure(root, tasks, kind):
         began, cpu_s = time.monotonic(), time.process_time()
         yield
         took_s, cpu_s = time.monotonic() - began, time.process_time() - cpu_s
-        line = f"{kind:8} {tasks:6} {phase:12} {count:6} {took_s:8.2f} {cpu_s:8.2f} {1000 * cpu_s / count:9.3f}"
+        line = (
+            f"{kind:8} {tasks:6} {phase:12} {count:6} {took_s:8.2f} {cpu_s:8.2f} {1000 * cpu_s / count:9.3f}"
+        )
         print(line, flush=True)
 
     def take(groups, count):

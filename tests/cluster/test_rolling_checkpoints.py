@@ -118,6 +118,19 @@ def test_its_end_lets_the_held_replies_go(scene, how):
     assert scene.checkpoint().take().kinds() == {call: "delivered"}
 
 
+def test_a_hold_that_does_not_wait_leaves_a_sending_rollouts_replies_stopped(scene):
+    slow, quick = scene.agents(2)
+    quick.turn()
+    exchange, _ = slow.being_sent()
+    roll = Roll(scene)
+    assert roll.hold(slow, quick, wait=False) == ["sending", "held"]
+    assert roll.uncut()[slow.rollout] and roll.tokens.keys() == {quick.rollout}
+    exchange.reset()
+    assert roll.hold(slow) == ["held"]
+    assert roll.release(slow, quick) == ["cut", "cut"]
+    assert roll.commit().ok()["progress"]["lapses"] == 0
+
+
 def test_bad_requests_change_nothing(scene):
     roll, once = Roll(scene), {"rollout": "r", "token": 1}
     for action, body in [
@@ -125,6 +138,7 @@ def test_bad_requests_change_nothing(scene):
         ("hold", {}),
         ("hold", {"rollouts": ["a b"]}),
         ("hold", {"rollouts": [f"r{number}" for number in range(1001)]}),
+        ("hold", {"rollouts": ["r"], "when": "in_call", "wait": False}),
         ("release", {"rollouts": [once, once]}),
         ("release", {"rollouts": [once | {"token": 2**64}]}),
     ]:

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +16,7 @@ import pytest
 
 from rollbook import AsyncRollbook, CheckpointRefused, Unavailable
 from rollbook.client import Hold, Roll, rolling
+from rollbook.core.cluster.placement import shard_of
 from tests.cluster.support import begun
 from tests.cluster.support import book as book
 from tests.operations.support import scrape, total
@@ -47,6 +48,62 @@ def test_each_rollout_is_released_while_anothers_snapshot_still_runs(scene, book
     found = book.get_checkpoint(checkpoint.name)
     assert (found.metadata, found.rolling, found.progress.cut) == ({"cursor": 7}, True, 2)
     assert found.snapshots == {agent.rollout: f"snap-{agent.rollout}" for agent in (quick, slow)}
+
+
+def requests_of(monkeypatch, verb):
+    """The rollouts or holds of each such request, with its options."""
+    real, seen = getattr(AsyncRollbook, verb), []
+
+    async def noted(self, name, items, **options):
+        seen.append((items := list(items), options))
+        return await real(self, name, items, **options)
+
+    monkeypatch.setattr(AsyncRollbook, verb, noted)
+    return seen
+
+
+async def test_rollouts_share_their_holds_and_releases_but_no_hold_spans_shards(scene, monkeypatch):
+    client, name = AsyncRollbook.from_dir(scene.cluster.dir), scene.checkpoint().name
+    own = {agent.rollout for agent in scene.agents(300)}
+    await asyncio.gather(*(client.start(rollout, max_calls=9) for rollout in own))
+    holds, releases = requests_of(monkeypatch, "hold"), requests_of(monkeypatch, "release")
+
+    async def snapshot(rollout):
+        return rollout.upper()
+
+    async with client.rolling(name) as roll:
+        await roll.each(snapshot, only=own.__contains__)
+        roll.without += await roll.uncut()
+    assert roll.snapshots == {rollout: rollout.upper() for rollout in own}
+    assert len(releases) <= len(holds) <= len(own) / 3
+    shards = len(scene.cluster.get("/v1/timeline").ok()["homes"])
+    assert all(len({shard_of(each, shards) for each in rollouts}) == 1 for rollouts, _ in holds)
+
+
+async def test_a_rollout_whose_reply_is_being_sent_waits_for_that_alone(scene, monkeypatch):
+    client, shards = (
+        AsyncRollbook.from_dir(scene.cluster.dir),
+        scene.cluster.get("/v1/timeline").ok()["homes"],
+    )
+    by_shard = defaultdict(list)
+    for agent in begun(scene, len(shards) + 1):
+        by_shard[shard_of(agent.rollout, len(shards))].append(agent)
+    slow, quick, *_ = max(by_shard.values(), key=len)
+    exchange, _ = slow.being_sent()
+    holds, own = requests_of(monkeypatch, "hold"), {slow.rollout, quick.rollout}
+
+    async def snapshot(rollout):
+        if rollout == quick.rollout:
+            exchange.reset()
+
+    async with client.rolling(scene.checkpoint().name) as roll:
+        await roll.each(snapshot, only=own.__contains__)
+        roll.without += await roll.uncut()
+    assert roll.snapshots.keys() == own
+    assert [(set(rollouts), how.get("wait", True)) for rollouts, how in holds[:2]] == [
+        (own, False),
+        ({slow.rollout}, True),
+    ]
 
 
 def test_a_snapshot_has_three_tries_and_only_the_one_that_counted_is_kept(scene, book, caplog):

@@ -7,11 +7,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from copy import copy
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Self, get_args
 
 from rollbook.client import cancellation
 from rollbook.client.attempt import Attempt
+from rollbook.client.batches import RUN, Batches, in_runs
 from rollbook.client.cancellation import despite_cancellation
+from rollbook.client.cluster import shard_of
 from rollbook.client.errors import CheckpointRefused, RollbookError
 from rollbook.client.records import Checkpoint, Hold
 from rollbook.client.snapshots import RETRY_S, TRIES, Snapshot, awaitable, require_usable, try_once
@@ -68,10 +71,37 @@ class _Moment:
         return cls(when if callable(when) else lambda _: when, wait_s, only or (lambda _: True), ask_s)
 
 
+class _Shared:
+    """The requests of one `each`. It has one task for each rollout, and those share them."""
+
+    def __init__(self, book: CheckpointSteps, roll: Checkpoint, on_doubt: OnDoubt, shards: int) -> None:
+        self._hold = partial(book.hold, roll.name, epoch=roll.epoch, on_doubt=on_doubt)
+        self._shards = shards
+        # A hold that waits its turn has not begun, but a release that waited would keep a reply back.
+        self._holds = Batches[int, str](lambda _, rollouts: self._hold(rollouts, wait=False), in_turn=True)
+        self._releases = Batches[bool, Hold](
+            lambda ok, holds: book.release(roll.name, holds, epoch=roll.epoch, ok=ok), in_turn=False
+        )
+
+    async def hold(self, rollout: str) -> list[Hold]:
+        """It shares with its own shard's rollouts, and waits alone for a reply that is being sent.
+
+        So no slow shard and no slow reader keeps another rollout held.
+        """
+        hold = await self._holds.ask(shard_of(rollout, self._shards), rollout)
+        return await self._hold([rollout]) if hold.state == "sending" else [hold]
+
+    async def release(self, hold: Hold, ok: bool) -> list[Hold]:
+        return [await self._releases.ask(ok, hold)]
+
+    async def close(self) -> None:
+        await asyncio.gather(*self._holds.cancel(), *self._releases.cancel(), return_exceptions=True)
+
+
 class Roll(Attempt):
     """It commits if the block ends well, and aborts if it raises."""
 
-    __slots__ = ("_on_doubt", "_tries", "_turns")
+    __slots__ = ("_on_doubt", "_shared", "_tries", "_turns")
 
     def __init__(
         self,
@@ -98,6 +128,8 @@ class Roll(Attempt):
         self._tries: dict[str, _Try] = {}
         self._turns: dict[str, object] = {}
         """Which `each` is at work on a rollout, since two may overlap."""
+        self._shared: _Shared | None = None
+        """Only the copy that `each` works with has one, and that asks for one rollout at a time."""
         if opened:
             self.prepared, self._entered = opened, True
 
@@ -141,16 +173,18 @@ class Roll(Attempt):
         await self._settle([rollout for rollout, each in self._tries.items() if each.given_up])
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
         rollouts = [each for each in await self.uncut() if each not in given_up and moment.only(each)]
-        rollouts.sort()  # They are listed shard by shard, and one shard would get every hold for a while.
+        rollouts = in_runs(rollouts, shards := await self._book._shards(), at_once)
         began = time.monotonic()
         try:
             async with (
-                self._busy() as roll,
+                self._busy(shards) as roll,
                 awaitable(snapshot) as take,
                 asyncio.TaskGroup() as tasks,
             ):
                 for number, rollout in enumerate(rollouts):
-                    await asyncio.sleep(began + over_s * number / len(rollouts) - time.monotonic())
+                    early_s = began + over_s * number / len(rollouts) - time.monotonic()
+                    if early_s > 0 or number % RUN == 0:
+                        await asyncio.sleep(early_s)
                     await room.acquire()
                     tasks.create_task(roll._cut(rollout, take, moment, room))
         except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
@@ -172,25 +206,33 @@ class Roll(Attempt):
         self, rollouts: Iterable[str], *, when: When = "now", wait_s: float | None = None
     ) -> list[Hold]:
         """Keep replies from these rollouts. Snapshot those that are `held`, and release them."""
+        if self._shared and when == "now":
+            return await self._shared.hold(*rollouts)
         return await self._book.hold(
             self.name, rollouts, epoch=self.opened.epoch, on_doubt=self._on_doubt, when=when, wait_s=wait_s
         )
 
     async def release(self, holds: Iterable[Hold], *, ok: bool = True) -> list[Hold]:
         """Send their held replies. Without `ok` the snapshots failed, and the rollouts stay uncut."""
+        if self._shared:
+            (hold,) = holds
+            return await self._shared.release(hold, ok)
         return await self._book.release(self.name, holds, epoch=self.opened.epoch, ok=ok)
 
     @asynccontextmanager
-    async def _busy(self) -> AsyncIterator[Self]:
+    async def _busy(self, shards: int) -> AsyncIterator[Self]:
         """A copy for many requests on this event loop. Its results go in this one's lists."""
         busy = copy(self)
         async with self._book._kept_open() as busy._book:
-            yield busy
+            busy._shared = shared = _Shared(busy._book, self.opened, self._on_doubt, shards)
+            try:
+                yield busy
+            finally:
+                await shared.close()
 
     async def _cut(
         self, rollout: str, take: Callable[[str], Awaitable[Any]], moment: _Moment, room: asyncio.Semaphore
     ) -> None:
-        """It has a request to itself, since in a batch it would stay held while the slowest one settled."""
         try:
             while self._turns.setdefault(rollout, room) is not room:
                 await asyncio.sleep(RETRY_S)

@@ -21,6 +21,8 @@ class CheckpointSteps(Protocol):
 
     def _kept_open(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 
+    async def _shards(self) -> int: ...
+
     def _relayed(self) -> AbstractAsyncContextManager["CheckpointSteps"]: ...
 
     async def prepare(
@@ -49,6 +51,7 @@ class CheckpointSteps(Protocol):
         on_doubt: OnDoubt = ...,
         when: When = ...,
         wait_s: float | None = ...,
+        wait: bool = ...,
     ) -> list[Hold]: ...
 
     async def release(self, name: str, holds: Iterable[Hold], *, epoch: int, ok: bool) -> list[Hold]: ...

@@ -73,6 +73,12 @@ class Timeline:
             return self.number
         return await self._ask(transport)
 
+    async def shards(self, transport: Transport) -> int:
+        """How many the cluster has."""
+        if self._told is None:
+            await self._ask(transport)
+        return len(self._told or ()) or 1
+
     async def _ask(self, transport: Transport) -> int:
         _, answer = await transport.request("GET", "/v1/timeline")
         present = parse(Present, answer)

@@ -42,6 +42,9 @@ class Requests(ClientBase):
             kept._every_worker = transport.abreast(len(self._cluster.urls))
             yield kept
 
+    async def _shards(self) -> int:
+        return await self._timeline.shards(self._transport)
+
     async def timeline(self) -> int:
         """The timeline that this client works in: the run's at its first use, or one that it has entered."""
         return await self._timeline.resolve(self._transport)

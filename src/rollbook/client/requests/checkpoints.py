@@ -196,12 +196,14 @@ class CheckpointRequests(Requests):
         on_doubt: OnDoubt = "refuse",
         when: When = "now",
         wait_s: float | None = None,
+        wait: bool = True,
     ) -> list[Hold]:
         """From its answer, no reply reaches those that are `held`. It waits for the slowest of them.
 
         With `in_call`, one whose agent is not waiting for the model within `wait_s` is `working` instead.
+        Without `wait`, one that is `sending` says so at once. Its replies are stopped, so hold it again.
         """
-        body = await self._attempt(name, epoch) | {"on_doubt": on_doubt}
+        body = await self._attempt(name, epoch) | {"on_doubt": on_doubt} | ({} if wait else {"wait": False})
         body |= ({} if when == "now" else {"when": when}) | ({} if wait_s is None else {"wait_s": wait_s})
         return await self._roll(name, "hold", body, distinct(rollouts))
 

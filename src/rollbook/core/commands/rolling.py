@@ -28,6 +28,8 @@ class Hold(Message):
     """For each open request whose client has been heard from, the token of a hold that had begun by then."""
     checking: bool = False
     """A rollout with `unheard` requests stays held even on the last try, since those will be checked."""
+    waits: bool = True
+    """The leader keeps its answer for a moment if some are unsettled, until it is worth asking again."""
 
 
 class Released(Struct, array_like=True, gc=False):

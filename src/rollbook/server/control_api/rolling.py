@@ -38,7 +38,7 @@ async def hold(request: Request) -> dict[str, Any]:
     roller = await request.roller(body.timeline)
     rollouts = [checked_name("rollout", name) for name in body.rollouts]
     how = body.on_doubt, body.wait_s, lambda: request.http.transport is None
-    return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, *how))
+    return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, *how, waits=body.wait))
 
 
 async def release(request: Request) -> dict[str, Any]:
