@@ -39,6 +39,8 @@ class Notices:
         self._cluster_has_one = False
         self._looking: asyncio.Task[None] | None = None
         self._witness: _Witness | None = None
+        self._gap: tuple[str, asyncio.Task[None]] | None = None
+        """The last that `begin_gap` began, after its checkpoint's name."""
 
     def note(self) -> None:
         """Any thread may call it, and a signal handler."""
@@ -77,6 +79,21 @@ class Notices:
         await asyncio.sleep(GAP_S)
         await self._look()
         await self.passed()
+
+    def begin_gap(self, checkpoint: str) -> None:
+        """Call it once the checkpoint has all of its snapshots, so that the gap overlaps its commit."""
+        if self._gap:
+            self._gap[1].cancel()
+        self._gap = checkpoint, asyncio.create_task(self.settle())
+        self._gap[1].add_done_callback(lambda gap: gap.cancelled() or gap.exception())  # Nobody may need it.
+
+    async def settle_after(self, *checkpoints: str) -> None:
+        """Returns once `count` has every preemption whose first signal came before their last snapshots."""
+        if self._gap and checkpoints == self._gap[:1]:
+            (_, gap), self._gap = self._gap, None
+            await gap
+        else:
+            await self.settle()
 
     def close(self) -> None:
         if self._witness:

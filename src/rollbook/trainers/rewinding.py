@@ -64,7 +64,7 @@ async def doubted(job: Job, tasks: Collection[Task], *checkpoints: str) -> set[T
     fresh = {task: task.cut_from for task in tasks if task.cut_from and task.cut_from[0] in checkpoints}
     if not fresh:
         return set()
-    await job.notices.settle()
+    await job.notices.settle_after(*checkpoints)
     count = job.notices.count
     await give_up_the_struck(job, tasks)
     return {task for task, (_, agent, began) in fresh.items() if began < count and not task.is_playing(agent)}

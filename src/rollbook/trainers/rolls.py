@@ -121,6 +121,8 @@ async def rolling(
             await roll.each(with_last_snapshot, at_once=ASYNC_AT_ONCE, only=passed_over.__contains__)
         if pause and pause.left_s < 0:
             raise TooManyForAPause
+        if cuts:
+            job.notices.begin_gap(name)  # No `cut` may follow this.
         # A listing for each snapshot would cost too much, so one tells which agents have begun to fork.
         unasked = {
             one for one, cut in cuts.items() if cut and not (cut.outcome or by_rollout[one].makes_forks)
