@@ -62,5 +62,17 @@ def _reap(process: subprocess.Popen[bytes]) -> None:
 
 
 def _any_runs(group: int) -> bool:
-    statuses = (host.status_of(pid) for pid in os.listdir("/proc") if pid.isdecimal())
-    return any(fields and fields[2] == str(group) and fields[0] in "RS" for fields in statuses)
+    """Replies wait for this. So it reads only the group's files, and leaves the listing to a program.
+
+    Python gives up its lock for each file and for each entry of a folder, and then queues for it again.
+    """
+    pids = map(int, host.run("/bin/sh", "-c", "cd /proc && echo [0-9]*").split())
+    statuses = (host.status_of(pid) for pid in pids if _group_of(pid) == group)
+    return any(fields and fields[0] in "RS" for fields in statuses)
+
+
+def _group_of(pid: int) -> int | None:
+    try:
+        return os.getpgid(pid)
+    except (ProcessLookupError, PermissionError):
+        return None
