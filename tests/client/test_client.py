@@ -61,7 +61,7 @@ class Worker:
     """Gives its answers in order, repeating the last. An answer is a body, or a status and a body."""
 
     def __init__(self, answers, probes_first):
-        self.requests = []
+        self.requests, self.connections = [], set()
         self.timeline, self.homes, self.more, self.glances = 3, [], {}, 0
         self._answers = list(answers)
         self._probes_left = probes_first
@@ -77,6 +77,7 @@ class Worker:
             self.glances += 1
             return web.json_response({"timeline": self.timeline, "homes": self.homes} | self.more)
         self.requests.append((request.raw_path, await request.json() if request.can_read_body else None))
+        self.connections.add(request.protocol)
         while self._probes_left > 0:
             await asyncio.sleep(0.01)
         answer = self._answers.pop(0) if len(self._answers) > 1 else self._answers[0]
@@ -837,3 +838,19 @@ def test_a_commit_that_is_asked_again_cannot_change_what_its_first_try_had(worke
         "must_exist": ["r"],
         "request_id": ANY,
     }
+
+
+@pytest.mark.parametrize("kind", ["start", "samples"])
+async def test_overlapping_requests_about_rollouts_share_connections_and_leave_none_open(worker, kind):
+    served = worker(
+        {"rollout": "r", "state": "live"} if kind == "start" else lines({"end": True, "count": 0})
+    )
+    client = AsyncRollbook(served.url, TOKEN)
+
+    async def one_after_another(name):
+        for number in range(25):
+            await getattr(client, kind)(f"{name}-{number}", timeline=3)
+
+    await asyncio.gather(*map(one_after_another, "abcd"))
+    assert len(served.requests) == 100 and len(served.connections) <= 4
+    await asyncio.to_thread(until, lambda: not any(each.transport for each in served.connections), "closing")

@@ -15,6 +15,7 @@ from rollbook.trainers.sandboxes import (
     SandboxLost,
     SnapshotMissing,
     check_driver,
+    host,
 )
 from rollbook.trainers.sandboxes.local import VERSION
 from tests.support.waiting import until
@@ -33,6 +34,16 @@ def driver(tmp_path):
 
 def test_it_keeps_the_protocols_promises(driver):
     check_driver(driver)
+
+
+def test_a_snapshot_and_a_stop_read_the_status_of_the_sandboxs_own_processes_alone(driver, monkeypatch):
+    driver.start("a", WAITS, CALLER)
+    real, read = host.status_of, set()
+    monkeypatch.setattr(host, "status_of", lambda pid: read.add(int(pid)) or real(pid))
+    supervisor = driver.pid("a")
+    driver.snapshot("a", "s")
+    driver.stop("a")
+    assert supervisor in read and len(read) <= 2
 
 
 def test_the_check_fails_a_driver_whose_copies_keep_the_originals_key(tmp_path):

@@ -4,12 +4,13 @@ import asyncio
 import itertools
 import json
 import shutil
+from concurrent.futures import Future
 
 import pytest
 
 from rollbook import Rollbook, RollbookError, Runner
-from rollbook.trainers import AgentFailed
-from rollbook.trainers.groups import Pace
+from rollbook.trainers import AgentFailed, Result
+from rollbook.trainers.groups import Feed, Pace, Record
 from rollbook.trainers.publishing import ModelServers
 from tests.support.cluster import running_cluster
 from tests.support.waiting import PATIENCE_S, until
@@ -38,6 +39,32 @@ def test_each_task_gives_one_group_and_only_so_many_are_under_way(launch):
         assert len({each.rollout for each in group.results}) == 3
         assert group.results[0].samples[0].spans[0].sampling["temperature"] == 0.5
     assert sorted(keys) == list(range(7))
+
+
+def test_the_oldest_group_that_has_ended_is_found_with_no_look_at_the_others():
+    class Counted(Future):
+        def done(self):
+            looks.append(self)
+            return super().done()
+
+    def end(*numbers):
+        for key in (f"{number}/{member}" for number in numbers for member in (1, 0)):
+            started[key].set_result(Result(key, 1, []))
+
+    def begin(key, _):
+        started[key] = Counted()
+        if key == "99/1":
+            end(99)
+        return started[key]
+
+    looks, started = [], {}
+    groups = Feed(begin, lambda _: None, lambda: 0, Record(), 2, 100, None, None).groups(tasks(100))
+    assert next(groups).key == 99
+    looks.clear()
+    end(98, 50, 97)
+    started["0/0"].set_result(Result("0/0", 1, []))
+    assert [next(groups).key for _ in range(3)] == [50, 97, 98]
+    assert len(looks) < 20
 
 
 @pytest.mark.parametrize("max_lag", [0, 2])

@@ -168,6 +168,30 @@ def test_a_save_has_every_task_though_one_ends_in_each_of_its_gaps(either, tmp_p
     assert all(map(cut.has, "abcde"))
 
 
+def test_a_saves_one_gap_begins_after_its_last_snapshot_and_before_its_commit(launch, tmp_path, monkeypatch):
+    class Noting(Chatter):
+        async def snapshot(self, name, state):
+            await asyncio.sleep(0.2 if name == "c" else 0)
+            events.append("snapshot")
+            return state
+
+    async def settle(self, real=Notices.settle):
+        events.append("gap")
+        await real(self)
+
+    async def commit(self, *arguments, real=AsyncRollbook.commit, **options):
+        found = await real(self, *arguments, **options)
+        events.append("commit")
+        return found
+
+    runner, events = launch(agent := Noting(stuck="abc"), snapshots_at_once=2), []
+    get_stuck(runner, agent, *"abc")
+    monkeypatch.setattr(Notices, "settle", settle)
+    monkeypatch.setattr(AsyncRollbook, "commit", commit)
+    runner.save(tmp_path / "0", 0)
+    assert events[:5] == ["snapshot"] * 3 + ["gap", "commit"] and events.count("gap") == 1
+
+
 async def under_lock(saver, work):
     async with saver.lock:
         return await work
