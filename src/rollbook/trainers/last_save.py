@@ -36,13 +36,22 @@ class Cut:
         progress = self.file.tasks.get(key)
         return bool(progress and progress.rollout == rollout and progress.outcome)
 
-    def changes(self, last: "Cut | None") -> tuple[int, int]:
-        """How many tasks have come further than in `last`, and how many would have to start again."""
-        still = {key for key, progress in self.file.tasks.items() if progress.taken_in}
-        keys = {*self.file.tasks, *(last.file.tasks if last else ())} - still
-        pairs = [(last and last.reached(key), self.reached(key)) for key in keys]
-        ahead = sum(1 for before, now in pairs if now and now != before)
-        return ahead, sum(1 for before, now in pairs if before and not now)
+    def lost(self, last: "Cut | None") -> int:
+        """How many tasks would have to start again, though they would not from `last`."""
+        if not last:
+            return 0
+        bare = [key for key in last.file.tasks if not self.reached(key)]
+        return sum(1 for key in bare if last.reached(key) and not self._is_still(key))
+
+    def ahead(self, last: "Cut") -> int:
+        """How many tasks have come further than in `last`."""
+        moved = [key for key in self.file.tasks if not self._is_still(key)]
+        return sum(1 for key in moved if self.reached(key) not in (None, last.reached(key)))
+
+    def _is_still(self, key: str) -> bool:
+        """It has the snapshot of an earlier save."""
+        progress = self.file.tasks.get(key)
+        return bool(progress and progress.taken_in)
 
 
 @dataclass
