@@ -24,6 +24,8 @@ from rollbook.trainers.snapshotting import (
 from rollbook.trainers.tasks import Job, SharedPause, Task, forks_of
 
 ROLL_LIMIT_S = 3600.0
+LISTED_PER_REQUEST = 16
+"""A request about one rollout costs about as much as so many in a listing."""
 FAMILY_WAIT_S = 1.0
 """A hold of several rollouts answers when the slowest does, and only one of an agent's need be in a call."""
 
@@ -42,7 +44,7 @@ async def rolling(
     """With `in_turn`, the async snapshots go first, and then each of the others has the only hold."""
     book = job.book
     timeline = await book.timeline()
-    await _all(task.begin() for task in tasks.values())
+    await _begin(job, tasks.values())
     inside = _with_outcomes(tasks)
     cuts: dict[str, Progress | None] = {}
     pause = SharedPause(how.limit_s, at_once) if at_once > 1 and not in_turn else None
@@ -61,8 +63,7 @@ async def rolling(
 
     async def late_forks(sources: Collection[str], prefix: str | None = None) -> set[str]:
         """Who has forked since the roll opened. It lacks those forks, and a snapshot may know them."""
-        live = {each.rollout async for each in book.rollouts(prefix=prefix, state="live")}
-        return set(forks_of(sources, live - inside).values())
+        return set(forks_of(sources, await _live(job, prefix) - inside).values())
 
     async def snapshot(rollout: str) -> None:
         if (task := by_rollout.get(rollout)) and rollout not in forks:
@@ -145,6 +146,17 @@ async def rolling(
 
     inside.difference_update(roll.without)
     return {key: progress for key, task in tasks.items() if (progress := progress_of(task))}
+
+
+async def _begin(job: Job, tasks: Collection[Task]) -> None:
+    """Most have made a call, and one listing tells which for less than a request about each."""
+    unsure = [task for task in tasks if task.may_be_unbegun]
+    live = await _live(job) if len(unsure) > 1 + len(tasks) / LISTED_PER_REQUEST else ()
+    await _all(task.begin(live) for task in unsure)
+
+
+async def _live(job: Job, prefix: str | None = None) -> set[str]:
+    return {each.rollout async for each in job.book.rollouts(prefix=prefix, state="live")}
 
 
 def _with_outcomes(tasks: dict[str, Task]) -> set[str]:
