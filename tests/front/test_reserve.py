@@ -10,6 +10,8 @@ from aiohttp import web
 from rollbook.core import limits
 from rollbook.engines.models import Models
 from rollbook.engines.upstream import Upstreams
+from rollbook.protocol.workers.first_calls import FirstCalls
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.server.calls import read_ahead
 from rollbook.server.calls.model_api import add_routes
 from rollbook.server.calls.pieces import Pieces
@@ -39,6 +41,7 @@ async def test_a_restore_sets_aside_what_the_first_calls_will_take_and_no_more()
     crew = SimpleNamespace(spawn=lambda work: tasks.append(asyncio.create_task(work)) or tasks[-1])
     process = SimpleNamespace(view=view, crew=crew)
     worker = SimpleNamespace(process=process, session=1, live_at_home=live_at_home, latest_rows=latest_rows)
+    worker.first_calls = FirstCalls(process, Scheduler)
     read_ahead.follow(worker, pieces, 0, 1)
     await restore()
     assert room.reserve.size == 0  # That was its start.

@@ -12,6 +12,8 @@ from rollbook.config import Config, Host
 from rollbook.core.cluster.run import Quarantine, Run
 from rollbook.protocol.messages import Effort
 from rollbook.protocol.waiting import Crew, now
+from rollbook.protocol.workers.first_calls import FirstCalls
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.shedding import Shedding
 from rollbook.server.calls.signpost import Redirect, Signpost
 from tests.sim.lookouts import in_virtual_time
@@ -34,7 +36,9 @@ def worker_beside(*with_room, waits_s=0.005, longest_wait_s=None):
         name="h0/w0", host="h0", view=view, network=network, crew=Crew(), quarantine_s=30
     )
     process.crew.spawn((shedding := Shedding(process, longest_wait_s)).run())
-    return SimpleNamespace(process=process, draining=False, shedding=shedding, queue=queue)
+    worker = SimpleNamespace(process=process, draining=False, shedding=shedding, queue=queue)
+    worker.first_calls = FirstCalls(process, Scheduler)
+    return worker
 
 
 def tell(worker, run):

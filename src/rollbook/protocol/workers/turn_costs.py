@@ -53,6 +53,10 @@ class TurnCosts:
             return None
         return median_low(span_s / served for span_s, served in self._turns)
 
+    def early_s(self) -> float:
+        """As `mean_s`, or infinite if too few turns have shown it."""
+        return self.mean_s() if len(self._turns) >= _FEWEST_TURNS else math.inf
+
     def mean_s(self) -> float:
         """Unlike the median, it has the work that comes in clumps. The longest turn may be a freeze."""
         turns = sorted(self._turns)[:-1]

@@ -12,6 +12,7 @@ from zlib import crc32
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import every
+from rollbook.protocol.workers.first_calls import draw
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server.calls.pieces import Pieces
 from rollbook.server.calls.recovery import pieces_in
@@ -38,11 +39,14 @@ def follow(worker: Worker, pieces: Pieces, index: int, workers: int) -> None:
         with suppress(ApiError):
             pieces.reserve.clear()
             live = await worker.live_at_home(limits.WORKER_REQUESTS * workers)
-            # They are listed by shard. In that order, all of a host's workers would wait for one keeper.
-            live.sort(key=lambda rollout: crc32(rollout.encode()))
-            own = (rollout for rollout in live if crc32(rollout.encode()) % workers == index)
-            await every(read_each(own) for _ in range(_AT_ONCE))
-            await pieces.reserve.fill()
+            own = [rollout for rollout in live if crc32(rollout.encode()) % workers == index]
+            await every([worker.first_calls.share(len(own)), read_all(own)])
+
+    async def read_all(own: list[str]) -> None:
+        # They are listed by shard. In that order, all of a host's workers would wait for one keeper.
+        kept = filter(worker.first_calls.keeps, sorted(own, key=draw))
+        await every(read_each(kept) for _ in range(_AT_ONCE))
+        await pieces.reserve.fill()
 
     async def read_each(rollouts: Iterator[str]) -> None:
         for rollout in rollouts:

@@ -11,6 +11,7 @@ from rollbook.engines.models import Models
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.scheduler import Parsing
+from rollbook.server.calls.headers import try_in
 from rollbook.server.calls.order import Order
 from rollbook.server.calls.pieces import Missing, Pieces
 from rollbook.server.calls.ports import PointAway, Worker
@@ -55,7 +56,7 @@ class Reader:
             try:
                 with TimeLimit(came.reached + timing.INTAKE, self._models.scheduler.admissions):
                     # Before its turn, so that a miss waits for nothing.
-                    join = await self._rebuild(rollout, text, seat, parsing) if in_pieces else None
+                    join = await self._rebuild(http, rollout, text, seat, parsing) if in_pieces else None
                     if seat.calls_off:
                         await self._models.scheduler.for_calling_off()
                     else:
@@ -76,12 +77,16 @@ class Reader:
                 raise NotAdmitted from None
         return understood
 
-    async def _rebuild(self, rollout: str, sent: bytes, seat: Seat, parsing: Parsing) -> Callable[[], Resent]:
+    async def _rebuild(
+        self, http: Http, rollout: str, sent: bytes, seat: Seat, parsing: Parsing
+    ) -> Callable[[], Resent]:
         """Puts a request that came in pieces together, from what this worker or the ledger has kept."""
         try:
             async with parsing:
                 return self._pieces.rebuild(rollout, sent, seat)
         except Missing as miss:
+            if self._models.scheduler.has_every_rollout and try_in(http.headers).retries:
+                raise  # A slow worker has probably refused it, and that one's host has its rows.
             if not (
                 found := await self._recovery.find(
                     rollout, miss.digests, seat, parsing, arrival.current().reached
