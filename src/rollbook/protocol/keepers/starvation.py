@@ -32,6 +32,9 @@ _STILL_STARVED_S = timing.HALTING / 4
 """For one that has given up its leads."""
 _WORKING = 0.75
 """A late keeper that runs for this share of the time has too much to do, which would only move to another."""
+_SLOW, _MANY_ROLLOUTS = 0.5, 200
+"""A restore's first calls are over before lateness can show. So a keeper with under this part of the other
+voters' speed leaves its shards at once, if they have so many rollouts."""
 _FIRST, _LONGEST = 4, 32
 """Times `quarantine_s`, that it must be prompt for before it leads again."""
 
@@ -54,9 +57,14 @@ class Starvation:
         return median(self._late_s)
 
     async def run(self) -> None:
-        process = self._process
+        process, restored_at = self._process, -math.inf
         while process.quarantine_s:
+            timeline = process.view.run.timeline
             await self._time_a_second()
+            if 0 < timeline < process.view.run.timeline:
+                restored_at = now()
+            if self._rests_until < now() < restored_at + _SECONDS:
+                await self._rest_if_slow()
             resting = now() < self._rests_until
             if resting:
                 late = min(self._late_s) > _STILL_STARVED_S
@@ -68,9 +76,17 @@ class Starvation:
                 left = await every(self._leaves(shard, starved=starved) for shard in shards)
                 process.starved_for = set(compress(shards, left))
 
+    async def _rest_if_slow(self) -> None:
+        led = [each for each in self._replicas.values() if each.leading]
+        if sum(len(each.log.book.present.unended) for each in led) < _MANY_ROLLOUTS:
+            return
+        voters, speed = await every(self._others(each.shard) for each in led), self._process.speed()
+        if any(sum(speed < _SLOW * each.speed for each in others) == COPIES - 1 for others in voters):
+            self._rest(f"This keeper gets {speed:.0%} of the CPU that it wants, and the run was restored.")
+
     async def _leaves(self, shard: int, *, starved: bool) -> bool:
         """Whether another should lead it. While it lacks a copy, the lead stays wherever it is."""
-        others = await self._others_late_s(shard)
+        others = [each.late_s for each in await self._others(shard)]
         process, placement = self._process, self._process.view.placements[shard]
         sound = len(others) == COPIES - 1 and not placement.learner
         if starved and sound and self.late_s > _TIMES_OTHERS * max(others):
@@ -91,15 +107,14 @@ class Starvation:
         self._late_s.append(median(delays))
         self._working.append((self._process.all_cpu_s() - ran_s) / (now() - began))
 
-    async def _others_late_s(self, shard: int) -> list[float]:
-        """Of the voters that could lead it."""
+    async def _others(self, shard: int) -> list[Standing]:
+        """The voters that could lead it."""
         process = self._process
         keepers = [
             keeper_name(host) for host in process.view.placements[shard].voters if host != process.host
         ]
         replies = await every(ask(process.network, each, Survey(shard), timing.PEER) for each in keepers)
-        fit = (each for each in replies if isinstance(each, Standing) and each.willing and each.current)
-        return [each.late_s for each in fit]
+        return [each for each in replies if isinstance(each, Standing) and each.willing and each.current]
 
     def _rest(self, why: str) -> None:
         """With no leads it may be prompt, and starve as soon as it has them back. So each rest is doubled."""

@@ -59,6 +59,8 @@ class Standing(Message):
     """The share of the time for which its keeper would be busy if it led this shard too."""
     lately_late_s: float = 0.0
     """The most that its keeper's timers have been late on average, in the last several seconds."""
+    speed: float = 1.0
+    """Its keeper's, as in `protocol/speed.py`."""
     keeper: int = 0
     """Which of its host's keepers it is."""
     reluctant: bool = False
