@@ -15,6 +15,7 @@ from rollbook.core.shard.state import verdicts
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Presence
 from rollbook.protocol.workers.hold import Hold
+from rollbook.sim.agents import Fleet
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Exchange, History, Listing, Prompt, Rewind, Start
 from rollbook.sim.oracle import calls, rewinds, samples
@@ -364,3 +365,30 @@ async def a_retry_reaches_the_ledger_before_the_failure_of_its_first_try(stage):
 
 def test_a_replaced_call_may_keep_a_failure_that_its_client_never_heard():
     assert perform(a_retry_reaches_the_ledger_before_the_failure_of_its_first_try, 1) is None
+
+
+async def an_id_is_used_again_while_its_ending_is_on_its_way(stage):
+    fleet, requests = stage.fleet, stage.requests
+    fleet.reuse("r")
+    await stage.until(lambda: fleet.sandboxes["r"].has_exited)
+    word, ask = requests.word("finish", "r"), requests.ask
+    word.latest = fleet.sandboxes["r"].last_call
+
+    async def late(*arguments):
+        fleet.reuse("r")
+        await stage.until(lambda: not fleet.agents)
+        return await ask(*arguments)
+
+    with patch.object(requests, "ask", late):
+        await requests.say(word)
+    await requests.read_samples("r")
+    assert stage.world.history.harvests[-1].rollouts["r"].samples
+    fleet.reuse("r")
+    await stage.until(lambda: not fleet.agents)
+    assert stage.world.history.exchanges[-1].error == "rollout_ended"
+
+
+def test_the_trainer_starts_no_agent_in_a_sandbox_until_its_latest_is_answered():
+    play = partial(perform, an_id_is_used_again_while_its_ending_is_on_its_way, 1, agents=0, think_s=0.01)
+    assert play() is None
+    assert play(Plant(Fleet.reuse, "self._is_ending_with_latest(sandbox)", "False")).check == "proof"

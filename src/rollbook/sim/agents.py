@@ -64,10 +64,16 @@ class Fleet(Prompter):
         """Start a new task under an id that has been used before, in its sandbox if it has one."""
         self._world.counts["call.reused_id"] += 1
         task = self.first_prompt(rollout)
-        if sandbox := self.sandboxes.get(rollout):
-            self._launch(sandbox, task)
-        else:
+        if not (sandbox := self.sandboxes.get(rollout)):
             self._boot(self._with_new_key(self._afresh(task, task), 1), 1)
+        elif not self._is_ending_with_latest(sandbox):
+            self._launch(sandbox, task)
+
+    def _is_ending_with_latest(self, sandbox: Sandbox) -> bool:
+        """That says that its agent has exited, which a new agent would make false until it is answered."""
+        about = sandbox.rollout, sandbox.timeline, sandbox.life
+        words = (word for word in self._world.history.words if word.answered_at == NEVER and not word.refusal)
+        return any(word.latest and (word.rollout, word.timeline, word.life) == about for word in words)
 
     def _afresh(self, task: Prompt, prompt: Prompt) -> Image:
         """With no agent if the trainer has acked a reply, since one that lacks it would make that false."""
