@@ -168,7 +168,7 @@ def test_a_save_has_every_task_though_one_ends_in_each_of_its_gaps(either, tmp_p
     assert all(map(cut.has, "abcde"))
 
 
-def test_a_saves_one_gap_begins_after_its_last_snapshot_and_before_its_commit(launch, tmp_path, monkeypatch):
+def test_a_saves_one_gap_begins_after_its_last_snapshot_and_before_its_commit(either, tmp_path, monkeypatch):
     class Noting(Chatter):
         async def snapshot(self, name, state):
             await asyncio.sleep(0.2 if name == "c" else 0)
@@ -184,7 +184,7 @@ def test_a_saves_one_gap_begins_after_its_last_snapshot_and_before_its_commit(la
         events.append("commit")
         return found
 
-    runner, events = launch(agent := Noting(stuck="abc"), snapshots_at_once=2), []
+    runner, events = either(agent := Noting(stuck="abc")), []
     get_stuck(runner, agent, *"abc")
     monkeypatch.setattr(Notices, "settle", settle)
     monkeypatch.setattr(AsyncRollbook, "commit", commit)
