@@ -7,7 +7,7 @@
 
 The job takes its steps, is killed, and is run again for one more. Each call tells the stub how long to take.
 A call's wait is all that it took beyond that, from when its tool was due to end, so a blocked loop counts.
-Calls from the first rush, as all agents start, are left out. It needs four free cores.
+One that was sent in the first rush or in an earlier save is left out. It needs four free cores.
 """
 
 import argparse
@@ -83,20 +83,35 @@ def problems(killed, resumed):
     for call, times in Counter(call for _, _, calls in trained for call in calls).items():
         if times > 1:
             yield f"{call} was trained on {times} times."
-    cut = {rollout: replies for rollout, (_, replies) in [*killed.cuts.values()][-1].items()}
-    for rollout, replies in cut.items():
+    # The last checkpoint may have been refused, or still under way at the kill.
+    fits = [[*misfits(cut, killed, resumed)] for cut in reversed(killed.cuts.values())]
+    if behind := fits.index(best := min(fits, key=len)):
+        print(f"The job went on from {behind} before its last checkpoint.", file=sys.stderr)
+    yield from best
+
+
+def misfits(cut, killed, resumed):
+    for rollout, (_, replies) in cut.items():
         found = resumed.restored.get(rollout)
         if found != replies and not (found is None and rollout in killed.ended):
             yield f"{rollout} had {replies} replies at its snapshot, and went on from {found}."
+    for rollout in resumed.restored.keys() - cut.keys():
+        yield f"{rollout} went on, and gave no snapshot."
 
 
 def phases(job, name):
     """Each with the waits of the calls that met it, and the longest that the agents' loop was blocked."""
     warm = next(each["began"] for each in job.phases if each["name"] == "train")
+    saves = [(each["began"], each["ended"]) for each in job.phases if each["name"] == "save"]
     for phase in (SimpleNamespace(**each) for each in job.phases if each["name"] == name):
         began, ended = phase.began, phase.ended + (0 if name == "train" else AFTER_S)
         last = ended if name == "train" else math.inf  # A call that outlasts it has met the save.
-        calls = [(due, end) for asked, due, end in job.calls if asked > warm and end < last]
+        earlier = [(0, warm), *(each for each in saves if each[1] < began)]
+        calls = [
+            (due, end)
+            for asked, due, end in job.calls
+            if end < last and not any(start < asked < stop for start, stop in earlier)
+        ]
         phase.waits = [end - due for due, end in calls if due < ended and end > began]
         phase.wait_s, phase.took_s = max(phase.waits, default=0), phase.ended - began
         phase.block_s = max((end - due for due, end in job.blocks if due < ended and end > began), default=0)
@@ -148,8 +163,9 @@ def main():
     raise_open_file_limit()
     with tempfile.TemporaryDirectory() as scratch:
         killed, resumed = run_both_jobs(Path(scratch), options)
+    wrong = [*problems(killed, resumed)]
     report(killed, resumed)
-    if wrong := [*problems(killed, resumed)]:
+    if wrong:
         sys.exit("\n".join([*wrong[:10], f"{len(wrong)} things are wrong."]))
 
 

@@ -1,7 +1,7 @@
 """The order and the pace of a pause's `each`, against a stand-in for the cluster."""
 
 import asyncio
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from itertools import count
 from types import SimpleNamespace
 
@@ -88,6 +88,14 @@ async def test_the_rollouts_of_this_process_that_are_in_a_call_go_first():
             pass
         await (book := Book()).each(call_late, at_once=1)
     assert book.of("snapshot")[:5] == ["r300", "r200", "r0", "r499", "r1"]
+
+
+async def test_no_other_work_comes_between_the_snapshots_of_those_in_a_call():
+    with ExitStack() as calls:
+        for rollout in ROLLOUTS[:200]:
+            calls.enter_context(open_calls.calling(rollout))
+        await (book := Book()).each()
+    assert book.events[:200] == [("snapshot", each) for each in ROLLOUTS[:200]]
 
 
 async def test_a_call_does_not_hurry_a_rollout_that_a_reply_may_still_reach():
