@@ -81,7 +81,7 @@ A worker that is far later than the others redirects SDKs, and asks our own clie
 With 600 rollouts on three hosts of a busy machine, and one worker left 12% of a core (`--starve worker --stolen 0.88`), its last first call took 9.2 and 11.6 s, against 5.7 and 7.7. Those two runs had the other patch too.
 Only 37 and 18 calls were turned away, and the slow worker still served nearly all of its 200 first calls. Neither that nor the slowdown was traced. The next step is to find where those calls wait, since `send_away` did not reach them.
 
-Comparing forecasts of each queue could move calls before the other hosts have finished. It was not built: it needs a new field in the workers' messages, and a moved call still loads the slow host's keeper.
+[Later rules](a-restores-tail.md) move those calls before the other hosts have finished, and the slow keeper's leads too.
 
 ## Broken connections
 
