@@ -86,7 +86,7 @@ Each cell has twelve pauses: the median and worst stall, the median p99 of the n
 The real runs redirected about 1.3% of their calls. Keeping it out of waves gains nothing, since a wave already starts no shedding, and it loses where a host stays slow. `sim/test_shedding.py` holds the rule to this.
 
 **Real machines did not agree.** On the same 16 VMs, in turn, six plain pauses at 40,000 stalled for 882 ms at the median and 1,673 at worst, with 1,208 redirects in their reopenings. With `quarantine_s = 0` that was 653 and 745, and the steady p99 rose from 298 to 511 ms.
-That is one run each, and the setting also stops keepers from handing over leads, which the model lacks. So either rule may cost the stall a third. **This is open,** and the rule is unchanged: the next run must turn off one of them at a time.
+That is one run each, and the setting also stops keepers from handing over leads, which the model lacks. So either rule may cost the stall a third. [Later runs](a-slow-host-among-sixteen.md) turned off one at a time. Plain pauses took 1,136 ms with both, and 1,289 with no shedding. In the run with no hand-overs a host lost most of its time, and they took 3,747. [A share by speed](the-slowest-hosts-share.md) has since been added.
 
 ## What stands in the way
 
