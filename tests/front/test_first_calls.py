@@ -139,6 +139,15 @@ async def test_in_the_crowd_it_keeps_about_as_much_work_as_the_others_have_left(
 
 
 @in_virtual_time
+async def test_in_the_crowd_a_slow_worker_is_sent_nothing_though_its_queue_is_short():
+    worker = restored(speeds=(1, 0.3, 1))
+    worker.scheduler = queue = Queue(worker)
+    await asyncio.sleep(0.06)
+    queue.waiting = [*ROLLOUTS]
+    assert {each.location.split(":")[2][:4] for each in sent_away(worker, HEAD)} == {"8100", "8300"}
+
+
+@in_virtual_time
 async def test_its_share_ends_with_the_crowd(monkeypatch):
     monkeypatch.setattr("rollbook.protocol.workers.scheduler.TURN_S", -1)
     worker = restored(1 / 3)

@@ -40,6 +40,16 @@ def draw(name: str) -> float:
     return crc32(name.encode()) / 2**32
 
 
+def _usual_speed(heard: dict[str, Effort]) -> float:
+    return median_low([each.speed for each in heard.values()] or [0])
+
+
+def _not_slow(heard: dict[str, Effort]) -> list[str]:
+    """A slow worker's queue may be short because it sends its own calls away."""
+    least = _SLOW * _usual_speed(heard)
+    return [name for name, each in heard.items() if each.speed >= least]
+
+
 class FirstCalls:
     def __init__(self, process: Process, scheduler: Callable[[], Scheduler]) -> None:
         self._process, self._scheduler = process, scheduler
@@ -79,15 +89,13 @@ class FirstCalls:
 
     async def _compare_speeds(self) -> None:
         heard = await self._ask()
-        usual = median_low([each.speed for each in heard.values()] or [0])
-        self.takers = [name for name, each in heard.items() if each.speed >= _SLOW * usual]
-        speed = self._process.speed()
+        self.takers, usual, speed = _not_slow(heard), _usual_speed(heard), self._process.speed()
         self._share = (speed / usual) ** _POWER if speed < _SLOW * usual else 1
 
     async def _compare_work(self) -> None:
         heard = await self._ask()
         usual_s = median_high([each.work_s for each in heard.values()] or [math.inf])
-        self.takers = [name for name, each in heard.items() if each.work_s <= usual_s]
+        self.takers = [name for name in _not_slow(heard) if heard[name].work_s <= usual_s]
         self._heard_at, self._bar_s = now(), _TIMES_USUAL * usual_s + _MOVE_S
 
     async def _ask(self) -> dict[str, Effort]:
