@@ -96,6 +96,22 @@ Behind the limited uplink, with that host at 60%, in one run each:
 
 A drill of 480 rollouts, with one host that was made to report a third of the speed, passed with 876 redirected tries.
 
+## The drill at 40,000 was no better
+
+It passed on 16 hosts, with HTTPS, whole requests and no wait for sandboxes. But **its last first call took 26 s,** against 16 for 0.4.0 on other VMs over HTTP. One host had 28% of its speed, and the generators ran up to 9 s late.
+Its record was not kept, so this is not traced. No request can bounce, since one that has been moved stays.
+Reading the rule again showed one flaw: in the crowd, takers were chosen by their queues alone, and a slow worker's is short because it sends its calls away. A taker must now not be slow either. The drill has not run at that size since.
+
+With that mended, the rig had the same case without HTTPS: 1,500 rollouts on three hosts, of which one was slow throughout. These are two runs each, in turn.
+
+| | `443d34af` | `6f9766e1` |
+| --- | --- | --- |
+| The last first call, without the request, s | 2.2, 2.2 | 1.4, 1.7 |
+| p99 of calls' waits from 3 to 7 s, s | 0.16, 0.08 | 0.04, 0.04 |
+| Redirects in 15 s | 203, 278 | 1,299, 1,354 |
+
+The share by speed lasts for 20 s from the crowd's start, and shedding takes its own part of what is left. So an SDK's later calls are redirected too, and with HTTPS each costs it a handshake.
+
 ## What lost
 
 | Design | |
