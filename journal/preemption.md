@@ -102,6 +102,7 @@ An idle child process shows whether the signal went to the job's process group o
 ### What it costs
 
 Each result, failed try and fork comes a gap later, and so does each save that has a new snapshot or outcome. Waits overlap, and share their requests. Forks that are asked for together share a gap. A last save waits one more gap before it begins.
+A save's gap now [begins at its last snapshot](rolling-saves-at-size.md#the-second-for-a-notice), and not after its commit as in this table.
 
 | One host, three shared cores, two runs each | Before | After |
 | --- | --- | --- |

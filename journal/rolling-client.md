@@ -5,6 +5,8 @@ Every figure here is from a shared 32-core machine whose load average was betwee
 
 ## One request for each rollout
 
+`each` now [shares requests](rolling-saves-at-size.md) in a way that avoids the waits below.
+
 The API takes 1,000 rollouts in a request, and the obvious loop holds 64, snapshots them and releases them. With 2,000 idle rollouts on 3 hosts of 1 worker, 64 at once, and
 log-normal snapshots of 0.3 s at the median (sigma 0.5), in three alternating runs:
 
@@ -105,7 +107,7 @@ The first version dropped every connection, and so its checkpoints held no reply
 | waits for a safe point | asks again until `wait_s`, 120 by default, even through doubts. Then the rollout goes in `without` |
 | is of a rollout that has ended meanwhile | does not need it |
 
-Each hold and each release is a request of its own, and they go to all of the workers in turn. They are not batched, because every rollout in a batch would stay held until the slowest had settled.
+Holds and releases [share requests](rolling-saves-at-size.md#what-was-built), which go to all of the workers in turn.
 If the roll is aborted or runs out of time, `each` waits for the snapshots that are running in threads, and raises `CheckpointRefused`.
 
 A cancelled or interrupted `each`, as by a deadline, also waits for those threads, and takes up to 10 s more to end its holds. Every rollout is then cut with its id, or uncut. Call `each` again,
