@@ -1,7 +1,8 @@
 # The slowest host's share
 
 **The aim** was a stall of at most 1.5 times a calm cluster's with one host at a third of its speed, and half of 0.4.0's stall.
-**A host that stays slow is no longer the last,** in any of 17 checkpoints on 16 separate hosts. But other hosts lost their time in bursts there, so those runs do not show the ratio. **A calm stall is as long as before.**
+**A host that stays slow is no longer the last,** in any of 17 checkpoints on 16 separate hosts. But other hosts lost their time in bursts there, so those runs do not show the ratio.
+On one machine it is 1.4 to 1.7 with `each`, and 1.1 to 1.8 in a plain pause, so **the aim is met only in some runs. A calm stall is as long as before.**
 
 ## The problem
 
@@ -38,12 +39,12 @@ Speed hardly depends on load, so the rule cannot feed on itself, and it holds wh
 | Load, and hosts | No shedding | By waits | And by speed |
 | --- | --- | --- | --- |
 | 45%, calm | 0.17, 0.17 | The same; 0% | The same; 0% |
-| 45%, one at a third | 0.51, 0.52 | 0.33, 0.39; 3% | **0.18, 0.19;** 6% |
+| 45%, one at a third | 0.51, 0.52 | 0.31, 0.33; 4% | **0.18, 0.19;** 6% |
 | 45%, one at half | 0.33, 0.33 | 0.30, 0.31; 1% | **0.19, 0.20;** 3% |
-| 75%, one at a third | 0.88, 0.88 | 0.39, 0.42; 5% | 0.33, 0.35; 6% |
-| 45%, one of only three at a third | 0.51, 0.51 | 0.35, 0.38; 12% | 0.23, 0.23; 22% |
-| 55%, half of them at half | 0.41, 0.43 | 0.36, 0.37; 9% | 0.37, 0.38; 10% |
-| 60%, all at 30 to 60% in turn | 0.65, 0.68 | 0.57, 0.71; 14% | 0.58, 0.72; 14% |
+| 75%, one at a third | 0.88, 0.88 | 0.35, 0.44; 5% | 0.32, 0.34; 5% |
+| 45%, one of only three at a third | 0.51, 0.51 | 0.34, 0.38; 12% | 0.23, 0.23; 22% |
+| 55%, half of them at half | 0.41, 0.43 | 0.37, 0.38; 9% | 0.37, 0.38; 10% |
+| 60%, all at 30 to 60% in turn | 0.65, 0.68 | 0.57, 0.73; 15% | 0.58, 0.72; 14% |
 
 So shedding stays: it is all that moves calls, since a host at a third of its speed was never quarantined.
 
@@ -78,10 +79,12 @@ python benchmarks/reopening.py here ../old . --hosts 4 --shards 8 --rollouts 270
 | --- | --- | --- | --- | --- |
 | `each`, four hosts | 75, 76 | 113, 194, 128 | 106, 128, 114 | 469, 219 |
 | Plain, four hosts | 409, 418 | 519, 472, 491 | **459, 596, 564** | 697, 669 |
+| Plain, three hosts with 2,025 rollouts | After only: 238 | 544, 427, 468 | 429, 308, 383 | 621, 489 |
 
 With `each` that is 1.4 to 1.7 times the calm stall, and was 1.5 to 2.6. With no hand-overs the new code took 148, so those stay too.
 
-**The plain pause on four hosts lost,** in two runs of three. There the sound hosts' wave is already short of cores, and they took on a quarter more calls. Among sixteen that is a twentieth. A steady call's p99 was 181 to 404 ms, against 589 to 1,104 before.
+**The plain pause on four hosts lost,** in two runs of three. There the sound hosts' wave is already short of cores, and they took on a quarter more calls. With no shedding at all it took 472. Among sixteen they take on a twentieth more.
+On three hosts, where the sound ones had two cores each, it won every run. It then took 1.3 to 1.8 times the calm stall, against 1.8 to 2.3. On four, a steady call's p99 was 181 to 404 ms, against 589 to 1,104 before.
 
 Two trials on a 32-core VM showed nothing. In the first we ran four clusters at once, which overloaded all of them. In the second the VM's own host was busy. Its one quiet run of the new code had plain stalls of 303 calm and 360 slow.
 
