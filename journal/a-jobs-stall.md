@@ -75,7 +75,7 @@ These figures include the changes to the job's file.
 | 1 KB, the worst | 2.33 | 1.07, then 0.76, 0.32 and 0.21 | |
 | 100 KB, each run's median | 8.9, 8.1, 8.1 | 0.28, 0.36, 0.24 | 0.16 |
 | 100 KB, the worst | 8.9 | 0.46 | |
-| Nearly all in a call, 1 KB, one run | Not run | 0.43 to 0.54, and 1.98 after the resume | 0.05 |
+| Nearly all in a call, 1 KB, one run | 3.0 at the median, 3.6 at worst | 0.43 to 0.54, and 1.98 after the resume | 0.05 |
 | The same, 100 KB | Not run | 0.67 to 0.97 | 0.16 |
 
 The 0.76 met a block of 0.55 s, which is a full collection's length. The 1.07 and the 0.32 met no block, and their saves' slowest 1% began at 0.22 and 0.08 s. They may be long replies that the `publish` before had aborted, but were not traced.
