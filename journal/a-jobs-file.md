@@ -9,11 +9,10 @@ Each pass over the file was a single call that kept the GIL, so its thread stopp
 
 ## Before and after
 
-`benchmarks/job.py --kb 100 --saves 3`, three runs of each in turn. The later commit also has [the work on the pause](a-jobs-stall.md), which sets the wait.
+`benchmarks/job.py --kb 100 --saves 3`, three runs of each in turn, on four cores of a busy VM. The later commit also has [the work on the pause](a-jobs-stall.md), which sets the wait.
 
 | | `443d34af` | `04b8122c` |
 | --- | --- | --- |
-| **Four cores of a busy VM** | | |
 | `save`, s | 12.9 to 16.0 | 3.4 to 4.5 |
 | `restore`, s | 9.6 to 11.4 | 1.1 to 1.4 |
 | Peak memory after each save, GB | 2.2, 3.4, 4.1 | 1.0, 1.2, 1.2 |
@@ -21,8 +20,11 @@ Each pass over the file was a single call that kept the GIL, so its thread stopp
 | The longest block of the agents' loop, s | 3.7 to 5.0 | 0.04 to 0.13 |
 | The longest wait of a call, s | 7.9 to 10.6 | 0.18 to 0.41 |
 
+A quiet 32-core VM had slower cores: a call with no save waited 26 ms there, and 12 on the other. In three runs of `0f33995c`, `save` took 5.7 to 6.3 s, all of it CPU, and `restore` 1.8 to 1.9 s.
+The peak was 1.15 GB, or 1.44 after a resume, and the longest wait 0.37 to 1.01 s, or 1.41 after a resume. So the target of 3 s for a save is missed on both machines.
+On that VM all three runs of `443d34af` failed the benchmark's check of rows, with 227 to 543 complaints, and gave no figures. Those that were shown were of used replies that the listing lacked. That is not traced, and no run of the later commit showed it.
 
-Where one save of 3.0 s went, on the busy VM. The job's process computed for 2.9 s of it, and about 40% of that was its agents' own calls.
+Where one save of 3.0 s went, on the busy VM. The job's process computed for 2.9 s of it, of which its agents' 420 calls account for about 1.3 s, at 3 ms each.
 
 | Step | ms | The limit, and why |
 | --- | --- | --- |
