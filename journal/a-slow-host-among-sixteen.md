@@ -42,3 +42,22 @@ CPU a call was 6.8 to 7.8 ms in the runs of `443d34af`, and 7.1 to 7.3 for 0.4.0
 `rollbook drill scale tenfold` passed at about `f86e8b95`, over 906,969 replies. Its stalls were 0.58 s at the median and 0.70 at worst.
 Its restore has whole requests and new TLS connections, and leaves no time to read ahead. The last first call took 26 s, while the drill's own generators ran up to 9 s late, and one host had 28% of the CPU that it wanted.
 We did not keep that record, so the cause is not known. It led to `6f9766e1`, which sends no first calls to a slow worker.
+
+## After the changes
+
+`14355c9b` and 0.4.0 took turns on other VMs, with no `name_sending`, since [`Runner` gains nothing by it](a-jobs-stall.md#what-was-changed). Two such clusters ran at once, and hosts lost 9 to 18% of their time, against 3 to 8% above. [Performance](../docs/performance.md#checkpoints-under-load) has the stalls.
+
+| At 40,000, medians in ms | Took | Limit | Hosts done: half, 90%, last | Computing, sending, waiting for a core, asleep | The last host |
+| --- | --- | --- | --- | --- | --- |
+| `each`, 0.4.0 | 610 | 28 | 85, 173, 393 | | |
+| `each` | 378 | 28 | 72, 128, 205 | | 20 to 54% stolen in ten of 20. The worst, 8 s, was one call that took that long to reach the model, on a host that lost 9%. Not traced |
+| Plain, 0.4.0 | 1,473 | 45 | 430, 619, 888 | | 47 to 68% stolen in seven of eight |
+| Plain | 2,388 | 45 | 615, 761, 1,068 | 47, 15, 12, 26% | 37 to 62% stolen in six of eight |
+| Restore, 0.4.0 | 7,321 | 60 | 5,308, 6,897, 6,951 | | |
+| Restore | 8,261 | 60 | 6,047, 7,165, 8,025 | 45, 25, 13, 17% | No tail |
+
+**The aims at 40,000 are missed here.** With `each` the median is 0.62 of 0.4.0's.
+
+- **A plain pause was slower than 0.4.0's in both pairs of runs,** before the changes and after. Here it had 16,429 redirects after its commits, against 4,671. Where many hosts are slow in turn, the share by speed may move more than it should. One pair cannot show that.
+- **The restore had no tail, but all hosts were late.** Half of the first calls found no history read ahead, and four fifths did for 0.4.0, so they sent it whole. On the quieter VMs, `f86e8b95`'s forerunner had taken 3.4 s with the slow host.
+- **The drill passed** on that commit, over 854,354 replies. Its restore took 21 s, while its generators ran up to 5.6 s late, and 3,906 requests of the run got `ledger_busy`.
