@@ -51,10 +51,12 @@ We did not keep that record, so the cause is not known. It led to `6f9766e1`, wh
 | --- | --- | --- | --- | --- | --- |
 | `each`, 0.4.0 | 610 | 28 | 85, 173, 393 | | |
 | `each` | 378 | 28 | 72, 128, 205 | | 20 to 54% stolen in ten of 20. The worst, 8 s, was one call that took that long to reach the model, on a host that lost 9%. Not traced |
+| `each`, one slow | 344 | 28 | 81, 114, 184 | | Never the slow one, which served no calls by the first pause. 16 to 63% stolen |
 | Plain, 0.4.0 | 1,473 | 45 | 430, 619, 888 | | 47 to 68% stolen in seven of eight |
 | Plain | 2,388 | 45 | 615, 761, 1,068 | 47, 15, 12, 26% | 37 to 62% stolen in six of eight |
 | Restore, 0.4.0 | 7,321 | 60 | 5,308, 6,897, 6,951 | | |
 | Restore | 8,261 | 60 | 6,047, 7,165, 8,025 | 45, 25, 13, 17% | No tail |
+| Restore, one slow | 8,393 | 60 | 6,168, 6,223, 8,080 | | A sound one, with 1.6 times the usual work |
 
 **The aims at 40,000 are missed here.** With `each` the median is 0.62 of 0.4.0's.
 
