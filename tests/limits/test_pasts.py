@@ -16,7 +16,7 @@ class Reader(Worker):
     """Its shard has a chain of calls, and answers as of when it was asked."""
 
     def __init__(self, calls):
-        super().__init__(SimpleNamespace(view=SimpleNamespace(listeners=[])))
+        super().__init__(SimpleNamespace(view=SimpleNamespace(listeners=[]), speed=lambda: 1.0))
         self.shard, self.pages, self.open, self.most_open = Shard(), [], 0, 0
         self.answering = asyncio.Event()
         self.answering.set()
